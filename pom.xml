@@ -15,6 +15,7 @@
     <work.folder>${project.basedir}/target</work.folder>
     <tests.at.once>1</tests.at.once>
     <clusters.at.once>1</clusters.at.once>
+    <part>all</part>
     <kafka.version>4.4.0</kafka.version>
     <ratis.version>3.3.0</ratis.version>
     <jvm.flags>--enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</jvm.flags>
@@ -113,7 +114,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId><version>3.6.1</version>
-        <configuration><argLine>${jvm.flags} -Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS</argLine><forkCount>${clusters.at.once}</forkCount><runOrder>alphabetical</runOrder></configuration>
+        <configuration><argLine>${jvm.flags} -Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS</argLine><forkCount>${clusters.at.once}</forkCount><runOrder>reversealphabetical</runOrder>
+          <!-- Several runs share one build. -->
+          <tempDir>failsafe-${part}</tempDir><summaryFile>${project.build.directory}/failsafe-reports/summary-${part}.xml</summaryFile>
+        </configuration>
         <executions>
           <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
         </executions>

@@ -17,6 +17,10 @@ need_program() {
   PATH=$PATH:/usr/sbin:/sbin command -v "$1" >/dev/null || install_or_exit "$1" "$2"
 }
 
+need_c_compiler() {
+  { command -v gcc >/dev/null && [[ -f /usr/include/dlfcn.h ]]; } || install_or_exit "gcc and the C headers" gcc libc6-dev
+}
+
 need_postgres() {
   command -v initdb >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
     install_or_exit "initdb of PostgreSQL 14 or newer on the PATH, but no running service" postgresql

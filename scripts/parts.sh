@@ -1,0 +1,28 @@
+# shellcheck shell=bash
+# Sourced by the test command and CI. Runs parts of the checks side by side, and says how long each took.
+
+parts=()
+
+# Runs a command, with the first argument in front of each line that it prints.
+part() {
+  local name=$1 began=$SECONDS status=0
+  "${@:2}" </dev/null 2>&1 | sed -u "s/^/$name: /" || status=$?
+  echo "$name: took $((SECONDS - began)) s, and ended with status $status"
+  return "$status"
+}
+
+# Starts a command in the background, for await_parts to wait for.
+beside() {
+  "$@" &
+  parts+=($!)
+}
+
+# Fails if any part did, once all have ended.
+await_parts() {
+  local pid status=0
+  for pid in "${parts[@]}"; do
+    wait "$pid" || status=$?
+  done
+  parts=()
+  return "$status"
+}
