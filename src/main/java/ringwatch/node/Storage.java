@@ -5,6 +5,7 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Keys;
 import ringwatch.cluster.reads.Copies;
+import ringwatch.node.upgrade.EarlierCitations;
 import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.GraphWriter;
@@ -33,6 +34,7 @@ final class Storage {
         machine.closePortsTo(ledger.placement().left());
         machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());
         var keys = new Keys(config.keySeed(), config.shards());
+        new EarlierCitations(keys, machine.facts()).addTo(restoredFrom.whole());
         stores = new GraphWriter.Stores(
                 keys, RunEdgeStore.open(disk, keys, restoredFrom.manifest()), machine.facts(), new Cutoffs());
         writeLoop = machine.loop("write");

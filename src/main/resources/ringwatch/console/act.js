@@ -1,7 +1,7 @@
 // Doing things, and showing what was done.
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, card, el, facts, toast } from "./dom.js";
-import { alertHref, chip, endLink, isWaiting, label, link, money, short, stateOf, time } from "./show.js";
+import { alertHref, chip, endLink, hrefOf, isWaiting, label, link, money, short, stateOf, time } from "./show.js";
 
 const CLOSING =
   "Closes the case, and releases or rejects nothing. It is listed as Unresolved while any of its transfers waits.";
@@ -17,6 +17,7 @@ const VERBS = {
   confirm: ["Confirm fraud", "confirmed fraud", CLOSING],
   false_alarm: ["False alarm", "closed it as a false alarm", CLOSING],
   reopen: ["Reopen", "reopened the case", "Puts the case back in the queue."],
+  open_case: ["Open a case", "opened a case from a weak alert"],
   release: ["Release", "released the transfer", "Tells the payment switch to pay. This cannot be undone."],
   reject: ["Reject", "rejected the transfer", "Tells the payment switch not to pay. This cannot be undone."],
   flag_mule: [
@@ -141,8 +142,8 @@ export function actionButton(subject, action, refresh, className = "", warning =
 }
 
 /**
- * Newest first.
- * @param {Action[]} actions
+ * Newest first. One that is not about the page's own subject names its case or transfer.
+ * @param {(Action & { case?: string, transfer?: string })[]} actions
  * @param {...Child} controls
  */
 export function activity(actions, ...controls) {
@@ -155,7 +156,13 @@ export function activity(actions, ...controls) {
         el("b", "said", entry.by),
         entry.counts ? ` ${VERBS[entry.action]?.[1]}` : ` chose “${VERBS[entry.action]?.[0]}” too late`,
         el("div", "said", entry.why),
-        el("small", "soft", `${time(entry.at)} UTC`),
+        el(
+          "small",
+          "soft",
+          `${time(entry.at)} UTC `,
+          entry.case && link("case", entry.case, short(entry.case, 21)),
+          entry.transfer && link("transfer", entry.transfer, short(entry.transfer, 21)),
+        ),
       ),
     );
   return card(
@@ -166,31 +173,33 @@ export function activity(actions, ...controls) {
 }
 
 /**
- * Who last did what to each of a transfer's cases.
+ * Who last did what to each of a transfer's cases, and the last note on the transfer itself.
  * @param {Standing} transfer
  */
-export const caseNews = (transfer) =>
-  transfer.case_actions.map((entry) =>
-    el(
-      "div",
-      "soft said",
-      `${entry.by} ${VERBS[entry.action]?.[1]}: `,
-      link("case", entry.case, short(entry.case, 21)),
-    ),
-  );
+export const caseNews = (transfer) => [
+  ...transfer.case_actions.map((entry) =>
+    el("div", "soft said", `${deed(entry)}: `, link("case", entry.case, short(entry.case, 21))),
+  ),
+  ...transfer.actions
+    .filter(({ action }) => action === "note")
+    .slice(-1)
+    .map((entry) => el("div", "soft said", deed(entry))),
+];
+
+/** @param {Action} entry */
+const deed = ({ by, action, why }) => `${by} ${action === "note" ? `noted “${short(why, 120)}”` : VERBS[action]?.[1]}`;
 
 /**
  * Release and reject, while the transfer waits for one.
  * @param {Transfer} transfer
  * @param {() => void} refresh
- * @param {number} seen the position at which the page was read
+ * @param {ReadMark} read
  */
-export function resolveButtons(transfer, refresh, seen, styled = true) {
-  const lastAlert = Math.max(0, ...transfer.alerts.map((alert) => alert.number));
+export function resolveButtons(transfer, refresh, read, styled = true) {
   const { id, position, payer, payee } = transfer;
   const name = `transfer ${id}: ${money(transfer.amount)} ${transfer.currency} from ${payer} to ${payee}`;
   /** @type {Subject} */
-  const subject = { kind: "transfer", id, name, position, alerts_through: lastAlert, seen };
+  const subject = { kind: "transfer", id, name, position, alerts_through: read.alerts_through, seen: read.read_at };
   return (
     isWaiting(transfer) &&
     el(
@@ -203,24 +212,30 @@ export function resolveButtons(transfer, refresh, seen, styled = true) {
 }
 
 /**
- * Links to the cases of a transfer's alerts.
+ * A link for each of a transfer's alerts: to its case, or else to the transfer's page, which shows it.
  * @param {Transfer} transfer
  */
-export const caseLinks = (transfer) =>
+export const alertLinks = (transfer) =>
   transfer.alerts.length > 0 &&
   el(
     "span",
     "row",
-    ...transfer.alerts.map((alert) => el("a", { href: alertHref(alert.case, alert.number) }, chip(alert.kind))),
+    ...transfer.alerts.map((alert) =>
+      el(
+        "a",
+        { href: alert.case ? alertHref(alert.case, alert.number) : hrefOf("transfer", transfer.id) },
+        alert.strength === "weak" ? chip(`${label(alert.kind)}, weak`) : chip(alert.kind),
+      ),
+    ),
   );
 
 /**
  * @param {string} title
  * @param {Transfer} transfer
  * @param {() => void} refresh
- * @param {number} seen
+ * @param {ReadMark} read
  */
-export const transferCard = (title, transfer, refresh, seen) =>
+export const transferCard = (title, transfer, refresh, read) =>
   card(
     title,
     el(
@@ -236,10 +251,10 @@ export const transferCard = (title, transfer, refresh, seen) =>
       Made: `${time(transfer.time)} UTC`,
       Decision: transfer.decision && `${label(transfer.decision)} at ${time(transfer.decided_at ?? "")} UTC`,
       Reasons: transfer.reasons?.map(label).join(", "),
-      Cases: caseLinks(transfer),
+      Alerts: alertLinks(transfer),
       Id: link("transfer", transfer.id),
     }),
-    resolveButtons(transfer, refresh, seen),
+    resolveButtons(transfer, refresh, read),
   );
 
 /**
@@ -247,12 +262,10 @@ export const transferCard = (title, transfer, refresh, seen) =>
  * @param {unknown} failure
  */
 export const causeOf = (failure) =>
-  messageOf(failure)
-    .replace(/^action: (refused, because )?/, "")
-    .replace(
-      / chose (\w+) at (\S+) \(position \d+\)/,
-      (_, action, at) => ` ${VERBS[action]?.[1] ?? action} at ${time(at)} UTC`,
-    );
+  messageOf(failure).replace(
+    / chose (\w+) at (\S+) \(position \d+\)/,
+    (_, action, at) => ` ${VERBS[action]?.[1] ?? action} at ${time(at)} UTC`,
+  );
 
 /** @param {unknown} failure */
 export const explain = (failure) =>

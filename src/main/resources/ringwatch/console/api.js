@@ -1,5 +1,6 @@
 // Calls to the node that served the page.
 import { token } from "./token.js";
+import { plainly } from "./words.js";
 
 const PATIENCE_MILLIS = 20_000;
 
@@ -14,6 +15,7 @@ export function setCluster(id) {
   cluster = id;
 }
 
+/** A failure whose message is in an analyst's words. Its status is 0 unless a node gave one. */
 export class Problem extends Error {
   /**
    * @param {number} status
@@ -44,10 +46,15 @@ export async function call(path, body, patienceMillis = PATIENCE_MILLIS) {
   if (response?.ok) return response;
   const problem = await response?.json().catch(() => undefined);
   if (response && typeof problem?.detail === "string")
-    throw new Problem(response.status, problem.detail, problem.despite, positionOf(response));
+    throw new Problem(response.status, plainly(problem.detail), problem.despite, positionOf(response));
   // An error that is no problem document is a proxy's, and tells no more than silence does.
+  throw silence(body);
+}
+
+/** @param {object} [body] */
+function silence(body) {
   const doubt = body ? ", so it is not known whether this was done" : "";
-  throw new Problem(0, `This node does not answer${doubt}. Try again, or open the console on another node.`);
+  return new Problem(0, `This node does not answer${doubt}. Try again, or open the console on another node.`);
 }
 
 /** @param {Response} response */
@@ -59,10 +66,15 @@ export const positionOf = (response) => Number(response.headers.get("ringwatch-p
  * @param {object} [body]
  * @returns {Promise<T>}
  */
-export const json = async (path, body) => (await call(path, body)).json();
+export const json = async (path, body) => (await call(path, body)).json().catch(() => Promise.reject(silence(body)));
 
 /** @param {unknown} error */
-export const messageOf = (error) => (error instanceof Error ? error.message : String(error));
+export function messageOf(error) {
+  if (error instanceof Problem) return error.message;
+  if (error instanceof URIError) return "This address is not a valid one.";
+  reportError(error);
+  return "The console met a fault. Reload the page.";
+}
 
 /**
  * The id goes in the query, since a browser drops `.` and `..` from a path.

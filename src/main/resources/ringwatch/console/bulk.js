@@ -1,6 +1,6 @@
 // Releasing or rejecting many transfers: what is at stake beforehand, and what came of it however it ended.
 import { askWhy, causeOf, explain } from "./act.js";
-import { json, messageOf, pathOf } from "./api.js";
+import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, toast } from "./dom.js";
 import { count, counting, isWaiting, label, money, sumOf } from "./show.js";
 
@@ -10,13 +10,15 @@ const RESOLUTIONS_PER_CALL = 2000;
 
 /**
  * Why a release of all passes a transfer over, by the field that counts such.
- * @type {Record<Ground | "in_other_cases", string>}
+ * @type {Record<Ground | "in_other_cases" | "changed_since", string>}
  */
 const SPARED = {
   confirmed_fraud: "as confirmed fraud",
+  open_case: "as another open case cites them",
   payee_flagged: "as their payee has been flagged since",
   payer_flagged: "as their payer is flagged",
   still_checking: "as their checks have not ended",
+  changed_since: "as something has happened to them since the question",
   in_other_cases: "in other cases",
 };
 
@@ -32,7 +34,7 @@ const SPARED = {
  */
 export function resolveAllButton(visit, file, action) {
   const spares = action === "release" ? ", but for those with an objection and those in another case too" : "";
-  const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also those on other pages${spares}. This cannot be undone.`;
+  const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also earlier legs and those on other pages${spares}. This cannot be undone.`;
   return bulkButton(visit, action, action === "release" ? "Release all" : "Reject all", about, async () => {
     const { amounts, readAt } = await waitingIn(file);
     return {
@@ -49,19 +51,23 @@ export function resolveAllButton(visit, file, action) {
           report(page.resolved ?? 0);
           after = page.next;
         }
-        return Object.entries(SPARED)
-          .filter(([name]) => sums[name])
-          .map(([name, cause]) => ` Still waiting ${cause}: ${count(sums[name] ?? 0)}.`)
-          .join("");
+        return stillWaiting(sums);
       },
     };
   });
 }
 
+/** @param {Record<string, number>} sums */
+const stillWaiting = (sums) =>
+  Object.entries(SPARED)
+    .filter(([name]) => sums[name])
+    .map(([name, cause]) => ` Still waiting ${cause}: ${count(sums[name] ?? 0)}.`)
+    .join("");
+
 /** @param {Visit} visit */
 export function releaseCleanButton(visit) {
   const about =
-    "Releases every timeout whose late check has ended and found nothing, also those beyond this page, unless it has an objection. This cannot be undone.";
+    "Releases every timeout whose late check has ended and found nothing strong, also those beyond this page, unless it has an objection. This cannot be undone.";
   const control = bulkButton(visit, "release", "Release all clean", about, async () => {
     /** @type {Timeouts} */
     const clean = await json(`timeouts?late_check=clean&limit=${MAX_TIMEOUTS_LISTED}`);
@@ -74,10 +80,15 @@ export function releaseCleanButton(visit) {
       readAt: clean.read_at,
       async run(why, report) {
         for (;;) {
-          /** @type {{ released: number, more: boolean }} */
-          const batch = await json("timeouts/release", { why, checked_through: clean.checked_through, only });
+          /** @type {{ released: number, changed_since: number, more: boolean }} */
+          const batch = await json("timeouts/release", {
+            why,
+            checked_through: clean.checked_through,
+            seen: clean.read_at,
+            only,
+          });
           report(batch.released);
-          if (!batch.more) return "";
+          if (!batch.more) return stillWaiting({ changed_since: batch.changed_since });
           if (!batch.released) return " The search stopped at its limit, so clean ones may be left.";
         }
       },
@@ -106,8 +117,9 @@ async function waitingIn(file) {
   for (let after = /** @type {string | null} */ ("0"); after !== null && Number(after) < file.alerts_through; ) {
     /** @type {CaseFile} */
     const page = await json(pathOf("case", file.id, "file", { limit: ALERTS_PER_CALL, after }));
-    for (const { number, subject } of page.alerts) {
-      if (number <= file.alerts_through && isWaiting(subject)) byPosition.set(subject.position, subject.amount);
+    const known = page.alerts.filter(({ number }) => number <= file.alerts_through);
+    for (const { position, amount } of known.flatMap(({ subject, legs }) => [subject, ...legs]).filter(isWaiting)) {
+      byPosition.set(position, amount);
     }
     readAt = page.read_at;
     after = page.next;
@@ -180,8 +192,8 @@ function workOf(plan, action, me) {
     } catch (failure) {
       hasFailed = true;
       await recount();
-      if (isExact && !resolved) throw new Error(explain(failure));
-      throw new Error(`Cut short: ${causeOf(failure).replace(/\.$/, "")}. ${tally()} so far.`);
+      if (isExact && !resolved) throw new Problem(0, explain(failure));
+      throw new Problem(0, `Cut short: ${causeOf(failure).replace(/\.$/, "")}. ${tally()} so far.`);
     }
   };
 }

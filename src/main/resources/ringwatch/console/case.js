@@ -1,10 +1,23 @@
 // A case: what happened, the evidence, and what to do about it.
 import { actionButton, activity, transferCard } from "./act.js";
-import { call, json, messageOf, pathOf } from "./api.js";
+import { alertCards } from "./alerts.js";
+import { call, json, messageOf, Problem, pathOf } from "./api.js";
 import { resolveAllButton } from "./bulk.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
 import { evidence } from "./evidence.js";
-import { age, alertCount, alertHref, chip, count, endLink, hrefOf, lastPosition, money, stateOf } from "./show.js";
+import {
+  age,
+  alertCount,
+  alertHref,
+  chip,
+  count,
+  endLink,
+  hrefOf,
+  isWaiting,
+  lastPosition,
+  money,
+  stateOf,
+} from "./show.js";
 
 const ALERTS_PER_PAGE = 10;
 const ALERTS_PER_EXPORT_CALL = 500;
@@ -15,7 +28,7 @@ export async function casePage(visit) {
   /** @type {CaseFile} */
   const file = await json(pathOf("case", visit.id, "file", query));
   const alert = file.alerts.find(({ number }) => `${number}` === visit.query.get("alert")) ?? file.alerts[0];
-  if (!alert) throw new Error("The case has no alerts after the one in this address.");
+  if (!alert) throw new Problem(0, "The case has no alerts after the one in this address.");
   /** @type {import("./act.js").Subject} */
   const subject = {
     kind: "case",
@@ -30,33 +43,62 @@ export async function casePage(visit) {
    * @param {string} [warning]
    */
   const control = (action, className, warning) => actionButton(subject, action, visit.reload, className, warning);
-  const take =
-    file.owner === visit.me.name
-      ? control("put_back")
-      : file.owner
-        ? control("take", "", `${file.owner} is working on this case. Taking it leaves them without it.`)
-        : control("take", "primary");
+  // Taking and putting back ask no question, so neither may come to stand where the other was just clicked.
+  const isMine = file.owner === visit.me.name;
+  const take = isMine
+    ? el("button", { disabled: true }, "Taken by you")
+    : file.owner
+      ? control("take", "", `${file.owner} is working on this case. Taking it leaves them without it.`)
+      : control("take", "primary");
   const controls = file.status === "open" ? [take, control("confirm"), control("false_alarm")] : [control("reopen")];
   const countries = alert.countries.length ? ` · high-risk country: ${alert.countries.join(", ")}` : "";
   const about = `${file.owner ? `Taken by ${file.owner}` : "Not taken"} · alert age ${age(alert.made_at)}`;
+  const otherLegs = alert.legs.filter((leg) => leg.position !== alert.subject.position);
+  const waitingLegs = otherLegs.filter(isWaiting);
+  const onLegs = otherLegs.flatMap((leg) => leg.actions.map((entry) => ({ ...entry, transfer: leg.id })));
   return [
     el(
       "div",
       "row apart",
-      el("div", "row", chip(alert.kind), chip(file.status), el("span", "soft said", about)),
+      el(
+        "div",
+        "row",
+        chip(alert.kind),
+        chip(alert.strength),
+        chip(file.status),
+        el("span", "soft said", about),
+        isMine && file.status === "open" && control("put_back"),
+      ),
       el("div", "row", ...controls, exportButton(file.id, "JSON"), exportButton(file.id, "CSV")),
     ),
-    el("div", {}, el("h1", {}, alert.summary), el("div", "soft id", `Case ${file.id}${countries}`)),
+    el(
+      "div",
+      {},
+      el("h1", {}, alert.summary),
+      el("p", "said", alert.why_strength),
+      el("div", "soft id", `Case ${file.id}${countries}`),
+    ),
     ...notices(file, control),
     el(
       "div",
       "columns",
-      el("div", "stack", ...evidence(alert, visit.signal), file.alert_count > 1 && alertList(visit, file, alert)),
       el(
         "div",
         "stack",
-        transferCard("The transfer that was stopped", alert.subject, visit.reload, file.read_at),
-        activity([...file.actions, ...alert.subject.actions], control("note")),
+        ...evidence(alert, visit.signal),
+        (file.alert_count > 1 || waitingLegs.length > 0) && alertList(visit, file, alert),
+      ),
+      el(
+        "div",
+        "stack",
+        transferCard(
+          `The transfer that ${alert.subject.decision === "approve" ? "raised the alert" : "was stopped"}`,
+          alert.subject,
+          visit.reload,
+          file,
+        ),
+        ...waitingLegs.map((leg) => transferCard("A cited transfer that waits too", leg, visit.reload, file)),
+        activity([...file.actions, ...alert.subject.actions, ...onLegs], control("note")),
       ),
     ),
   ];
@@ -101,6 +143,8 @@ function notices(file, control) {
 export async function transferPage(visit) {
   /** @type {Standing} */
   const transfer = await json(pathOf("transfer", visit.id, "file"));
+  /** @type {Exhibit[]} */
+  const alerts = transfer.alerts.length ? (await json(pathOf("transfer", visit.id, "alerts"))).items : [];
   const note = actionButton(
     { kind: "transfer", id: transfer.id, seen: lastPosition(transfer.actions) },
     "note",
@@ -112,11 +156,32 @@ export async function transferPage(visit) {
     el(
       "div",
       "columns",
-      transferCard("", transfer, visit.reload, transfer.read_at),
+      el(
+        "div",
+        "stack",
+        transferCard("", transfer, visit.reload, transfer),
+        citingCases(transfer),
+        ...alerts.flatMap((alert) => alertCards(alert, visit)),
+      ),
       activity([...transfer.actions, ...transfer.case_actions], note),
     ),
   ];
 }
+
+/** @param {Standing} transfer */
+const citingCases = ({ cited_by }) =>
+  cited_by.length > 0 &&
+  card(
+    "Cases that cite it as evidence",
+    ...cited_by.map((cited) =>
+      el(
+        "p",
+        "row",
+        el("a", { href: alertHref(cited.case, cited.number), className: "id" }, cited.case),
+        chip(cited.status),
+      ),
+    ),
+  );
 
 /**
  * @param {Visit} visit
@@ -134,14 +199,20 @@ function alertList(visit, file, shown) {
       To: (alert) => endLink(alert.subject, "payee"),
       "Amount#": (alert) => money(alert.amount),
       "Age#": (alert) => age(alert.made_at),
-      Transfer: (alert) => chip(stateOf(alert.subject)),
+      Transfer: ({ subject, legs }) =>
+        el(
+          "span",
+          {},
+          chip(stateOf(subject)),
+          legs.some((leg) => leg.position !== subject.position && isWaiting(leg)) && chip("leg_waits"),
+        ),
     },
     href,
   );
   rows.tBodies[0]?.rows[file.alerts.indexOf(shown)]?.classList.add("chosen");
   const start = hrefOf("case", file.id);
   return card(
-    `${alertCount(file.alert_count)} alerts in this case${file.alerts.length < file.alert_count ? `, ${count(file.alerts.length)} on this page` : ""}`,
+    `${alertCount(file.alert_count)} alert${file.alert_count > 1 ? "s" : ""} in this case${file.alerts.length < file.alert_count ? `, ${count(file.alerts.length)} on this page` : ""}`,
     el("p", "row", resolveAllButton(visit, file, "release"), resolveAllButton(visit, file, "reject")),
     rows,
     el(

@@ -20,10 +20,12 @@ export function el(tag, properties = {}, ...children) {
 export const card = (title, ...children) => el("section", "card", title && el("h2", {}, title), ...children);
 
 /**
+ * The second click of a double click does nothing, since it may land on a button that the first has brought.
  * @param {string} text
  * @param {() => unknown} onclick
  */
-export const button = (text, onclick, className = "") => el("button", { type: "button", onclick, className }, text);
+export const button = (text, onclick, className = "") =>
+  el("button", { type: "button", onclick: (event) => event.detail > 1 || onclick(), className }, text);
 
 /**
  * @param {string} title

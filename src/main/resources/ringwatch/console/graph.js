@@ -6,6 +6,9 @@ const RED = "#c0342b";
 const MAX_FIT_ZOOM = 1.1;
 const PADDING = 18;
 
+/** Labels are then 11 pixels high. */
+const MIN_READABLE_ZOOM = 0.92;
+
 /** @type {import("cytoscape").StylesheetJson} */
 const STYLE = [
   {
@@ -61,6 +64,7 @@ const STYLE = [
     selector: "edge.upright[label != '']",
     style: { "curve-style": "unbundled-bezier", "control-point-distances": 230 },
   },
+  { selector: "edge.loop", style: { "loop-direction": "180deg", "loop-sweep": "60deg" } },
   { selector: "edge.faint", style: { label: "", opacity: 0.35 } },
   { selector: "edge.both", style: { "source-arrow-shape": "triangle", "source-arrow-color": "#8b95a6" } },
   { selector: "edge.tie", style: { "line-style": "dashed", "target-arrow-shape": "none" } },
@@ -96,8 +100,16 @@ export function drawGraph(container, signal, fill) {
   });
 }
 
-/** @param {import("cytoscape").Core} graph */
+/**
+ * A graph that is being walked stays readable. If it is then too large to fit, its chosen node is brought into view.
+ * @param {import("cytoscape").Core} graph
+ */
 export function fit(graph) {
+  const [chosen] = graph.nodes(".chosen");
   graph.fit(undefined, PADDING);
-  graph.zoom(Math.min(graph.zoom(), MAX_FIT_ZOOM)).center();
+  graph.zoom(Math.max(chosen ? MIN_READABLE_ZOOM : 0, Math.min(graph.zoom(), MAX_FIT_ZOOM))).center();
+  if (!chosen) return;
+  const { w, h } = graph.elements().renderedBoundingBox();
+  const { x, y } = chosen.renderedPosition();
+  graph.panBy({ x: w > graph.width() ? graph.width() / 2 - x : 0, y: h > graph.height() ? graph.height() / 4 - y : 0 });
 }

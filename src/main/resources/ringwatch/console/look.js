@@ -1,19 +1,23 @@
 // Finding things, and walking from one to its neighbours.
-import { actionButton, activity } from "./act.js";
+import { actionButton, activity, alertLinks } from "./act.js";
+import { accountAlerts } from "./alerts.js";
 import { call, json, messageOf, Problem, positionOf } from "./api.js";
-import { card, el, facts, heading, table, toast } from "./dom.js";
+import { byId, card, el, facts, heading, table, toast } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { accountHref, chip, chips, count, hrefOf, link, money, stateOf, time } from "./show.js";
 import { counted, expand, TIES } from "./web.js";
 
 /** @typedef {Thing & { via?: string }} Step a thing, and the transfer that led to it */
 
+/** The address keeps the last so many steps of a walk. */
+const MAX_STEPS = 20;
+
 /** @param {Visit} visit */
 export async function searchPage(visit) {
   const text = visit.query.get("q") ?? "";
   const answer = await call(`search?${new URLSearchParams({ q: text })}`);
-  /** @type {Listing<Thing>} */
-  const { items, complete } = await answer.json();
+  /** @type {Listing<Thing> & { new_account?: string }} */
+  const { items, complete, new_account } = await answer.json();
   const [first] = items;
   if (first && items.length === 1 && !visit.signal.aborted) location.replace(hrefOf(first.kind, first.id));
   const rows = table(items, { Kind: (thing) => thing.kind, Id: (thing) => link(thing.kind, thing.id) });
@@ -25,7 +29,7 @@ export async function searchPage(visit) {
   return [
     heading(text, "Search"),
     card("", first ? rows : none, !complete && el("p", "error", "More transfers end in this id. Give its prefix too.")),
-    !first && unknownAccount(text, positionOf(answer), visit),
+    new_account && unknownAccount(new_account, positionOf(answer), visit),
   ];
 }
 
@@ -36,7 +40,7 @@ export async function searchPage(visit) {
  * @param {Visit} visit
  */
 function unknownAccount(id, seen, visit) {
-  const about = "If this is an account that has made no transfer yet, it can be flagged all the same.";
+  const about = `If ${id} is an account that has made no transfer yet, it can be flagged all the same. Only accounts can be mules: a flag on a name, an address or a device stops nothing.`;
   return card("", el("p", "soft", about), actionButton({ kind: "account", id, seen }, "flag_mule", visit.reload));
 }
 
@@ -53,6 +57,8 @@ export const lookPage = (kind) => async (visit) => {
   if (centre instanceof Problem) {
     return [heading(visit.id, "Nothing is known of this account."), unknownAccount(visit.id, centre.position, visit)];
   }
+  const steps = stepsIn(visit.query);
+  const walked = await Promise.all(steps.map((step) => neighboursOf(step).catch(unlessGone)));
   const top = el("div");
   const picture = el("div", {
     className: "graph tall",
@@ -66,10 +72,13 @@ export const lookPage = (kind) => async (visit) => {
    * @param {() => void} refresh
    */
   const describe = (around, refresh) => {
-    const about = `Look around this ${around.kind}. Money flows from left to right. Click a neighbour to take one more step.`;
+    const about = `Look around this ${around.kind}. Money flows from left to right. Click a neighbour to take one more step, and drag the picture to move it.`;
     top.replaceChildren(heading(around.id, about));
     side.replaceChildren(...details(around, refresh));
-    lists.replaceChildren(...around.groups.filter((group) => group.count > 0).map(groupCard));
+    lists.replaceChildren(
+      around.account ? accountAlerts(around.id, refresh) : "",
+      ...around.groups.filter((group) => group.count > 0).map(groupCard),
+    );
   };
   drawGraph(picture, visit.signal, (graph) => {
     /** @type {Step} */
@@ -78,30 +87,70 @@ export const lookPage = (kind) => async (visit) => {
      * @param {Step} step
      * @param {Neighbours} around
      */
-    const open = (step, around) => {
-      if (step !== latest) return;
+    const open = (step, around, isNew = false) => {
+      if (step !== latest || visit.signal.aborted) return;
       expand(graph, around, step.via ?? "");
       describe(around, () => choose(step));
+      if (isNew) remember(visit, steps, step);
     };
     /** @param {Step} step */
-    const choose = (step) => {
+    const choose = (step, isNew = false) => {
       latest = step;
       neighboursOf(step).then(
-        (around) => open(step, around),
+        (around) => open(step, around, isNew),
         (failure) => toast(messageOf(failure)),
       );
     };
-    graph.on("tap", "node[thing]", (event) => choose(event.target.data("thing")));
+    graph.on("tap", "node[thing]", (event) =>
+      choose({ ...event.target.data("thing") }, !event.target.hasClass("chosen")),
+    );
     open(start, centre);
+    for (const [index, step] of steps.entries()) {
+      latest = step;
+      if (walked[index]) open(step, walked[index]);
+    }
   });
   return [top, el("div", "columns", el("div", "stack", card("", picture), lists), side)];
 };
 
 /**
+ * Each step is a query of its own, as the API takes it.
+ * @param {URLSearchParams} query
+ */
+const stepsIn = (query) =>
+  query
+    .getAll("step")
+    .slice(-MAX_STEPS)
+    .map((text) => /** @type {Step} */ (Object.fromEntries(new URLSearchParams(text))));
+
+/**
+ * Puts a step into the address, so that Back undoes it, and a reload or a copied link shows the same walk.
+ * @param {Visit} visit
+ * @param {Step[]} steps
+ * @param {Step} step
+ */
+function remember(visit, steps, step) {
+  if (byId("page").ariaBusy) return;
+  steps.push(step);
+  const query = new URLSearchParams(visit.query);
+  query.delete("step");
+  for (const each of steps.slice(-MAX_STEPS)) query.append("step", `${queryOf(each)}`);
+  history.pushState(null, "", `${location.hash.replace(/\?.*/, "")}?${query}`);
+}
+
+/** @param {unknown} failure */
+function unlessGone(failure) {
+  if (!(failure instanceof Problem && failure.status === 404)) throw failure;
+}
+
+/** @param {Step} step */
+const queryOf = ({ kind, id, via = "" }) => new URLSearchParams({ kind, id, via });
+
+/**
  * @param {Step} step
  * @returns {Promise<Neighbours>}
  */
-const neighboursOf = ({ kind, id, via = "" }) => json(`neighbours?${new URLSearchParams({ kind, id, via })}`);
+const neighboursOf = (step) => json(`neighbours?${queryOf(step)}`);
 
 /**
  * @param {Neighbours} around
@@ -169,7 +218,7 @@ function groupCard(group) {
       [group.tie === "paid" ? "To" : "From"]: name,
       "Time (UTC)": ({ transfer }) => transfer && link("transfer", transfer.id, time(transfer.time)),
       "Amount#": ({ transfer }) => transfer && el("b", {}, money(transfer.amount)),
-      Status: ({ transfer }) => transfer && chip(stateOf(transfer)),
+      Status: ({ transfer }) => transfer && el("span", "row", chip(stateOf(transfer)), alertLinks(transfer)),
     }),
   );
 }

@@ -69,7 +69,7 @@ async function pageOf(signal) {
     link.ariaCurrent = link.hash === `#/${name === "case" ? "queue" : name}` ? "page" : null;
   }
   const page = PAGES.get(name);
-  if (!page) throw new Error("There is no page at this address.");
+  if (!page) throw new Problem(0, "There is no page at this address.");
   return page({ id: decodeURIComponent(id), query: new URLSearchParams(query), me, signal, reload: draw });
 }
 

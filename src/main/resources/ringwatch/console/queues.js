@@ -1,5 +1,5 @@
 // The queue of cases, and that of timeouts.
-import { act, caseLinks, caseNews, explain, resolveButtons } from "./act.js";
+import { act, alertLinks, caseNews, explain, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
@@ -26,7 +26,7 @@ export async function queuePage(visit) {
   const rows = table(
     queue.items,
     {
-      Reason: ({ alert }) => chip(alert.kind),
+      Reason: ({ alert }) => chips(alert.strength === "weak" ? [alert.kind, "weak"] : [alert.kind]),
       Case: (row) => el("a", { href: hrefOfRow(row), className: "said" }, describe(row.alert)),
       [`Value (${visit.me.currency})#`]: ({ alert }) => el("b", {}, money(alert.amount)),
       "Age#": ({ alert }) => age(alert.made_at),
@@ -45,7 +45,7 @@ export async function queuePage(visit) {
       next && button("Take next case", () => take(next, visit), "primary"),
     ),
     el("div", "row apart", tabs(visit, "view", VIEWS), isOpenView && filters(visit)),
-    badLeast && el("p", "notice", `The least value is not used: ${badLeast}`),
+    badLeast && el("p", "notice", `The least value is not used. ${badLeast}`),
     listed(queue, "No cases here.", rows),
   ];
 }
@@ -62,7 +62,7 @@ async function readQueue(query) {
     if (!(failure instanceof Problem && failure.status === 400 && query.has("min_amount"))) throw failure;
     const rest = new URLSearchParams(query);
     rest.delete("min_amount");
-    return { ...(await readQueue(rest)), badLeast: failure.message.replace(/^\w+: /, "") };
+    return { ...(await readQueue(rest)), badLeast: failure.message };
   }
 }
 
@@ -80,12 +80,22 @@ export async function timeoutsPage(visit) {
       el(
         "div",
         {},
-        caseLinks(transfer),
+        alertLinks(transfer),
         transfer.late_check === "clean" && chip("clean"),
         chips([...new Set(transfer.objections.map(({ ground }) => ground))]),
+        ...transfer.cited_by
+          .filter(({ status }) => status !== "false_alarm")
+          .map((cited) =>
+            el(
+              "div",
+              "soft",
+              "Cited by ",
+              el("a", { href: alertHref(cited.case, cited.number), className: "id" }, short(cited.case, 21)),
+            ),
+          ),
         ...caseNews(transfer),
       ),
-    "": (transfer) => resolveButtons(transfer, visit.reload, transfer.read_at, false),
+    "": (transfer) => resolveButtons(transfer, visit.reload, transfer, false),
   });
   return [
     heading(

@@ -7,6 +7,8 @@ const WORDS = {
   mule: ["Mule", "red"],
   near_mule: ["Near a mule", "amber"],
   high_risk_flow: ["High-risk trail", "amber"],
+  strong: ["Strong", "red"],
+  weak: ["Weak", ""],
   timeout: ["Timeout", ""],
   hold: ["Held", "red"],
   review: ["In review", "amber"],
@@ -20,8 +22,10 @@ const WORDS = {
   false_alarm: ["Closed: false alarm", ""],
   clean: ["Clean", "green"],
   confirmed_fraud: ["Confirmed fraud", "red"],
+  open_case: ["In an open case", "amber"],
   payee_flagged: ["Payee flagged since", "red"],
   payer_flagged: ["Payer flagged", "red"],
+  leg_waits: ["A leg waits", "amber"],
   still_checking: ["Still checking", ""],
   exempt: ["Exempt", "green"],
   ready: ["Ready", "green"],
@@ -81,6 +85,9 @@ export const count = (number) => number.toLocaleString("en", { maximumFractionDi
  * @param {string} noun in the singular
  */
 export const counting = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+/** @param {{ exact: boolean }} counted */
+export const atLeast = ({ exact }) => (exact ? "" : "at least ");
 
 /** @param {number} alerts */
 export const alertCount = (alerts) => count(alerts) + (alerts >= MAX_ALERT_COUNT ? "+" : "");

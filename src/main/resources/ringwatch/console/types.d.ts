@@ -1,8 +1,9 @@
 // The API's answers, as far as the console reads them. openapi.json describes them in full.
 type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow";
+type Strength = "strong" | "weak";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };
-type Ground = "confirmed_fraud" | "payee_flagged" | "payer_flagged" | "still_checking";
+type Ground = "confirmed_fraud" | "open_case" | "payee_flagged" | "payer_flagged" | "still_checking";
 type Me = { name: string; role: string; currency: string; cluster: string };
 type Action = { position: number; action: string; at: string; by: string; why: string; counts: boolean };
 
@@ -18,16 +19,20 @@ interface Transfer {
   history?: boolean;
   decision?: string;
   reasons?: string[];
+  weak_reasons?: string[];
   decided_at?: string;
   rules_version?: number;
-  alerts: { kind: Kind; case: string; number: number }[];
+  alerts: { kind: Kind; strength: Strength; case?: string; number: number }[];
   resolution: string | null;
   actions: Action[];
 }
 
+/** How far the log and the alerts had come when a page was read. */
+type ReadMark = { read_at: number; alerts_through: number };
+
 /** A transfer with all that bears on releasing it. */
-interface Standing extends Transfer {
-  read_at: number;
+interface Standing extends Transfer, ReadMark {
+  cited_by: { case: string; status: string; number: number }[];
   objections: { ground: Ground; text: string }[];
   case_actions: (Action & { case: string })[];
 }
@@ -36,6 +41,7 @@ type Timeouts = Listing<Standing & { late_check: string }> & { read_at: number; 
 
 interface Alert {
   kind: Kind;
+  strength: Strength;
   number: number;
   amount: string;
   transfers: string[];
@@ -46,6 +52,7 @@ interface Alert {
 
 interface Exhibit extends Alert {
   summary: string;
+  why_strength: string;
   countries: string[];
   subject: Transfer;
   legs: Transfer[];
@@ -77,8 +84,8 @@ type Account = {
   country: string | null;
   flags: string[];
 };
-type Neighbour = Thing & { transfers: number; mule: boolean; transfer?: Transfer };
-type Group = { tie: string; count: number; items: Neighbour[] };
+type Neighbour = Thing & { transfers: number; exact: boolean; mule: boolean; transfer?: Transfer };
+type Group = { tie: string; count: number; exact: boolean; items: Neighbour[] };
 type Neighbours = Thing & { account?: Account; seen: number; actions: Action[]; groups: Group[] };
 
 type Second = Record<"epoch_second" | "approve" | "review" | "hold" | "timeouts" | "p50_micros" | "p99_micros", number>;

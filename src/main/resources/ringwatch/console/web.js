@@ -1,14 +1,17 @@
 // The graph that grows as someone looks around: payers to the left, payees to the right, and other ties above.
 import { fit } from "./graph.js";
-import { count, counting, money, short } from "./show.js";
+import { atLeast, count, counting, money, short } from "./show.js";
 
 /** @typedef {{ x: number, y: number }} Place */
 /** @typedef {{ label: string, listed: number, isWhole: boolean }} Arrow */
 
 const COLUMN = 340;
-const ROW = 44;
+const ROW = 42;
 const MIN_HEIGHT = 420;
-const MAX_HEIGHT = 900;
+const MAX_HEIGHT = 1800;
+
+/** Further neighbours go below, so that the centre stays near the top of the page. */
+const ROWS_ABOVE = 7;
 
 /** The API lists no more of one kind of neighbour. */
 const MAX_LISTED = 40;
@@ -21,13 +24,15 @@ export const TIES = {
   customer: ["Customer", "customer"],
   paid_by: ["Money in", "transfer", " in"],
   paid: ["Money out", "transfer", " out"],
+  paid_itself: ["To itself", "transfer"],
   accounts: ["Accounts", "account"],
   identifiers: ["Identifiers", "identifier"],
   holders: ["Customers who share it", "customer"],
 };
 
 /** @param {Group} group */
-export const counted = (group) => counting(group.count, TIES[group.tie]?.[1] ?? "") + (TIES[group.tie]?.[2] ?? "");
+export const counted = (group) =>
+  atLeast(group) + counting(group.count, TIES[group.tie]?.[1] ?? "") + (TIES[group.tie]?.[2] ?? "");
 
 /**
  * Chooses a node, and adds those of its neighbours that are new.
@@ -37,11 +42,19 @@ export const counted = (group) => counting(group.count, TIES[group.tie]?.[1] ?? 
  */
 export function expand(graph, around, via) {
   if (graph.nodes().empty()) graph.add({ data: nodeData(around, ""), classes: "start small" });
+  // A step in an old address may lead to what its hub no longer lists.
+  if (graph.getElementById(keyOf(around)).empty()) {
+    graph.add({ data: nodeData(around, ""), classes: "small", position: freePlace(graph, { x: 0, y: 0 }, 0) });
+  }
   const centre = graph.getElementById(keyOf(around));
   graph.nodes().removeClass("chosen");
   centre.addClass("chosen");
   markMule(centre, around.account?.flags.includes("mule") ?? false);
   for (const group of around.groups) {
+    if (group.tie === "paid_itself") {
+      loop(graph, centre.id(), group);
+      continue;
+    }
     for (const { data, classes, arrow, mule } of spokesOf(centre.id(), group, via)) {
       if (graph.getElementById(data.id).empty()) {
         graph.add({
@@ -59,7 +72,18 @@ export function expand(graph, around, via) {
   const height = Math.max(MIN_HEIGHT, Math.min(MAX_HEIGHT, graph.elements().boundingBox().h + ROW));
   graph.container()?.style.setProperty("height", `${height}px`);
   fit(graph.resize());
-  graph.userZoomingEnabled(graph.zoom() < 0.7);
+}
+
+/**
+ * @param {import("cytoscape").Core} graph
+ * @param {string} centre
+ * @param {Group} group of its transfers to itself
+ */
+function loop(graph, centre, group) {
+  const id = JSON.stringify([centre, centre]);
+  graph.getElementById(id).remove();
+  const data = { id, source: centre, target: centre, label: `${counted(group)} to itself` };
+  if (group.count > 0) graph.add({ data, classes: "loop" });
 }
 
 /**
@@ -104,7 +128,7 @@ const columnOf = (around, { tie }) =>
 function spokesOf(centre, group, via) {
   const isPart = group.count > group.items.length;
   const all = {
-    data: { id: `count ${group.tie} ${centre}`, label: counted(group).replace(" ", "\n") },
+    data: { id: `count ${group.tie} ${centre}`, label: counted(group).replace(/(?<=\d) /, "\n") },
     classes: "count",
     mule: false,
     arrow: { label: "", listed: 0, isWhole: true },
@@ -115,7 +139,7 @@ function spokesOf(centre, group, via) {
   const spokes = drawn.map((neighbour) => {
     const { transfer, mule, transfers, kind } = neighbour;
     const isHub = transfers > 2 * MAX_LISTED;
-    const note = isHub ? `${count(transfers)} transfers` : kind === "customer" ? kind : "";
+    const note = isHub ? `${count(transfers)}${neighbour.exact ? "" : "+"} transfers` : kind === "customer" ? kind : "";
     const times = group.items.filter((other) => other.id === neighbour.id).length;
     return {
       data: nodeData(neighbour, note),
@@ -170,7 +194,8 @@ function freePlace(graph, near, column) {
   const taken = graph.nodes().map((node) => node.position());
   const x = near.x + column * COLUMN;
   for (let step = column === 0 ? 7 : 0; ; step++) {
-    const y = near.y + ROW * (step % 2 ? -(step + 1) / 2 : step / 2);
+    const row = step > 2 * ROWS_ABOVE ? step - ROWS_ABOVE : step % 2 ? -(step + 1) / 2 : step / 2;
+    const y = near.y + ROW * row;
     if (taken.every((place) => Math.abs(place.x - x) >= COLUMN / 2 || Math.abs(place.y - y) >= ROW)) return { x, y };
   }
 }

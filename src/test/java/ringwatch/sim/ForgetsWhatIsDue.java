@@ -54,6 +54,7 @@ final class ForgetsWhatIsDue implements Checker {
                 long alerts = Math.min(cutoff.alerts(), firstAlertOfAKeptTransfer(host, shard) - 1);
                 requireErased(host, shard, Table.ALERTS, alerts);
                 requireErased(host, shard, Table.CASE_ALERTS, alerts);
+                requireErased(host, shard, Table.CITATIONS, alerts);
             }
         }
     }

@@ -69,7 +69,7 @@ class RetentionTest {
         assertThat(around.groups())
                 .flatMap(Surroundings.Group::listed)
                 .map(Surroundings.Neighbour::transfers)
-                .containsExactly(1L);
+                .containsExactly(new Surroundings.Count(1, true));
     }
 
     @Test

@@ -2,6 +2,7 @@ package ringwatch.base.model;
 
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that an analyst did. Whether it counted follows from the earlier actions on the same subject.
@@ -10,10 +11,19 @@ import java.util.Locale;
  * @param by the name of the author's token
  * @param seen the position of the last action on the subject that the author had seen, or 0
  * @param alertsThrough the number of the last alert that closing a case deals with. A release or rejection has its
- *     {@link #transferPosition} here, and other verbs have 0
+ *     {@link #transferPosition} here, opening a case has its one alert's, and other verbs have 0
+ * @param opened the weak alert that a case is opened from. The log brings it to that case's shard
  */
 public record Action(
-        Target target, Name subject, Verb verb, String by, long atMicros, String why, long seen, long alertsThrough) {
+        Target target,
+        Name subject,
+        Verb verb,
+        String by,
+        long atMicros,
+        String why,
+        long seen,
+        long alertsThrough,
+        @Since(4) @Nullable Alert opened) {
 
     private static final String DESPITE = "\nReleased although ";
 
@@ -45,7 +55,9 @@ public record Action(
         FLAG_MULE,
         UNFLAG_MULE,
         EXEMPT,
-        UNEXEMPT;
+        UNEXEMPT,
+        @Since(4)
+        OPEN_CASE;
 
         public boolean closesCase() {
             return this == CONFIRM || this == FALSE_ALARM;
@@ -58,6 +70,27 @@ public record Action(
         public String label() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    public Action(
+            Target target,
+            Name subject,
+            Verb verb,
+            String by,
+            long atMicros,
+            String why,
+            long seen,
+            long alertsThrough) {
+        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null);
+    }
+
+    public static Action opening(Alert weak, String by, long atMicros, String why) {
+        return new Action(Target.TRANSFER, weak.transfer(), Verb.OPEN_CASE, by, atMicros, why, 0, weak.number(), weak);
+    }
+
+    /** Actions outlive any retention, and an alert's evidence must not. */
+    public Action asKept() {
+        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough);
     }
 
     /** A release that overrules objections says so in its reason, wherever that is shown or exported. */

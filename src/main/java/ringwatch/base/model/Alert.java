@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The one alert for a transfer and a reason.
@@ -24,6 +25,13 @@ public record Alert(
 
     public String id() {
         return transfer + "/" + evidence.kind().label();
+    }
+
+    /** Its own transfer, and then the others in its evidence. */
+    public List<Name> cited() {
+        return Stream.concat(Stream.of(transfer), evidence.transfers().stream())
+                .distinct()
+                .toList();
     }
 
     /** Follows from this alert alone, so that a replay cannot open a second case. A weak alert opens none. */

@@ -3,6 +3,7 @@ package ringwatch.cluster.ledger;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 
 /** An alert was raised. Its evidence stays in the log's bytes until a node that stores it asks. Immutable. */
 public final class Alerted implements Change {
@@ -42,6 +43,11 @@ public final class Alerted implements Change {
     /** Of a strong alert. It may be {@link Outcomes#ANY_SHARD}. */
     public int caseShard() {
         return caseShard;
+    }
+
+    /** Those that the transfer was judged by. */
+    public Rules rules() {
+        return block.policy().rules();
     }
 
     public long idKey(Keys keys) {

@@ -164,6 +164,15 @@ public final class AlertSink {
     }
 
     private Found contents(int shard, Contents contents) {
+        if (OpenedCases.isId(contents.caseId)) {
+            return new Found(OpenedCases.alertOf(facts, shard, contents.caseId)
+                    .map(alert -> new StoredCase(
+                            contents.caseId,
+                            alert,
+                            alert.number() > contents.after ? List.of(alert.id()) : List.of(),
+                            0))
+                    .orElse(null));
+        }
         long first = firstAlert(shard, contents.caseId);
         if (first > contents.through) {
             return new Found(null);

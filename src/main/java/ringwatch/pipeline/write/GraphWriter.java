@@ -21,8 +21,11 @@ import ringwatch.cluster.reads.Copies;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.RowSink;
+import ringwatch.pipeline.sink.RuleVersions;
 import ringwatch.pipeline.sink.UnnamedResolutions;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
@@ -60,6 +63,7 @@ public final class GraphWriter {
     private final Holdings holdings;
     private final IdRulings rulings;
     private final AlertSink alerts;
+    private final RuleVersions ruleVersions = new RuleVersions();
     private final Unannounced unannounced = new Unannounced();
     private final List<FactStore.Fact> batch = new ArrayList<>();
     private long heldThrough;
@@ -183,7 +187,11 @@ public final class GraphWriter {
     private void save(long position, Action action) {
         int shard = keys.shard(action.subject());
         if (holdings.holds(shard)) {
-            batch.addAll(Indexes.factsOf(keys, position, action));
+            batch.addAll(Indexes.factsOf(keys, position, action.asKept()));
+        }
+        var opened = action.opened();
+        if (opened != null && holdings.holds(OpenedCases.shardOf(keys, opened))) {
+            batch.addAll(OpenedCases.factsOf(keys, position, opened));
         }
         var cutoff = cutoffs.at(position);
         if (holdings.isWhole(shard) && UnnamedResolutions.needsFact(action, cutoff)) {
@@ -245,6 +253,10 @@ public final class GraphWriter {
     }
 
     private void record(Alerted alerted) {
+        ruleVersions
+                .factOf(alerted.rules())
+                .filter(fact -> holdings.holds(fact.shard()))
+                .ifPresent(batch::add);
         int caseShard = alerted.caseShard();
         if (alerted.isWeak()) {
             int idShard = keys.shard(alerted.idKey(keys));
@@ -261,6 +273,7 @@ public final class GraphWriter {
         int shard = AlertSink.shardOf(keys, caseId);
         if (holdings.holds(shard)) {
             batch.addAll(alerts.factsOf(shard, caseId, alert));
+            batch.addAll(Citations.factsOf(keys, shard, caseId, alert));
             batch.add(Indexes.byValue(shard, caseId, alert));
         }
         int idShard = keys.shard(alert.transfer());

@@ -1,11 +1,12 @@
 package ringwatch.serve.api;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import ringwatch.base.config.Lineage;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
@@ -66,8 +67,7 @@ final class ActionRoutes {
                         Actions.refuse(history.unseenChange(action, seen));
                     }
                     boolean isNewClosing = isNew && action.verb().closesCase();
-                    return ResolutionRoutes.refuseIfColleagueResolved(
-                                    service, call, id, isNewClosing ? readAt : Long.MAX_VALUE)
+                    return actions.refuseIfColleagueResolved(call, id, isNewClosing ? readAt : Long.MAX_VALUE)
                             .thenCompose(_ -> actions.act(call, attempt, premise, history));
                 });
     }
@@ -148,21 +148,26 @@ final class ActionRoutes {
 
     /**
      * A mule may be reported before its first transfer, and then clearing the flag leaves only the actions. Any other action
-     * on an unknown account is taken for a slip.
+     * on an unknown account is taken for a slip, and so is a flag on what names an identifier: it would stop nothing.
      */
     private CompletionStage<AccountChanges> changesOfAccount(Call call, Action action) {
         var account = action.subject();
         var thing = new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account);
-        Supplier<CompletionStage<AccountChanges>> changes =
-                () -> call.read(service.casework().changesOf(account), found -> found);
-        if (action.verb() == Action.Verb.FLAG_MULE) {
-            return changes.get();
-        }
+        var given = call.parameter("id");
+        var readings =
+                Stream.concat(Stream.of(thing), Readings.asIdentifier(given)).toList();
         // In this order, an action that takes the account's last flag away in between shows in the history.
-        return call.read(service.casework().existing(List.of(thing)), existing -> existing)
-                .thenCompose(existing -> changes.get().thenApply(found -> {
-                    if (existing.isEmpty() && found.history().entries().isEmpty()) {
-                        throw CaseRoutes.missing("account", account.toString());
+        return call.read(service.casework().existing(readings), existing -> existing)
+                .thenCompose(existing -> call.read(service.casework().changesOf(account), found -> {
+                    if (existing.contains(thing)) {
+                        return found;
+                    } else if (action.verb() != Action.Verb.FLAG_MULE) {
+                        if (found.history().entries().isEmpty()) {
+                            throw CaseRoutes.missing("account", account.toString());
+                        }
+                    } else if (!existing.isEmpty()
+                            || Readings.asNewAccount(given).isEmpty()) {
+                        throw new BadInput("id", given, "an account: an email, a phone or a case cannot be a mule");
                     }
                     return found;
                 }));

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -21,6 +20,8 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.ResolutionRules;
+import ringwatch.serve.casework.Standing;
 import ringwatch.serve.query.Read;
 
 /**
@@ -28,7 +29,11 @@ import ringwatch.serve.query.Read;
  * saved in between, the answer comes from reading the subject's history once more.
  */
 final class Actions {
-    private static final int MAX_WHY_CHARS = 2000;
+    /** How often a release or rejection is judged anew. */
+    static final int MAX_TRIES = 8;
+
+    static final int MAX_WHY_CHARS = 2000;
+
     private static final int MAX_NOTES = 200;
     private static final int MAX_ACTIONS = 1000;
 
@@ -62,7 +67,7 @@ final class Actions {
         }
         return save(call, List.of(attempt), premise).thenApply(entries -> {
             if (entries.stream().anyMatch(entry -> !entry.counts())) {
-                throw atTheSameMoment();
+                throw refusal("a colleague acted on this at the same moment");
             }
             return entries.stream().findFirst();
         });
@@ -99,20 +104,38 @@ final class Actions {
                 });
     }
 
-    private static Problem atTheSameMoment() {
-        return new Problem(409, "action: refused, because a colleague acted on this at the same moment");
+    /** For one more try at a release or rejection. */
+    CompletionStage<List<Standing>> standings(Call call, List<Name> ids, int triesLeft) {
+        if (triesLeft == 0) {
+            throw Problem.unavailable("cases and flags keep changing while this is being saved");
+        }
+        return call.read(service.casework().standings(ids), found -> found);
+    }
+
+    /** One of the case's transfers, after a position. */
+    CompletionStage<Boolean> refuseIfColleagueResolved(Call call, String caseId, long readAt) {
+        if (readAt == Long.MAX_VALUE) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return call.read(
+                service.casework().resolvedByColleague(caseId, call.caller().name(), readAt), found -> {
+                    if (!found.items().isEmpty()) {
+                        throw refusal(
+                                ResolutionRules.resolvedSince(found.items().getFirst()));
+                    } else if (!found.complete()) {
+                        throw refusal("too much has happened since the case was read");
+                    }
+                    return true;
+                });
+    }
+
+    static Problem refusal(String cause) {
+        return new Problem(409, "action: refused, because " + cause);
     }
 
     static void refuse(Optional<History.Entry> clash) {
         clash.ifPresent(other -> {
-            throw new Problem(
-                    409,
-                    "action: refused, because %s chose %s at %s (position %d)"
-                            .formatted(
-                                    other.action().by(),
-                                    other.action().verb().label(),
-                                    Times.format(other.action().atMicros()),
-                                    other.position()));
+            throw refusal(other.asCause());
         });
     }
 

@@ -109,7 +109,9 @@ public final class ApiServer implements AutoCloseable {
         new TokenRoutes(service).addTo(routes);
         new ImportRoutes(service, names).addTo(routes);
         new CaseRoutes(service, config.currency(), config.lineage()).addTo(routes);
-        new ActionRoutes(service, names, new SameHistory(service, config.id()), config.lineage()).addTo(routes);
+        var sameHistory = new SameHistory(service, config.id());
+        new AlertRoutes(service, names, config.currency()).addTo(routes, sameHistory);
+        new ActionRoutes(service, names, sameHistory, config.lineage()).addTo(routes);
         new LookRoutes(service, names, config.currency()).addTo(routes);
         new ConsoleRoutes(service, config).addTo(routes);
         new BackupRoutes(service, config.lineage()).addTo(routes);

@@ -9,8 +9,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
@@ -18,9 +20,10 @@ import ringwatch.base.model.Alert;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.casework.StrengthSentence;
 import ringwatch.serve.casework.TransferFile;
 
-/** A case as one table: a row for each action on it, each alert, each leg, and each action on an alert's transfer. */
+/** A case as one table: a row for each action on it, each alert and its strength, each leg, and each action on one of those transfers. */
 final class CaseCsv {
     private static final List<String> COLUMNS = List.of(
             "case",
@@ -48,6 +51,9 @@ final class CaseCsv {
     private final Currency currency;
     private final List<Map<String, String>> rows = new ArrayList<>();
 
+    /** The positions of the transfers whose actions are on this page. */
+    private final Set<Long> told = new HashSet<>();
+
     private CaseCsv(CaseFile file, Currency currency) {
         this.file = file;
         this.currency = currency;
@@ -57,7 +63,7 @@ final class CaseCsv {
     static byte[] of(CaseFile file, Currency currency, boolean isFirstPage) {
         var table = new CaseCsv(file, currency);
         if (isFirstPage) {
-            table.add("case").put("kind", CaseViews.status(file.state()));
+            table.add("case").put("kind", CaseViews.status(file.state().outcome()));
             file.state().history().entries().forEach(table::addAction);
         }
         file.exhibits().forEach(table::addExhibit);
@@ -89,12 +95,21 @@ final class CaseCsv {
         var row = addTransfer("alert", alert, exhibit.subject());
         row.put("kind", alert.evidence().kind().label());
         row.put("text", Sentence.of(exhibit, currency));
+        add("strength")
+                .putAll(Map.of(
+                        "alert",
+                        alert.id(),
+                        "kind",
+                        alert.evidence().strength(),
+                        "text",
+                        StrengthSentence.of(exhibit, currency)));
         exhibit.legs().forEach(leg -> addTransfer("leg", alert, leg));
         alert.evidence().links().forEach(link -> add("link").putAll(Map.of("alert", alert.id(), "text", link)));
-        exhibit.subject()
-                .history()
-                .entries()
-                .forEach(entry -> addAction(entry).put("transfer", asName(alert.transfer())));
+        exhibit.transfers()
+                .filter(transfer -> told.add(transfer.position()))
+                .flatMap(transfer -> transfer.history().entries().stream())
+                .forEach(entry ->
+                        addAction(entry).put("transfer", asName(entry.action().subject())));
     }
 
     private Map<String, String> addTransfer(String record, Alert alert, TransferFile leg) {

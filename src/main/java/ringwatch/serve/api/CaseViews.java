@@ -1,10 +1,13 @@
 package ringwatch.serve.api;
 
 import java.util.Currency;
+import java.util.Optional;
+import java.util.stream.Stream;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Reason;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.CaseState;
@@ -12,6 +15,7 @@ import ringwatch.serve.casework.DecidedTransfers;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.Standing;
+import ringwatch.serve.casework.StrengthSentence;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.casework.TransferFile;
 import tools.jackson.core.JsonGenerator;
@@ -36,9 +40,8 @@ record CaseViews(Currency currency) {
         };
     }
 
-    static String status(CaseState state) {
-        return state.outcome()
-                .map(verb -> verb == Action.Verb.CONFIRM ? "confirmed" : "false_alarm")
+    static String status(Optional<Action.Verb> outcome) {
+        return outcome.map(verb -> verb == Action.Verb.CONFIRM ? "confirmed" : "false_alarm")
                 .orElse("open");
     }
 
@@ -46,11 +49,11 @@ record CaseViews(Currency currency) {
         return json -> {
             json.writeStringProperty("id", file.transfer().id().toString());
             Views.transfer(file.stored(), currency).write(json);
-            Json.objects(json, "alerts", file.findings(), finding -> _ -> {
-                json.writeStringProperty("kind", finding.kind().label());
-                json.writeStringProperty("case", finding.caseId());
-                json.writeNumberProperty("number", finding.number());
-            });
+            var alerts = Stream.concat(
+                    file.strongFindings().stream().map(strong -> brief(file, strong.kind(), "strong", strong.number())),
+                    file.weakAlerts().stream()
+                            .map(weak -> brief(file, weak.evidence().kind(), "weak", weak.number())));
+            Json.objects(json, "alerts", alerts.toList(), members -> members);
             json.writeStringProperty(
                     "resolution",
                     file.history()
@@ -61,14 +64,31 @@ record CaseViews(Currency currency) {
         };
     }
 
+    private static Json.Members brief(TransferFile file, Reason kind, String strength, long number) {
+        return json -> {
+            json.writeStringProperty("kind", kind.label());
+            json.writeStringProperty("strength", strength);
+            file.caseOf(kind).ifPresent(id -> json.writeStringProperty("case", id));
+            json.writeNumberProperty("number", number);
+        };
+    }
+
     /** A transfer, with all that someone should see before releasing or rejecting it. */
     Json.Members standing(Standing standing) {
         return json -> {
             transfer(standing.file()).write(json);
-            json.writeNumberProperty("read_at", standing.readAt());
+            json.writeNumberProperty("read_at", standing.read().position());
+            json.writeNumberProperty("alerts_through", standing.read().alerts());
+            var citing = standing.cases().stream().filter(inCase -> !inCase.isOwn());
+            Json.objects(json, "cited_by", citing.toList(), inCase -> _ -> {
+                json.writeStringProperty("case", inCase.status().id());
+                json.writeStringProperty("status", status(inCase.status().outcome()));
+                json.writeNumberProperty("number", inCase.number());
+            });
             Json.objects(json, "objections", standing.objections(), objection -> _ -> {
                 json.writeStringProperty("ground", Choices.label(objection.ground()));
                 json.writeStringProperty("text", objection.text());
+                json.writeStringProperty("case", objection.caseId());
             });
             Json.objects(json, "case_actions", standing.lastCaseActions(), entry -> _ -> {
                 action(entry).write(json);
@@ -133,7 +153,7 @@ record CaseViews(Currency currency) {
     private static Json.Members state(CaseState state) {
         return json -> {
             json.writeStringProperty("id", state.id());
-            json.writeStringProperty("status", status(state));
+            json.writeStringProperty("status", status(state.outcome()));
             json.writeStringProperty("owner", state.history().owner().orElse(null));
             json.writeNumberProperty("seen", state.history().lastPosition());
             json.writeNumberProperty("alert_count", state.alerts());
@@ -149,10 +169,11 @@ record CaseViews(Currency currency) {
         };
     }
 
-    private Json.Members exhibit(CaseFile.Exhibit exhibit) {
+    Json.Members exhibit(CaseFile.Exhibit exhibit) {
         return json -> {
             alert(exhibit.alert()).write(json);
             json.writeStringProperty("summary", Sentence.of(exhibit, currency));
+            json.writeStringProperty("why_strength", StrengthSentence.of(exhibit, currency));
             Json.strings(json, "countries", exhibit.countries(), country -> country);
             object(json, "subject", transfer(exhibit.subject()));
             Json.objects(json, "legs", exhibit.legs(), this::transfer);

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.input.Names;
 import ringwatch.base.model.Name;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Listing;
@@ -18,7 +17,6 @@ import ringwatch.serve.casework.Surroundings.Thing;
 /** Finding things by name, and looking one step around them. */
 final class LookRoutes {
     private static final int MAX_QUERY_CHARS = 600;
-    private static final List<String> IDENTIFIER_PREFIXES = List.of("", "phone:", "email:", "address:", "device:");
 
     private final Service service;
     private final FormerNames names;
@@ -42,14 +40,19 @@ final class LookRoutes {
                 Stream.of(ofKnownNames(call, forms)), forms.stream().map(form -> strays(call, form)));
         return parts.reduce((first, second) -> first.thenCombine(second, LookRoutes::joined))
                 .orElseThrow()
-                .thenApply(found -> Reply.ok(CaseRoutes.listing(found, LookRoutes::thing)));
+                .thenApply(found -> Reply.ok(json -> {
+                    CaseRoutes.listing(found, LookRoutes::thing).write(json);
+                    Readings.asNewAccount(text)
+                            .filter(_ -> found.items().isEmpty())
+                            .ifPresent(account -> json.writeStringProperty("new_account", account));
+                }));
     }
 
     private CompletionStage<Listing<Thing>> ofKnownNames(Call call, List<String> forms) {
         return call.read(
                         service.casework().banks(),
                         banks -> forms.stream()
-                                .flatMap(form -> candidates(form, banks))
+                                .flatMap(form -> Readings.all(form, banks))
                                 .distinct()
                                 .toList())
                 .thenCompose(candidates -> asStored(call, candidates))
@@ -79,7 +82,8 @@ final class LookRoutes {
         var kind = Choices.one("kind", call.query("kind"), List.of(Kind.ACCOUNT, Kind.CUSTOMER, Kind.IDENTIFIER));
         var id = required(call, "id");
         var via = call.query("via") == null ? null : required(call, "via");
-        return asStored(call, List.of(named(kind, id))).thenCompose(things -> around(call, things.getFirst(), id, via));
+        return asStored(call, List.of(Readings.as(kind, id)))
+                .thenCompose(things -> around(call, things.getFirst(), id, via));
     }
 
     /** At most one of the things is an account. */
@@ -115,34 +119,6 @@ final class LookRoutes {
                 }));
     }
 
-    /** Every way to read the text. A transfer's id may be the one that its bank knows it by. */
-    private static Stream<Thing> candidates(String text, List<String> banks) {
-        var bankIds = banks.stream().flatMap(bank -> reading(Kind.TRANSFER, bank + ":" + text));
-        var plain =
-                Stream.of(Kind.TRANSFER, Kind.CASE, Kind.ACCOUNT, Kind.CUSTOMER).flatMap(kind -> reading(kind, text));
-        var identifiers = IDENTIFIER_PREFIXES.stream().flatMap(prefix -> reading(Kind.IDENTIFIER, prefix + text));
-        return Stream.of(plain, bankIds, identifiers).flatMap(things -> things);
-    }
-
-    private static Stream<Thing> reading(Kind kind, String text) {
-        try {
-            return Stream.of(named(kind, text));
-        } catch (BadInput _) {
-            return Stream.of();
-        }
-    }
-
-    private static Thing named(Kind kind, String text) {
-        return new Thing(
-                kind,
-                Name.of(
-                        switch (kind) {
-                            case ACCOUNT -> Names.anyAccount("id", text);
-                            case IDENTIFIER -> Names.anyIdentifier("id", text);
-                            case TRANSFER, CASE, CUSTOMER -> text;
-                        }));
-    }
-
     private static String required(Call call, String parameter) {
         var text = call.query(parameter);
         var accepted = "1 to " + MAX_QUERY_CHARS + " characters";
@@ -155,10 +131,12 @@ final class LookRoutes {
     private Json.Members group(Surroundings.Group group) {
         return json -> {
             json.writeStringProperty("tie", Choices.label(group.tie()));
-            json.writeNumberProperty("count", group.count());
+            json.writeNumberProperty("count", group.count().value());
+            json.writeBooleanProperty("exact", group.count().isExact());
             Json.objects(json, "items", group.listed(), neighbour -> _ -> {
                 thing(neighbour.thing()).write(json);
-                json.writeNumberProperty("transfers", neighbour.transfers());
+                json.writeNumberProperty("transfers", neighbour.transfers().value());
+                json.writeBooleanProperty("exact", neighbour.transfers().isExact());
                 json.writeBooleanProperty("mule", neighbour.mule());
                 var by = neighbour.by();
                 if (by != null) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
@@ -17,9 +18,11 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.pipeline.sink.UnnamedResolutions;
+import ringwatch.store.Erased;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
 import ringwatch.store.StrayIds;
@@ -51,9 +54,11 @@ final class Archive {
     record TransferAt(long position) implements Question.Query<TransferFile> {}
 
     @WireId(711)
-    record MuleFlagOf(Name account, long position) implements Question.Query<MuleFlag> {}
+    record FlagsOf(Name account, long position) implements Question.Query<Standing.Flags> {}
 
-    record MuleFlag(FlagState state, long lastClearing) {}
+    /** On its case's shard. */
+    @WireId(720)
+    record AlertOf(String caseId, long number) implements Question.Query<Alert> {}
 
     /** The later of an account's two flags. */
     @WireId(717)
@@ -71,12 +76,12 @@ final class Archive {
 
     void serve(Answers answers) {
         answers.serve(HistoryOf.class, History.class, (_, ask) -> history(ask.target, ask.subject));
-        answers.serve(
-                MuleFlagOf.class,
-                MuleFlag.class,
-                (_, ask) -> new MuleFlag(
-                        reference.account(ask.account, Span.at(ask.position)).mule(),
-                        reference.lastClearing(ask.account, ask.position)));
+        answers.serve(FlagsOf.class, Standing.Flags.class, (_, ask) -> {
+            var account = reference.account(ask.account, Span.at(ask.position));
+            return new Standing.Flags(
+                    ask.account, account.mule(), account.exempt(), reference.lastClearing(ask.account, ask.position));
+        });
+        answers.serve(AlertOf.class, Alert.class, (shard, ask) -> alert(shard, ask.caseId, ask.number));
         answers.serve(LastFlagOf.class, FlagState.class, (_, ask) -> {
             var account = reference.account(ask.account, Span.at(ask.position));
             return account.mule().orNewer(account.exempt());
@@ -102,6 +107,17 @@ final class Archive {
                         .map(MaybeTransfer::file)
                         .filter(Objects::nonNull)
                         .toList()));
+    }
+
+    /** The strong alerts of the transfers, and then the weak ones. */
+    void askAlerts(Reads reads, List<TransferFile> files, Consumer<List<Alert>> then) {
+        reads.<Indexes.Finding, Alert>askAll(
+                files.stream().flatMap(file -> file.strongFindings().stream()).toList(),
+                finding -> AlertSink.shardOf(keys, finding.caseId()),
+                finding -> new AlertOf(finding.caseId(), finding.number()),
+                strong -> then.accept(
+                        Stream.concat(strong.stream(), files.stream().flatMap(file -> file.weakAlerts().stream()))
+                                .toList()));
     }
 
     /** The {@link StrayIds} that have this after their prefix. */
@@ -187,13 +203,19 @@ final class Archive {
         var payment = Transfers.at(facts, shard, position);
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
+        var history = historyOfTransfer(payment.transfer().id(), position);
+        var weak = AlertSink.weakOf(facts, shard, position, Long.MAX_VALUE);
+        var opened = weak.stream()
+                .filter(alert -> history.hasOpened(alert.number()))
+                .map(alert -> new Indexes.Finding(alert.evidence().kind(), OpenedCases.idOf(alert), alert.number()));
         return new TransferFile(
                 new StoredTransfer(position, payment, row == null ? null : RowSink.rowIn(row)),
-                findings(shard, position),
-                historyOfTransfer(payment.transfer().id(), position));
+                Stream.concat(findings(shard, position).stream(), opened).toList(),
+                weak,
+                history);
     }
 
-    /** The alerts of the transfer at a position. */
+    /** The strong alerts of the transfer at a position. */
     List<Indexes.Finding> findings(int shard, long position) {
         var findings = new ArrayList<Indexes.Finding>();
         facts.scan(
@@ -205,32 +227,57 @@ final class Archive {
         return findings;
     }
 
-    Alert alert(int shard, long number) {
+    Alert alert(int shard, String caseId, long number) {
+        if (OpenedCases.isId(caseId)) {
+            return OpenedCases.alertOf(facts.stored(), shard, caseId).orElseThrow(Erased::new);
+        }
         return AlertSink.alertIn(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(number))));
     }
 
-    /** A shard's alerts with numbers above one and through another, for as long as the visitor returns true. */
+    /** The alerts of a shard's cases with numbers above one and through another, in order, for as long as the visitor returns true. */
     void alerts(int shard, long after, long through, Predicate<Alert> visitor) {
-        facts.scanNumbers(
-                shard,
-                Table.ALERTS,
-                FactKey.NONE,
-                after,
-                through,
-                (_, value) -> visitor.test(AlertSink.alertIn(value)));
+        var opened = new OpenedAlerts(shard, after);
+        boolean[] goesOn = {true};
+        facts.scanNumbers(shard, Table.ALERTS, FactKey.NONE, after, through, (key, value) -> {
+            goesOn[0] = opened.visitThrough(FactKey.number(key), visitor) && visitor.test(AlertSink.alertIn(value));
+            return goesOn[0];
+        });
+        if (goesOn[0]) {
+            opened.visitThrough(through, visitor);
+        }
     }
 
-    /** As {@link #alertNumbers}, with those that are forgotten but still stored, since the transfers that they cite may be kept. */
-    List<Long> storedAlertNumbers(int shard, String caseId, long after, long through, int limit) {
-        return alertNumbers(facts.stored(), shard, caseId, after, through, limit);
+    /** A cursor over the weak alerts that have cases on a shard. */
+    private final class OpenedAlerts {
+        private final int shard;
+        private Optional<Alert> next;
+
+        OpenedAlerts(int shard, long after) {
+            this.shard = shard;
+            this.next = OpenedCases.firstAbove(facts, shard, after);
+        }
+
+        /** Returns false if the visitor did. */
+        boolean visitThrough(long number, Predicate<Alert> visitor) {
+            while (next.isPresent() && next.get().number() <= number) {
+                if (!visitor.test(next.get())) {
+                    return false;
+                }
+                next = OpenedCases.firstAbove(facts, shard, next.get().number());
+            }
+            return true;
+        }
     }
 
     /** The first numbers of a case's alerts above one and through another. */
     List<Long> alertNumbers(int shard, String caseId, long after, long through, int limit) {
-        return alertNumbers(facts, shard, caseId, after, through, limit);
-    }
-
-    private static List<Long> alertNumbers(Facts facts, int shard, String caseId, long after, long through, int limit) {
+        if (OpenedCases.isId(caseId)) {
+            return OpenedCases.alertOf(facts, shard, caseId)
+                    .map(Alert::number)
+                    .filter(number -> number > after && number <= through)
+                    .stream()
+                    .toList();
+        }
         var numbers = new ArrayList<Long>();
         facts.scanNumbers(
                 shard,

@@ -21,6 +21,7 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
@@ -83,10 +84,10 @@ public final class CaseQueue {
     }
 
     private Row row(int shard, RowOf ask) {
-        var alert = archive.alert(shard, ask.number);
+        var alert = archive.alert(shard, ask.caseId, ask.number);
         if (ask.orLarger) {
             for (long number : archive.alertNumbers(shard, ask.caseId, ask.number, ask.through, CaseState.MAX_COUNT)) {
-                var later = archive.alert(shard, number);
+                var later = archive.alert(shard, ask.caseId, number);
                 alert = later.amountMinor() > alert.amountMinor() ? later : alert;
             }
         }
@@ -159,18 +160,29 @@ public final class CaseQueue {
             });
         }
 
+        /** Weak alerts leave gaps of any length, so a stretch grows while it has few and shrinks if it has too many. */
         private void newest() {
             long stretch = (long) STRETCH_PER_SHARD * archive.keys.shards();
             long end = Math.min(scan.through, Indexes.falling(scan.from.major()));
             // Moving on to a stretch is a step too, so a shard with few alerts is not searched without end.
-            for (; end > 0 && boundedScan.step(Rank.of(Indexes.falling(end)), Optional::empty); end -= stretch) {
+            while (end > 0 && boundedScan.step(Rank.of(Indexes.falling(end)), Optional::empty)) {
                 var alerts = new ArrayList<Alert>();
-                archive.alerts(shard, Math.max(0, end - stretch), end, alerts::add);
+                archive.alerts(
+                        shard,
+                        Math.max(0, end - stretch),
+                        end,
+                        alert -> alerts.add(alert) && alerts.size() < ListMerge.MAX_STEPS);
+                if (alerts.size() == ListMerge.MAX_STEPS) {
+                    stretch /= 4;
+                    continue;
+                }
                 for (var alert : alerts.reversed()) {
                     if (!step(Rank.of(Indexes.falling(alert.number())), alert)) {
                         return;
                     }
                 }
+                end -= stretch;
+                stretch *= alerts.size() < STRETCH_PER_SHARD ? 2 : 1;
             }
         }
 
@@ -186,13 +198,21 @@ public final class CaseQueue {
             boolean passes = alert.amountMinor() >= scan.filter.minAmountMinor
                     && scan.filter.reasons.contains(alert.evidence().kind());
             return boundedScan.step(
-                    rank, () -> passes ? ifOpen(rank, alert.caseId(), alert.number()) : Optional.empty());
+                    rank,
+                    () -> passes
+                            ? ifOpen(
+                                    rank,
+                                    alert.evidence().weak() ? OpenedCases.idOf(alert) : alert.caseId(),
+                                    alert.number())
+                            : Optional.empty());
         }
 
         private Optional<Hit> ifOpen(Rank rank, String caseId, long number) {
             long passed = passedThrough.computeIfAbsent(
                     caseId, _ -> closedThrough(caseId, archive.history(Action.Target.CASE, Name.of(caseId))));
-            if (number <= passed || number > scan.through) {
+            boolean isUnopened = OpenedCases.isId(caseId)
+                    && OpenedCases.alertOf(archive.facts, shard, caseId).isEmpty();
+            if (number <= passed || number > scan.through || isUnopened) {
                 return Optional.empty();
             }
             passedThrough.put(caseId, Long.MAX_VALUE);

@@ -27,9 +27,9 @@ public record CaseState(String id, History history, long closedThrough, int aler
                 after -> !archive.alertNumbers(shard, id, after, through, 1).isEmpty());
     }
 
-    /** Nothing if it is open. Confirmed fraud stays so, whatever is said of later alerts. */
+    /** Nothing if it is open. */
     public Optional<Action.Verb> outcome() {
-        return lastClosing().map(verb -> history.confirmation().isPresent() ? Action.Verb.CONFIRM : verb);
+        return history.outcome().filter(_ -> openAlerts == 0);
     }
 
     /** What was said of its last alerts, or nothing if it is open. */

@@ -55,7 +55,7 @@ public final class Casework {
     public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
             List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return afterChecks(checked -> (moment, reads, done) -> readers.timeouts.list(
-                reads, checks, checked.atMost(checkedThrough), moment.lastPosition(), limit, found(done)));
+                reads, checks, checked.atMost(checkedThrough), ReadMark.of(moment), limit, found(done)));
     }
 
     /** Of those of the transfers that exist. */
@@ -65,7 +65,7 @@ public final class Casework {
             if (moment.rowsAwaitNotice() && files.stream().anyMatch(TransferFile::lacksRow)) {
                 done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));
             } else {
-                readers.standings.read(reads, files, checked, moment.lastPosition(), found(done));
+                readers.standings.read(reads, files, checked, ReadMark.of(moment), found(done));
             }
         }));
     }
@@ -97,10 +97,29 @@ public final class Casework {
     public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
         return inquiries.ofShards((moment, reads, done) -> CaseFile.read(
                 readers.archive,
+                readers.exhibits,
                 reads,
                 new CaseFile.PageOf(id, after, moment.alerts(), limit),
                 moment.lastPosition(),
                 file -> done.accept(Read.of(file))));
+    }
+
+    /** Strong and weak. */
+    public CompletableFuture<Read<List<CaseFile.Exhibit>>> alertsOfTransfer(Name id) {
+        return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(reads, List.of(id), files -> {
+            if (files.isEmpty()) {
+                done.accept(new Read.Missing<>());
+            } else {
+                readers.archive.askAlerts(reads, files, alerts -> readers.exhibits.read(reads, alerts, found(done)));
+            }
+        }));
+    }
+
+    public CompletableFuture<Read<AccountAlerts.Page>> alertsOfAccount(Name account) {
+        return next(
+                around(new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account), null),
+                around -> (moment, reads, done) ->
+                        readers.accountAlerts.find(reads, around, moment.alerts(), found(done)));
     }
 
     public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {

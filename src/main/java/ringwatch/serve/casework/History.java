@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 
 /** The actions on one subject in the order of their positions, and what they add up to. */
@@ -15,9 +17,19 @@ public record History(List<Entry> entries) {
     private static final long RESEND_MICROS = 60_000_000;
 
     /** A saved action. One that lost a race with a colleague's stays on record, and has no effect. */
-    public record Entry(long position, Action action, boolean counts) {}
+    public record Entry(long position, Action action, boolean counts) {
+        /** For telling someone that this stands in her way. */
+        public String asCause() {
+            return "%s chose %s at %s (position %d)"
+                    .formatted(action.by(), action.verb().label(), Times.format(action.atMicros()), position);
+        }
+    }
 
+    /** Of two that open the same case at once, the second is left out, as it would have been answered with the first. */
     History with(long position, Action action) {
+        if (action.verb() == Action.Verb.OPEN_CASE && hasOpened(action.alertsThrough())) {
+            return this;
+        }
         var longer = new ArrayList<>(entries);
         longer.add(new Entry(position, action, clashOf(action).isEmpty()));
         return new History(longer);
@@ -25,10 +37,10 @@ public record History(List<Entry> entries) {
 
     /**
      * The action that stands in the way of a new one. A transfer is resolved once and for all. A case is changed only by
-     * someone who has seen what colleagues did to it. Notes and flags get in nobody's way.
+     * someone who has seen what colleagues did to it. Notes, flags and new cases get in nobody's way.
      */
     public Optional<Entry> clashOf(Action next) {
-        if (next.verb() == Action.Verb.NOTE) {
+        if (next.verb() == Action.Verb.NOTE || next.verb() == Action.Verb.OPEN_CASE) {
             return Optional.empty();
         }
         return switch (next.target()) {
@@ -42,6 +54,25 @@ public record History(List<Entry> entries) {
     public Optional<Entry> changeByColleague(String author, long seen) {
         return last(action -> action.verb() != Action.Verb.NOTE && !action.by().equals(author))
                 .filter(entry -> entry.position > seen);
+    }
+
+    Optional<Entry> noteByColleague(String author, long seen) {
+        return last(action -> action.verb() == Action.Verb.NOTE && !action.by().equals(author))
+                .filter(entry -> entry.position > seen);
+    }
+
+    Optional<Entry> resolutionByColleague(String author, long seen) {
+        return resolution()
+                .filter(entry -> entry.position > seen && !entry.action.by().equals(author));
+    }
+
+    /** The last thing but a note that was done, and the last note. */
+    List<Entry> latest() {
+        return Stream.of(
+                        last(action -> action.verb() != Action.Verb.NOTE),
+                        last(action -> action.verb() == Action.Verb.NOTE))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /**
@@ -104,6 +135,12 @@ public record History(List<Entry> entries) {
         return last(action -> action.verb().resolvesTransfer());
     }
 
+    /** Whether a case was opened from a transfer's weak alert with this number. */
+    boolean hasOpened(long alert) {
+        return last(action -> action.verb() == Action.Verb.OPEN_CASE && action.alertsThrough() == alert)
+                .isPresent();
+    }
+
     /** Who has taken a case, and has neither closed it nor put it back. */
     public Optional<String> owner() {
         return last(action -> action.verb() != Action.Verb.NOTE)
@@ -116,6 +153,18 @@ public record History(List<Entry> entries) {
         return last(action -> action.verb().closesCase() || action.verb() == Action.Verb.REOPEN)
                 .map(Entry::action)
                 .filter(action -> action.verb().closesCase());
+    }
+
+    /** What a case is once no alert is open. Confirmed fraud stays so, whatever is said of later alerts. */
+    Optional<Action.Verb> outcome() {
+        return closing().map(last -> confirmation().isPresent() ? Action.Verb.CONFIRM : last.verb());
+    }
+
+    /** The position of a case's last reopening, or 0. */
+    long reopenedAt() {
+        return last(action -> action.verb() == Action.Verb.REOPEN)
+                .map(Entry::position)
+                .orElse(0L);
     }
 
     /** The closings that stand, oldest first. Each reopening undoes the last, however often that was repeated. */

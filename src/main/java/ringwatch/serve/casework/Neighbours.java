@@ -16,6 +16,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.serve.casework.Surroundings.Count;
 import ringwatch.serve.casework.Surroundings.Group;
 import ringwatch.serve.casework.Surroundings.Kind;
 import ringwatch.serve.casework.Surroundings.Neighbour;
@@ -51,12 +52,15 @@ final class Neighbours {
     }
 
     /** The latest of the refs that were read, by their transfers' times, and the oldest of them first. */
-    record Refs(long count, List<Long> refs) {}
+    record Refs(Count count, List<Long> refs) {}
 
     @WireId(708)
     record GlanceAt(Name account, long position, long announcedThrough) implements Question.Query<Glance> {}
 
-    record Glance(long transfers, boolean mule, @Nullable Name customer) {}
+    record Glance(Count transfers, boolean mule) {}
+
+    @WireId(723)
+    record BelongsTo(Name account, Name customer, long position) implements Question.Query<Boolean> {}
 
     @WireId(709)
     record NamesOf(Tie tie, Name owner, @Nullable Name from, long position) implements Question.Query<Names> {}
@@ -66,16 +70,24 @@ final class Neighbours {
     private final Edges edges;
     private final ReferenceData reference;
     private final AccountLookup accounts;
+    private final SelfTransfers selfTransfers;
 
     Neighbours(Archive archive, Edges edges) {
         this.archive = archive;
         this.keys = archive.keys;
         this.edges = edges;
+        this.selfTransfers = new SelfTransfers(archive);
         this.reference = archive.reference;
         this.accounts = new AccountLookup(keys, edges, archive.facts);
     }
 
     void serve(Answers answers) {
+        selfTransfers.serve(answers);
+        answers.serve(
+                BelongsTo.class,
+                Boolean.class,
+                (_, ask) -> ask.customer.equals(
+                        reference.account(ask.account, Span.at(ask.position)).customer()));
         answers.serve(RefsOf.class, Refs.class, (_, ask) -> refs(ask));
         answers.serve(GlanceAt.class, Glance.class, (_, ask) -> glance(ask));
         answers.serve(NamesOf.class, Names.class, (_, ask) -> switch (ask.tie) {
@@ -112,27 +124,24 @@ final class Neighbours {
             return ++count[0] < MAX_EDGES;
         });
         return new Refs(
-                whole ? count[0] : edges.degree(key, ask.direction),
+                new Count(count[0], whole),
                 latest.stream().sorted(Timed.OLDEST_FIRST).map(Timed::ref).toList());
     }
 
     private Glance glance(GlanceAt ask) {
         long key = keys.key(ask.account);
         var state = reference.account(ask.account, Span.at(ask.position));
-        long transfers =
-                count(key, Direction.OUT, ask.announcedThrough) + count(key, Direction.IN, ask.announcedThrough);
-        return new Glance(transfers, state.mule().set(), state.customer());
+        var transfers = count(key, Direction.OUT, ask.announcedThrough)
+                .plus(count(key, Direction.IN, ask.announcedThrough))
+                .plus(selfTransfers.latest(ask.account, ask.announcedThrough).count());
+        return new Glance(transfers, state.mule().set());
     }
 
-    /** A degree includes what is forgotten but not yet erased, so it stands only for a list that is too long to read. */
-    private long count(long key, Direction direction, long position) {
-        long degree = edges.degree(key, direction);
-        if (degree > MAX_COUNTED_EDGES) {
-            return degree;
-        }
+    /** The store's degree would include resends, and what is forgotten but not yet erased. */
+    private Count count(long key, Direction direction, long position) {
         long[] count = {0};
-        edges.scan(key, direction, position, (_, _, _, _) -> ++count[0] < degree);
-        return count[0];
+        boolean whole = edges.scan(key, direction, position, (_, _, _, _) -> ++count[0] < MAX_COUNTED_EDGES);
+        return new Count(count[0], whole);
     }
 
     /** One look, from the query loop. */
@@ -163,45 +172,64 @@ final class Neighbours {
                                     in -> payments(
                                             Direction.OUT,
                                             via,
-                                            out -> done.accept(new Surroundings(
-                                                    new Thing(Kind.ACCOUNT, centre),
-                                                    view,
-                                                    changes.history(),
-                                                    changes.seen(),
-                                                    List.of(customerOf(view), in, out)))))));
+                                            out -> toItself(
+                                                    via,
+                                                    itself -> done.accept(new Surroundings(
+                                                            new Thing(Kind.ACCOUNT, centre),
+                                                            view,
+                                                            changes.history(),
+                                                            changes.seen(),
+                                                            List.of(customerOf(view), in, out, itself))))))));
         }
 
         /** Only an account's own row tells whether it is still the customer's. */
         void ownAccounts(Consumer<Group> then) {
-            names(Tie.ACCOUNTS, Kind.ACCOUNT, ever -> {
-                var names =
-                        ever.listed().stream().map(one -> one.thing().name()).toList();
-                glanceAt(names, glances -> {
-                    var own = IntStream.range(0, names.size())
-                            .filter(i -> centre.equals(glances.get(i).customer))
-                            .mapToObj(i -> account(names.get(i), glances.get(i), null))
-                            .toList();
-                    then.accept(new Group(Tie.ACCOUNTS, ever.count() - names.size() + own.size(), own));
-                });
-            });
+            collect(
+                    Tie.ACCOUNTS,
+                    ever -> reads.<Name, Boolean>askAll(
+                            ever.items(),
+                            keys::shard,
+                            name -> new BelongsTo(name, centre, moment.lastPosition()),
+                            belongs -> {
+                                var own = IntStream.range(0, belongs.size())
+                                        .filter(belongs::get)
+                                        .mapToObj(ever.items()::get)
+                                        .toList();
+                                var listed = own.stream()
+                                        .limit(Surroundings.MAX_LISTED)
+                                        .toList();
+                                glanceAt(
+                                        listed,
+                                        glances -> then.accept(new Group(
+                                                Tie.ACCOUNTS,
+                                                new Count(own.size(), ever.complete()),
+                                                IntStream.range(0, listed.size())
+                                                        .mapToObj(i -> account(listed.get(i), glances.get(i), null))
+                                                        .toList())));
+                            }));
         }
 
         void names(Tie tie, Kind kind, Consumer<Group> then) {
-            var names = new ArrayList<Name>();
-            collect(new NamesOf(tie, centre, null, moment.lastPosition()), MAX_PAGES, names, () -> {
-                var listed = names.subList(0, Math.min(names.size(), Surroundings.MAX_LISTED));
-                then.accept(new Group(
-                        tie,
-                        names.size(),
-                        listed.stream().map(name -> plain(kind, name)).toList()));
-            });
+            collect(
+                    tie,
+                    names -> then.accept(new Group(
+                            tie,
+                            new Count(names.items().size(), names.complete()),
+                            names.items().stream()
+                                    .limit(Surroundings.MAX_LISTED)
+                                    .map(name -> plain(kind, name))
+                                    .toList())));
         }
 
-        private void collect(NamesOf ask, int pagesLeft, List<Name> names, Runnable then) {
+        private void collect(Tie tie, Consumer<Listing<Name>> then) {
+            collect(new NamesOf(tie, centre, null, moment.lastPosition()), MAX_PAGES, new ArrayList<>(), then);
+        }
+
+        private void collect(NamesOf ask, int pagesLeft, List<Name> names, Consumer<Listing<Name>> then) {
             reads.ask(keys.shard(centre), ask, page -> {
                 names.addAll(page.names());
                 if (page.next() == null || pagesLeft == 1) {
-                    then.run();
+                    then.accept(new Listing<>(names, page.next() == null));
                 } else {
                     collect(new NamesOf(ask.tie, centre, page.next(), ask.position), pagesLeft - 1, names, then);
                 }
@@ -211,11 +239,12 @@ final class Neighbours {
         private void payments(Direction direction, List<TransferFile> via, Consumer<Group> then) {
             var tie = direction == Direction.OUT ? Tie.PAID : Tie.PAID_BY;
             reads.ask(keys.shard(centre), new RefsOf(centre, direction, moment.announcedThrough()), list -> {
-                boolean isHub = list.count > list.refs.size();
+                boolean isHub = list.count.value() > list.refs.size();
                 reads.<Long, TransferFile>askAll(
                         list.refs, Ref::idShard, ref -> new Archive.TransferAt(Ref.position(ref)), latest -> {
                             var missed = via.stream()
                                     .filter(came -> isHub
+                                            && came.transfer().isLeg()
                                             && latest.stream()
                                                     .noneMatch(file -> file.stored()
                                                                     .position()
@@ -223,9 +252,22 @@ final class Neighbours {
                             farEnds(
                                     Stream.concat(missed, latest.stream()).toList(),
                                     direction,
-                                    ends -> then.accept(new Group(tie, isHub ? list.count : ends.size(), ends)));
+                                    ends -> then.accept(
+                                            new Group(tie, isHub ? list.count : Count.of(ends.size()), ends)));
                         });
             });
+        }
+
+        private void toItself(List<TransferFile> via, Consumer<Group> then) {
+            selfTransfers.find(
+                    reads,
+                    centre,
+                    moment.announcedThrough(),
+                    via,
+                    found -> farEnds(
+                            found.files(),
+                            Direction.OUT,
+                            ends -> then.accept(new Group(Tie.PAID_ITSELF, found.count(), ends))));
         }
 
         /** Edges are found by key, so their transfers confirm that they are this account's. */
@@ -242,11 +284,14 @@ final class Neighbours {
         }
 
         private void glanceAt(List<Name> names, Consumer<List<Glance>> then) {
-            reads.askAll(
-                    names,
+            var distinct = names.stream().distinct().toList();
+            reads.<Name, Glance>askAll(
+                    distinct,
                     keys::shard,
                     name -> new GlanceAt(name, moment.lastPosition(), moment.announcedThrough()),
-                    then);
+                    glances -> then.accept(names.stream()
+                            .map(name -> glances.get(distinct.indexOf(name)))
+                            .toList()));
         }
     }
 
@@ -260,7 +305,7 @@ final class Neighbours {
         var customer = Optional.ofNullable(view.row()).map(Event.Account::customer).stream()
                 .map(name -> plain(Kind.CUSTOMER, name))
                 .toList();
-        return new Group(Tie.CUSTOMER, customer.size(), customer);
+        return new Group(Tie.CUSTOMER, Count.of(customer.size()), customer);
     }
 
     private static Neighbour account(Name name, Glance glance, @Nullable TransferFile by) {
@@ -268,6 +313,6 @@ final class Neighbours {
     }
 
     private static Neighbour plain(Kind kind, Name name) {
-        return new Neighbour(new Thing(kind, name), 0, false, null);
+        return new Neighbour(new Thing(kind, name), Count.of(0), false, null);
     }
 }

@@ -14,26 +14,35 @@ public final class Readers {
     final TimeoutQueue timeouts;
     final Resolutions resolutions;
     final Neighbours neighbours;
+    final Exhibits exhibits;
+    final AccountAlerts accountAlerts;
 
-    private final ConfirmedLegs confirmedLegs;
+    private final CitingCases citingCases;
+    private final Gradings gradings;
 
     public Readers(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
         archive = new Archive(keys, facts);
         cases = new CaseQueue(archive);
-        confirmedLegs = new ConfirmedLegs(archive, holdings);
-        standings = new Standings(archive, confirmedLegs);
+        citingCases = new CitingCases(archive);
+        standings = new Standings(archive, citingCases);
         timeouts = new TimeoutQueue(archive, standings, holdings);
-        resolutions = new Resolutions(archive);
+        resolutions = new Resolutions(archive, citingCases);
         neighbours = new Neighbours(archive, edges);
+        gradings = new Gradings(archive, edges);
+        exhibits = new Exhibits(archive, gradings);
+        accountAlerts = new AccountAlerts(archive, exhibits);
     }
 
     public void serve(Answers answers) {
         archive.serve(answers);
         cases.serve(answers);
-        confirmedLegs.serve(answers);
+        citingCases.serve(answers);
         timeouts.serve(answers);
         resolutions.serve(answers);
         neighbours.serve(answers);
+        gradings.serve(answers);
+        accountAlerts.serve(answers);
+        CaseStatus.serve(archive, answers);
         CaseFile.serve(archive, answers);
         TrailCountries.serve(archive, answers);
         DecidedTransfers.serve(archive, answers);

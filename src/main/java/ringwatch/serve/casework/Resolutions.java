@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.serve.query.Results;
 import ringwatch.store.FactKey;
@@ -23,7 +25,12 @@ final class Resolutions {
     @WireId(716)
     record ScanCase(String caseId, String asker, long through, Rank from) implements Question.Query<Hits> {}
 
-    record Hit(History.Entry entry) implements ListMerge.Item {
+    /** @param hasAlertInCase its transfer has, in the case that was asked about */
+    record Hit(History.Entry entry, boolean hasAlertInCase) implements ListMerge.Item {
+        Citations.Cited transfer() {
+            return new Citations.Cited(entry.action().subject(), entry.action().transferPosition());
+        }
+
         @Override
         public Rank rank() {
             return Rank.of(entry.position());
@@ -33,20 +40,23 @@ final class Resolutions {
     record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
 
     private final Archive archive;
+    private final CitingCases citingCases;
 
-    Resolutions(Archive archive) {
+    Resolutions(Archive archive, CitingCases citingCases) {
+        this.citingCases = citingCases;
         this.archive = archive;
     }
 
     void serve(Answers answers) {
-        answers.serve(Scan.class, Hits.class, (shard, ask) -> scan(shard, ask, _ -> true));
+        answers.serve(Scan.class, Hits.class, (shard, ask) -> scan(shard, ask, _ -> true, _ -> false));
         answers.serve(
                 ScanCase.class,
                 Hits.class,
                 (shard, ask) -> scan(
                         shard,
-                        new Scan("", ask.through, ask.from, 1),
-                        action -> !action.by().equals(ask.asker) && isInCase(shard, action, ask.caseId)));
+                        new Scan("", ask.through, ask.from, ListMerge.MAX_STEPS),
+                        action -> !action.by().equals(ask.asker),
+                        action -> hasAlertInCase(shard, action, ask.caseId)));
     }
 
     void page(
@@ -69,9 +79,17 @@ final class Resolutions {
     /** Costs what has been resolved since, however large the case is. */
     void byColleague(
             Reads reads, String caseId, String asker, long after, long through, Consumer<Listing<History.Entry>> done) {
+        ListMerge.Sieve<Hit> inCase = (hits, then) -> citingCases.citedIn(
+                reads, caseId, hits.stream().map(Hit::transfer).toList(), found -> {
+                    var cited = Set.copyOf(found);
+                    then.accept(hits.stream()
+                            .filter(hit -> hit.hasAlertInCase || cited.contains(hit.transfer()))
+                            .toList());
+                });
         new ListMerge<Hit, Hits>(
                         reads,
                         1,
+                        inCase,
                         hits -> done.accept(new Listing<>(
                                 hits.items().stream().map(Hit::entry).toList(), hits.gaveUpAt() == null)))
                 .gather(
@@ -79,12 +97,12 @@ final class Resolutions {
                         Rank.of(after + 1));
     }
 
-    private boolean isInCase(int shard, Action resolution, String caseId) {
+    private boolean hasAlertInCase(int shard, Action resolution, String caseId) {
         return archive.findings(shard, resolution.transferPosition()).stream()
                 .anyMatch(finding -> finding.caseId().equals(caseId));
     }
 
-    private Hits scan(int shard, Scan scan, Predicate<Action> wanted) {
+    private Hits scan(int shard, Scan scan, Predicate<Action> wanted, Predicate<Action> hasAlertInCase) {
         var boundedScan = new BoundedScan<Hit>(scan.wanted);
         var prefix = new Indexes.Worklist.Resolved(scan.bank).prefix();
         archive.facts.scanNumbers(shard, Table.WORKLISTS, prefix, scan.from.major() - 1, scan.through, (key, value) -> {
@@ -93,7 +111,7 @@ final class Resolutions {
                     Rank.of(position),
                     () -> archive.resolutionAt(new Name(value), position)
                             .filter(entry -> wanted.test(entry.action()))
-                            .map(Hit::new));
+                            .map(entry -> new Hit(entry, hasAlertInCase.test(entry.action()))));
         });
         return new Hits(boundedScan.items(), boundedScan.next());
     }

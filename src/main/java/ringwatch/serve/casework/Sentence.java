@@ -15,7 +15,7 @@ public final class Sentence {
         var evidence = exhibit.alert().evidence();
         var legs = exhibit.legs().stream().map(TransferFile::transfer).toList();
         var paid = money(exhibit.subject().transfer(), currency);
-        if (legs.size() < evidence.transfers().size()) {
+        if (!exhibit.isWhole()) {
             return "%s was sent. Transfers that the alert cites have outlived the retention.".formatted(paid);
         }
         return switch (evidence.kind()) {
@@ -46,16 +46,23 @@ public final class Sentence {
         };
     }
 
-    /** Whole amounts have no decimals. */
     private static String money(Transfer transfer, Currency currency) {
-        var amount = BigDecimal.valueOf(transfer.amountMinor(), currency.getDefaultFractionDigits());
+        return money(transfer.amountMinor(), currency);
+    }
+
+    /** Whole amounts have no decimals. */
+    static String money(long amountMinor, Currency currency) {
+        var amount = BigDecimal.valueOf(amountMinor, currency.getDefaultFractionDigits());
         int decimals = amount.stripTrailingZeros().scale() > 0 ? amount.scale() : 0;
         return String.format(Locale.ROOT, "%,." + decimals + "f %s", amount, currency);
     }
 
-    /** In the largest unit of which there are at least two. */
     private static String span(List<Transfer> legs) {
-        long micros = legs.getLast().timeMicros() - legs.getFirst().timeMicros();
+        return span(legs.getLast().timeMicros() - legs.getFirst().timeMicros());
+    }
+
+    /** In the largest unit of which there are at least two. */
+    static String span(long micros) {
         for (var unit : List.of(TimeUnit.DAYS, TimeUnit.HOURS, TimeUnit.MINUTES, TimeUnit.SECONDS)) {
             if (micros >= unit.toMicros(2)) {
                 return Math.round((double) micros / unit.toMicros(1)) + " "
@@ -65,7 +72,7 @@ public final class Sentence {
         return "under 2 seconds";
     }
 
-    private static String count(int number, String noun) {
+    static String count(int number, String noun) {
         return number + " " + noun + (number == 1 ? "" : "s");
     }
 }

@@ -1,123 +1,192 @@
 package ringwatch.serve.casework;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.Citations.Citation;
+import ringwatch.pipeline.sink.Citations.Cited;
+import ringwatch.pipeline.sink.Indexes.Finding;
+import ringwatch.serve.casework.Standing.Flags;
 import ringwatch.serve.casework.Standing.Ground;
+import ringwatch.serve.casework.Standing.InCase;
 import ringwatch.serve.casework.Standing.Objection;
 
 /** Gathers the {@link Standing} of transfers. This alone knows what speaks against paying one. Owned by the query loop. */
 final class Standings {
     private final Archive archive;
-    private final ConfirmedLegs confirmedLegs;
+    private final CitingCases citingCases;
 
-    Standings(Archive archive, ConfirmedLegs confirmedLegs) {
+    Standings(Archive archive, CitingCases citingCases) {
         this.archive = archive;
-        this.confirmedLegs = confirmedLegs;
+        this.citingCases = citingCases;
     }
 
     /** The files were read after {@code checked} was. */
-    void read(Reads reads, List<TransferFile> files, Checked checked, long readAt, Consumer<List<Standing>> done) {
-        var waiting = files.stream().filter(TransferFile::isWaiting).toList();
-        var cases = files.stream().flatMap(file -> file.findings().stream()).map(finding -> Name.of(finding.caseId()));
-        var accounts = waiting.stream()
-                .flatMap(file ->
-                        Stream.of(file.transfer().payer(), file.transfer().payee()));
-        askEach(
-                reads,
-                cases,
-                id -> new Archive.HistoryOf(Action.Target.CASE, id),
-                histories -> askEach(
-                        reads,
-                        accounts,
-                        account -> new Archive.MuleFlagOf(account, readAt),
-                        flags -> confirmedLegs.find(
-                                reads,
-                                waiting,
-                                readAt,
-                                citations -> done.accept(files.stream()
-                                        .map(new Findings(histories, flags, citations, checked, readAt)::standingOf)
-                                        .toList()))));
+    void read(Reads reads, List<TransferFile> files, Checked checked, ReadMark mark, Consumer<List<Standing>> done) {
+        var reading = new Reading(reads, files, checked, mark);
+        reading.readCases(() -> reading.readFlags(
+                () -> done.accept(files.stream().map(reading::standingOf).toList())));
     }
 
-    private <A> void askEach(
-            Reads reads, Stream<Name> all, Function<Name, Question<A>> question, Consumer<Map<Name, A>> then) {
-        var names = all.distinct().toList();
-        reads.askAll(names, archive.keys::shard, question, answers -> {
-            var byName = new HashMap<Name, A>();
-            IntStream.range(0, names.size()).forEach(i -> byName.put(names.get(i), answers.get(i)));
-            then.accept(byName);
-        });
-    }
+    /** What the shards have said so far about some transfers. */
+    private final class Reading {
+        private final Reads reads;
+        private final List<TransferFile> files;
+        private final Checked checked;
+        private final ReadMark mark;
+        private final Map<Cited, List<Citation>> citations = new HashMap<>();
+        private final Set<Cited> crowded = new HashSet<>();
+        private final Map<String, CaseStatus> cases = new HashMap<>();
+        private final Map<Finding, Alert> alerts = new HashMap<>();
+        private final Map<Name, Flags> flags = new HashMap<>();
 
-    private record Findings(
-            Map<Name, History> histories,
-            Map<Name, Archive.MuleFlag> muleFlags,
-            Map<Long, ConfirmedLegs.Citation> citations,
-            Checked checked,
-            long readAt) {
-        Standing standingOf(TransferFile file) {
-            var cases = file.findings().stream()
-                    .map(finding -> Objects.requireNonNull(histories.get(Name.of(finding.caseId()))))
-                    .toList();
-            var objections = new ArrayList<Objection>();
-            if (file.isWaiting()) {
-                addFraud(file, cases, objections);
-                addFlags(file, objections);
-                if (checked.mayGainAlerts(file)) {
-                    objections.add(
-                            new Objection(Ground.STILL_CHECKING, file.position(), "its check has not ended yet"));
-                }
-            }
-            return new Standing(file, cases, objections, readAt);
+        Reading(Reads reads, List<TransferFile> files, Checked checked, ReadMark mark) {
+            this.reads = reads;
+            this.files = files;
+            this.checked = checked;
+            this.mark = mark;
         }
 
-        private void addFraud(TransferFile file, List<History> cases, List<Objection> objections) {
-            for (int i = 0; i < cases.size(); i++) {
-                var finding = file.findings().get(i);
-                cases.get(i)
-                        .confirmation()
-                        .filter(entry -> finding.number() <= entry.action().alertsThrough())
-                        .ifPresent(entry -> objections.add(new Objection(
-                                Ground.CONFIRMED_FRAUD,
-                                entry.position(),
-                                entry.action().by() + " confirmed fraud in case " + finding.caseId())));
+        void readCases(Runnable then) {
+            citingCases.find(reads, files.stream().map(TransferFile::asCited).toList(), mark.alerts(), found -> {
+                crowded.addAll(found.crowded());
+                found.citations()
+                        .forEach(citation -> citations
+                                .computeIfAbsent(citation.transfer(), _ -> new ArrayList<>())
+                                .add(citation));
+                var ids = Stream.concat(
+                        files.stream().flatMap(file -> file.findings().stream()).map(Finding::caseId),
+                        found.citations().stream().map(Citation::caseId));
+                askEach(ids, Name::of, id -> new CaseStatus.Of(id, mark.alerts()), cases, then);
+            });
+        }
+
+        void readFlags(Runnable then) {
+            var waiting = files.stream().filter(TransferFile::isWaiting).toList();
+            askEach(
+                    waiting.stream().flatMap(file -> file.strongFindings().stream()),
+                    finding -> Name.of(finding.caseId()),
+                    finding -> new Archive.AlertOf(finding.caseId(), finding.number()),
+                    alerts,
+                    () -> askEach(
+                            waiting.stream().flatMap(this::accountsOf),
+                            account -> account,
+                            account -> new Archive.FlagsOf(account, mark.position()),
+                            flags,
+                            then));
+        }
+
+        /** Asks about each item on the shard of a name. */
+        private <T, A> void askEach(
+                Stream<T> all,
+                Function<T, Name> home,
+                Function<T, Question<A>> question,
+                Map<T, A> into,
+                Runnable then) {
+            var items = all.distinct().toList();
+            reads.askAll(items, item -> archive.keys.shard(home.apply(item)), question, answers -> {
+                IntStream.range(0, items.size()).forEach(i -> into.put(items.get(i), answers.get(i)));
+                then.run();
+            });
+        }
+
+        Standing standingOf(TransferFile file) {
+            var citing = citationsOf(file);
+            var inCases = Stream.concat(
+                            file.findings().stream()
+                                    .map(own -> new InCase(get(cases, own.caseId()), own.number(), true)),
+                            citing.stream().map(other -> new InCase(get(cases, other.caseId()), other.number(), false)))
+                    .toList();
+            if (!file.isWaiting()) {
+                return new Standing(file, inCases, List.of(), List.of(), mark);
             }
-            var cited = citations.get(file.position());
-            if (cited != null && objections.stream().noneMatch(own -> own.position() == cited.confirmedAt())) {
+            var objections = new ArrayList<Objection>();
+            inCases.forEach(inCase -> addFraud(inCase, objections));
+            citing.forEach(citation -> addOpenCase(citation, objections));
+            if (crowded.contains(file.asCited())) {
+                long latest = citing.getLast().announcedThrough();
+                objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
+            }
+            addFlags(file, objections);
+            if (checked.mayGainAlerts(file)) {
+                objections.add(
+                        new Objection(Ground.STILL_CHECKING, file.position(), "its check has not ended yet", null));
+            }
+            var named = accountsOf(file).distinct().map(account -> get(flags, account));
+            return new Standing(file, inCases, named.toList(), objections, mark);
+        }
+
+        /** By cases other than its own, oldest first. */
+        private List<Citation> citationsOf(TransferFile file) {
+            return citations.getOrDefault(file.asCited(), List.of()).stream()
+                    .filter(citation -> !file.hasAlertIn(citation.caseId())
+                            && !get(cases, citation.caseId()).isGone())
+                    .sorted(Comparator.comparingLong(Citation::number))
+                    .toList();
+        }
+
+        private Stream<Name> accountsOf(TransferFile file) {
+            return Stream.concat(
+                    Stream.of(file.transfer().payer(), file.transfer().payee()),
+                    file.strongFindings().stream()
+                            .flatMap(finding -> get(alerts, finding).evidence().accounts().stream()));
+        }
+
+        /** A transfer's own open case is none: releasing it is how that case is worked. */
+        private void addOpenCase(Citation citation, List<Objection> objections) {
+            var status = get(cases, citation.caseId());
+            if (status.isOpen()
+                    && objections.stream().noneMatch(other -> status.id().equals(other.caseId()))) {
                 objections.add(new Objection(
-                        Ground.CONFIRMED_FRAUD,
-                        cited.confirmedAt(),
-                        cited.by() + " confirmed fraud in case " + cited.caseId() + ", which cites this transfer"));
+                        Ground.OPEN_CASE,
+                        Math.max(status.openSince(), citation.announcedThrough()),
+                        "the open case " + status.id() + " cites this transfer",
+                        status.id()));
             }
         }
 
         private void addFlags(TransferFile file, List<Objection> objections) {
-            var transfer = file.transfer();
-            var payee = Objects.requireNonNull(muleFlags.get(transfer.payee()));
+            var payee = get(flags, file.transfer().payee());
             if (file.isOutdatedBy(payee)) {
-                objections.add(new Objection(
-                        Ground.PAYEE_FLAGGED,
-                        payee.state().since(),
-                        "the payee " + transfer.payee() + " has been flagged as a mule since it was checked"));
+                var text = "the payee " + payee.account() + " has been flagged as a mule since it was checked";
+                objections.add(new Objection(Ground.PAYEE_FLAGGED, payee.mule().since(), text, null));
             }
-            var payer = Objects.requireNonNull(muleFlags.get(transfer.payer())).state();
-            if (payer.set()) {
-                objections.add(new Objection(
-                        Ground.PAYER_FLAGGED,
-                        payer.since(),
-                        "the payer " + transfer.payer() + " is flagged as a mule"));
+            var payer = get(flags, file.transfer().payer());
+            if (payer.mule().set()) {
+                var text = "the payer " + payer.account() + " is flagged as a mule";
+                objections.add(new Objection(Ground.PAYER_FLAGGED, payer.mule().since(), text, null));
             }
         }
+    }
+
+    private static void addFraud(InCase inCase, List<Objection> objections) {
+        var id = inCase.status().id();
+        var how = inCase.isOwn() ? "" : ", which cites this transfer";
+        inCase.status()
+                .history()
+                .confirmation()
+                .filter(entry -> inCase.number() <= entry.action().alertsThrough())
+                .ifPresent(entry -> objections.add(new Objection(
+                        Ground.CONFIRMED_FRAUD,
+                        entry.position(),
+                        entry.action().by() + " confirmed fraud in case " + id + how,
+                        id)));
+    }
+
+    private static <K, V> V get(Map<K, V> answers, K asked) {
+        return Objects.requireNonNull(answers.get(asked));
     }
 }

@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.store.AccountView;
@@ -32,28 +33,48 @@ public record Surroundings(
     public enum Tie {
         PAID,
         PAID_BY,
+        PAID_ITSELF,
         CUSTOMER,
         ACCOUNTS,
         IDENTIFIERS,
         HOLDERS
     }
 
-    /**
-     * The neighbours with one kind of tie: one for each transfer, where the tie is a payment.
-     *
-     * @param count exact if all are listed. A large hub's count of transfers is close, and so are its other counts
-     */
-    public record Group(Tie tie, long count, List<Neighbour> listed) {}
+    /** Counting stops at a bound. Then there are at least so many. */
+    public record Count(long value, boolean isExact) {
+        static Count of(long value) {
+            return new Count(value, true);
+        }
 
-    /** An account comes with about how many transfers it has, so that a hub shows before it is opened. */
+        Count plus(Count other) {
+            return new Count(value + other.value, isExact && other.isExact);
+        }
+    }
+
+    /** The neighbours with one kind of tie: one for each transfer, where the tie is a payment. */
+    public record Group(Tie tie, Count count, List<Neighbour> listed) {}
+
+    /** An account comes with how many transfers it has, so that a hub shows before it is opened. */
     public record Neighbour(
             Thing thing,
-            long transfers,
+            Count transfers,
             boolean mule,
             @Nullable TransferFile by) {}
 
+    List<TransferFile> transfers() {
+        return groups.stream()
+                .flatMap(group -> group.listed.stream())
+                .map(Neighbour::by)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    boolean listsAll() {
+        return groups.stream().allMatch(group -> group.count.value == group.listed.size());
+    }
+
     boolean isEmpty() {
-        return groups.stream().allMatch(group -> group.count == 0)
+        return groups.stream().allMatch(group -> group.count.value == 0)
                 && (account == null || (account.row() == null && account.flags().isEmpty()));
     }
 }

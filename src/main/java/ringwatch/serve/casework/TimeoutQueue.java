@@ -62,7 +62,7 @@ public final class TimeoutQueue {
         answers.serve(Scan.class, Hits.class, this::scan);
     }
 
-    void list(Reads reads, List<LateCheck> checks, Checked checked, long readAt, int limit, Consumer<Page> done) {
+    void list(Reads reads, List<LateCheck> checks, Checked checked, ReadMark mark, int limit, Consumer<Page> done) {
         long checkedThrough = checked.through();
         var onShards = checks.stream()
                 .map(check -> check == LateCheck.FLAGGED ? LateCheck.CLEAN : check)
@@ -71,7 +71,7 @@ public final class TimeoutQueue {
                 checks.contains(LateCheck.CLEAN) == checks.contains(LateCheck.FLAGGED) ? 0 : MIN_PER_FURTHER_QUESTION;
         var rows = new HashMap<Rank, Row>();
         ListMerge.Sieve<Hit> sieve = (hits, then) ->
-                standings.read(reads, hits.stream().map(Hit::file).toList(), checked, readAt, found -> {
+                standings.read(reads, hits.stream().map(Hit::file).toList(), checked, mark, found -> {
                     for (int i = 0; i < hits.size(); i++) {
                         var row = rowOf(found.get(i), checkedThrough);
                         if (checks.contains(row.check)) {
@@ -84,8 +84,8 @@ public final class TimeoutQueue {
                 });
         new ListMerge<Hit, Hits>(reads, limit, sieve, hits -> {
                     var page = hits.items().stream().map(hit -> Objects.requireNonNull(rows.get(hit.rank)));
-                    done.accept(
-                            new Page(new Listing<>(page.toList(), hits.gaveUpAt() == null), readAt, checkedThrough));
+                    done.accept(new Page(
+                            new Listing<>(page.toList(), hits.gaveUpAt() == null), mark.position(), checkedThrough));
                 })
                 .gather(
                         ListMerge.everyShard(

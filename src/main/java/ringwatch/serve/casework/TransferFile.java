@@ -1,15 +1,24 @@
 package ringwatch.serve.casework;
 
 import java.util.List;
+import java.util.Optional;
+import ringwatch.base.model.Alert;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.StoredTransfer;
 
-/** A transfer with its row, the alerts that it raised, and what analysts did about it. */
-public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings, History history) {
+/**
+ * A transfer with its row, the alerts that it raised, and what analysts did about it.
+ *
+ * @param findings its alerts that have a case: the strong ones, and then the weak ones that an analyst has opened one from
+ */
+public record TransferFile(
+        StoredTransfer stored, List<Indexes.Finding> findings, List<Alert> weakAlerts, History history) {
     public Transfer transfer() {
         return stored.payment().transfer();
     }
@@ -18,11 +27,32 @@ public record TransferFile(StoredTransfer stored, List<Indexes.Finding> findings
         return stored.position();
     }
 
+    Citations.Cited asCited() {
+        return new Citations.Cited(transfer().id(), position());
+    }
+
+    public Optional<String> caseOf(Reason kind) {
+        return findings.stream()
+                .filter(finding -> finding.kind() == kind)
+                .map(Indexes.Finding::caseId)
+                .findFirst();
+    }
+
+    public List<Indexes.Finding> strongFindings() {
+        return findings.stream()
+                .filter(finding -> !OpenedCases.isId(finding.caseId()))
+                .toList();
+    }
+
+    boolean hasAlertIn(String caseId) {
+        return findings.stream().anyMatch(finding -> finding.caseId().equals(caseId));
+    }
+
     /** Whether its payee's mule flag came after its check, which therefore did not know of it. A flag that is only repeated is no news. */
-    boolean isOutdatedBy(Archive.MuleFlag payee) {
+    boolean isOutdatedBy(Standing.Flags payee) {
         boolean knewOfIt = payee.lastClearing() < stored.position()
                 && findings.stream().anyMatch(finding -> finding.kind() == Reason.MULE);
-        return payee.state().set() && payee.state().since() > stored.position() && !knewOfIt;
+        return payee.mule().set() && payee.mule().since() > stored.position() && !knewOfIt;
     }
 
     /** The checks of all transfers through the position have ended, and their alerts are stored. */

@@ -11,7 +11,7 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 
 /**
- * Finds, for each of some cases, its first alert whose transfer is neither released nor rejected. It remembers how far
+ * Finds, for each of some cases, its first alert that cites a transfer which waits, its own or an earlier leg. It remembers how far
  * each case is resolved. That stays true, as a resolution is final, and losing it costs only time. Owned by the query loop.
  */
 final class WaitingTransfers {
@@ -85,18 +85,15 @@ final class WaitingTransfers {
                     }));
         }
 
-        /** An id may be forgotten, and even belong to a later transfer by now, so positions decide. */
         private void waitingAmong(List<CaseFile.Page> pages, Consumer<Predicate<Alert>> then) {
-            var ids = pages.stream()
-                    .flatMap(page -> page.alerts().stream())
-                    .map(Alert::transfer)
-                    .toList();
-            archive.askTransfers(reads, ids, files -> {
-                var positions = files.stream()
-                        .filter(file -> file.history().resolution().isEmpty())
-                        .map(file -> file.stored().position())
+            var alerts = pages.stream().flatMap(page -> page.alerts().stream()).toList();
+            Exhibits.withTransfers(archive, reads, alerts, exhibits -> {
+                // A leg that has no row yet may still be stopped.
+                var numbers = exhibits.stream()
+                        .filter(exhibit -> exhibit.transfers().anyMatch(file -> file.isWaiting() || file.lacksRow()))
+                        .map(exhibit -> exhibit.alert().number())
                         .collect(Collectors.toSet());
-                then.accept(alert -> positions.contains(alert.position()));
+                then.accept(alert -> numbers.contains(alert.number()));
             });
         }
     }

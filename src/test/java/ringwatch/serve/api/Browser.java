@@ -66,6 +66,29 @@ final class Browser implements AutoCloseable {
         });
     }
 
+    /** Clicks once more where the pointer is, too late for the browser to call it a double click. */
+    void clickAgain() {
+        new Actions(driver).pause(Duration.ofMillis(700)).click().perform();
+    }
+
+    /** Presses a button, and leaves the pointer there. */
+    void pointAndClick(String words) {
+        until("clicking " + words, () -> {
+            new Actions(driver)
+                    .click(find(By.xpath("//button[normalize-space()='" + words + "']")))
+                    .perform();
+            return true;
+        });
+    }
+
+    /** Of the graph's labels, in pixels. */
+    double labelSize() {
+        return ((Number)
+                        driver.executeScript(
+                                "const graph = document.querySelector('.graph')._cyreg.cy; return graph.nodes()[0].numericStyle('font-size') * graph.zoom()"))
+                .doubleValue();
+    }
+
     /** Presses a button, and answers its question. */
     void act(String words, String why) {
         press(words);
@@ -145,12 +168,13 @@ final class Browser implements AutoCloseable {
 
     void clickInGraph(String label) {
         var graph = find(By.className("graph"));
-        var offset = (List<?>) driver.executeScript("""
-                const graph = arguments[0]._cyreg.cy;
-                const at = graph.nodes().filter(node => node.data('label') === arguments[1]).renderedPosition();
-                return [Math.round(at.x - graph.width() / 2), Math.round(at.y - graph.height() / 2)];""", graph, label);
+        var at = (List<?>) driver.executeScript("""
+                const [box, label] = arguments;
+                const at = box._cyreg.cy.nodes().filter(node => node.data('label') === label).renderedPosition();
+                const corner = box.getBoundingClientRect();
+                return [Math.round(corner.x + at.x), Math.round(corner.y + at.y)];""", graph, label);
         new Actions(driver)
-                .moveToElement(graph, ((Number) offset.get(0)).intValue(), ((Number) offset.get(1)).intValue())
+                .moveToLocation(((Number) at.get(0)).intValue(), ((Number) at.get(1)).intValue())
                 .click()
                 .perform();
     }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -63,7 +65,8 @@ class ConsoleFaultsIT extends ConsoleStory {
         }
         admin.post("/v1/flags", "{'subject':'TM','flag':'mule'}").ok();
         for (int stall = 0; stall < 8 && !hasBothKindsOfTimeout(); stall++) {
-            stallWhileSubmitting(stall);
+            stallWhileSubmitting(stall, tail ->
+                    new String[] {transfer("good" + tail, "TA", "TB", "1"), transfer("bad" + tail, "TC", "TM", "1")});
         }
         var suspect = timeouts("suspect");
         var clean = timeouts("clean");
@@ -119,13 +122,65 @@ class ConsoleFaultsIT extends ConsoleStory {
         browser.sees("which was flagged as a mule");
     }
 
-    /** Pairs of a good and a bad transfer are under way when the log loses its majority for a second. */
-    private static void stallWhileSubmitting(int stall) throws Exception {
+    @Test
+    @Order(4)
+    void theTimedOutLegsOfARingWaitForItsCaseAndAreResolvedWithIt() throws Exception {
+        for (int stall = 0; stall < 8 && ringThatTimedOut().isEmpty(); stall++) {
+            stallWhileSubmitting(stall, tail -> new String[] {
+                transfer("first" + tail, "A" + tail, "B" + tail, "500"),
+                transfer("second" + tail, "B" + tail, "C" + tail, "490"),
+                transfer("third" + tail, "C" + tail, "A" + tail, "480")
+            });
+        }
+        var legs = ringThatTimedOut().orElseThrow();
+        var id = caseOf(legs.getLast());
+        openCase(id);
+        browser.press("Take case");
+        browser.sees("Taken by ana", "A CITED TRANSFER THAT WAITS TOO");
+        picture("ringThatTimedOut");
+
+        browser.press("Timeouts");
+        browser.act("Release all clean", "a stall");
+        browser.sees("Released: ", "In an open case", "Cited by ring-");
+        picture("legsOfAnOpenCase");
+        assertThat(timeouts("flagged")).containsAll(legs.subList(0, 2));
+
+        browser.press(legs.getFirst());
+        browser.sees("the open case " + id + " cites this transfer");
+        picture("legOfAnOpenCase");
+        browser.act("Release", "looks fine");
+        browser.sees("Release anyway");
+        browser.press("Cancel");
+        browser.press(id);
+        browser.act("Confirm fraud", "a ring");
+        browser.sees("Closed: fraud");
+        browser.act("Reject", "the closing leg");
+        browser.sees("ana rejected");
+        assertThat(CaseworkStory.ids(ana.get("/v1/queue?view=unresolved"))).contains(id);
+
+        browser.act("Reject all", "the earlier legs");
+        browser.sees("Rejected: 2.");
+        assertThat(CaseworkStory.ids(ana.get("/v1/queue?view=unresolved"))).doesNotContain(id);
+        assertThat(ana.get("/v1/cases/" + id + "/file.csv").body())
+                .contains(
+                        legs.stream().map(leg -> ",action,,reject," + leg + ",").toList());
+    }
+
+    private static Optional<List<String>> ringThatTimedOut() {
+        var ids = timeouts("running,clean,suspect,flagged");
+        return ids.stream()
+                .filter(id -> id.startsWith("first"))
+                .map(id -> List.of(id, id.replace("first", "second"), id.replace("first", "third")))
+                .filter(ids::containsAll)
+                .findFirst();
+    }
+
+    /** Requests, each made from a tail for its ids, are under way when the log loses its majority for a second. */
+    private static void stallWhileSubmitting(int stall, Function<String, String[]> request) throws Exception {
         var sending = new AtomicBoolean(true);
         var sender = CompletableFuture.runAsync(() -> {
             for (int i = 0; sending.get() && i < 1000; i++) {
-                var tail = stall + "-" + i;
-                admin.submitLines(transfer("good" + tail, "TA", "TB", "1"), transfer("bad" + tail, "TC", "TM", "1"));
+                admin.submitLines(request.apply(stall + "-" + i));
             }
         });
         for (int node = 2; node < 5; node++) {

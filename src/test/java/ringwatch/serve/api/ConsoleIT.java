@@ -327,6 +327,90 @@ class ConsoleIT extends ConsoleStory {
         browser.until("the graph to fit", () -> !browser.scrollsSideways());
     }
 
+    @Test
+    void anEmailOrAPhoneCannotBeFlaggedAsAMule() {
+        admin.post("/v1/identifiers", "{'customer':'cq','kind':'device','value':'laptop-7'}")
+                .ok();
+        for (var text : List.of("eve@example.org", "+49 30 555 01", "device:tablet")) {
+            browser.enter("[type=search]", text);
+            browser.sees(text, "Nothing has this id");
+            assertThat(browser.text()).doesNotContain("Flag as mule");
+        }
+        ana.post("/v1/accounts/laptop-7/actions", "{'action':'flag_mule','why':'a report'}")
+                .isProblem(400, "cannot be a mule");
+
+        browser.open(ana.node() + "/#/account/eve%40example.org");
+        browser.act("Flag as mule", "a report");
+
+        browser.sees("The id must be an account: an email, a phone or a case cannot be a mule.");
+        assertThat(admin.get("/v1/accounts/eve%40example.org").status()).isEqualTo(404);
+    }
+
+    @Test
+    void anAccountThatPaidOnlyItselfIsFoundWithThatTransfer() {
+        admin.submit(transfer("own", "SAVER", "SAVER", "4321")).ok();
+        browser.until("the notice", () -> ana.get("/v1/accounts/SAVER").status() == 200);
+
+        browser.enter("[type=search]", "saver");
+
+        browser.sees("TO ITSELF", "4,321.00");
+        browser.seesInGraph("1 transfer to itself");
+    }
+
+    @Test
+    void aWalkAmongFortyNeighboursIsReadableAndItsStepsAreInTheAddress() throws Exception {
+        admin.submitLines(IntStream.range(0, 40)
+                        .mapToObj(i -> transfer("z" + i, "ZP" + i, "ZED", "5"))
+                        .toArray(String[]::new))
+                .lines();
+        admin.submitLines(transfer("zb", "ZED", "ZB", "500"), transfer("zc", "ZB", "ZC", "600"))
+                .lines();
+        browser.until("the notice", () -> ana.get("/v1/accounts/ZC").status() == 200);
+        browser.open(ana.node() + "/#/account/ZED");
+        browser.seesInGraph("ZP0", "ZP39", "ZB");
+        assertThat(browser.labelSize()).isGreaterThanOrEqualTo(11);
+        picture("fortyNeighbours");
+
+        browser.clickInGraph("ZB");
+        browser.seesInGraph("ZC");
+        browser.reload();
+
+        browser.seesInGraph("ZP0", "ZC");
+        assertThat(browser.textOf("h1")).isEqualTo("ZB");
+        assertThat(browser.labelSize()).isGreaterThanOrEqualTo(11);
+        picture("fortyNeighboursAndAStep");
+        browser.back();
+        browser.until("the first step", () -> browser.textOf("h1").equals("ZED"));
+    }
+
+    @Test
+    void aSlowDoubleClickTakesACaseAndKeepsIt() throws Exception {
+        var id = muleCase("DCM", "dc1", "10");
+        openCase(id);
+
+        browser.pointAndClick("Take case");
+        browser.sees("Taken by ana");
+        browser.clickAgain();
+        browser.act("Add note", "still mine");
+
+        browser.sees("ana added a note", "Taken by ana");
+        browser.press("Put back");
+        browser.sees("Not taken");
+    }
+
+    @Test
+    void refusalsAreInAnAnalystsWords() throws Exception {
+        browser.open(ana.node() + "/#/transfer/nowhere");
+        browser.sees("There is no transfer nowhere.");
+        browser.open(ana.node() + "/#/queue?view=best");
+        browser.sees("This address is not a valid one.");
+        openCase(muleCase("RWM", "rw1", "10"));
+        browser.act("Add note", " ");
+        browser.sees("The reason must be text of 1 to 2000 characters.");
+        browser.open(ana.node() + "/#/account/%E0");
+        browser.sees("This address is not a valid one.");
+    }
+
     private static String export(String id, String format) throws IOException {
         var file = downloads.resolve(id + "." + format.toLowerCase(Locale.ROOT));
         browser.press("Export " + format);

@@ -109,6 +109,25 @@ class ConsoleStalePagesIT extends ConsoleStory {
     }
 
     @Test
+    void aReleasePassesNoNewNoteAndARejectionNoRemovedFlag() throws Exception {
+        var id = muleCase("NTM", "nt1", "10");
+        openCase(id);
+        ben.post("/v1/transfers/nt1/actions", "{'action':'note','why':'The police rang: do not pay'}")
+                .ok();
+
+        browser.act("Release", "looks fine");
+        browser.sees("Not done: ben added a note at");
+        browser.press("Cancel");
+        browser.sees("The police rang");
+
+        ben.post("/v1/accounts/NTM/actions", "{'action':'unflag_mule','why':'a mix-up'}")
+                .ok();
+        browser.act("Reject", "a mule");
+        browser.sees("Not done: NTM has lost its mule flag since.");
+        assertThat(resolved()).doesNotContain("nt1");
+    }
+
+    @Test
     void aPageFromBeforeARestoreDoesNothing() throws Exception {
         var id = muleCase("RSM", "rs1", "10");
         browser.press("Sign out");

@@ -21,12 +21,11 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.store.FactStore;
-import ringwatch.store.Facts;
 import ringwatch.store.MemoryDisk;
-import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
 import ringwatch.store.reference.ReferenceData;
@@ -43,14 +42,11 @@ final class Office {
     private final Keys keys;
     private final FactStore facts;
     private long rows;
-    private Object holdings = new Object();
-    private boolean isAway;
 
     Office(long seed, int shards, FactStore facts) {
         this.keys = new Keys(seed, shards);
         this.facts = facts;
-        readers = new Readers(
-                keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new Leaving(), () -> holdings);
+        readers = new Readers(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), facts, () -> keys);
         var node = new OneProcessReads.Node();
         readers.serve(node);
         reads = new OneProcessReads(List.of(node), new SplittableRandom(seed));
@@ -102,6 +98,7 @@ final class Office {
         int shard = AlertSink.shardOf(keys, id);
         var batch = new ArrayList<>(new AlertSink(facts).factsOf(shard, id, alert));
         if (indexed) {
+            batch.addAll(Citations.factsOf(keys, shard, id, alert));
             batch.add(Indexes.byValue(shard, id, alert));
             batch.add(Indexes.byTransfer(keys.shard(alert.transfer()), id, alert));
         }
@@ -109,8 +106,12 @@ final class Office {
     }
 
     void flag(String account) {
+        flag(account, Flag.MULE, false);
+    }
+
+    void flag(String account, Flag flag, boolean remove) {
         var batch = new ArrayList<FactStore.Fact>();
-        var saved = new Saved(++position, new Event.Flagged(Name.of(account), Flag.MULE, false));
+        var saved = new Saved(++position, new Event.Flagged(Name.of(account), flag, remove));
         ReferenceData.addFacts(keys, saved, _ -> true, batch);
         facts.write(batch);
     }
@@ -119,7 +120,7 @@ final class Office {
         List<Standing> found = await(done -> readers.archive.askTransfers(
                 reads,
                 List.of(id),
-                files -> readers.standings.read(reads, files, checked(checkedThrough), position, done)));
+                files -> readers.standings.read(reads, files, checked(checkedThrough), mark(), done)));
         return found.getFirst();
     }
 
@@ -136,6 +137,16 @@ final class Office {
         return position;
     }
 
+    void reject(Name id) {
+        var action = new Action(Action.Target.TRANSFER, id, Action.Verb.REJECT, "ana", 1, "why", 0, 0)
+                .forTransferAt(standing(id, position).file().position());
+        facts.write(Indexes.factsOf(keys, ++position, action));
+    }
+
+    ReadMark mark() {
+        return new ReadMark(position, alerts);
+    }
+
     Listing<CaseQueue.Row> queue(CaseQueue.View view, List<Reason> reasons, long minAmount, int limit) {
         var filter = new CaseQueue.Filter(view, reasons, minAmount, "ana");
         return await(done -> readers.cases.list(reads, filter, alerts, limit, done));
@@ -143,36 +154,18 @@ final class Office {
 
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return await(done -> readers.timeouts.list(
-                reads, checks, checked(checkedThrough), position, limit, page -> done.accept(page.rows())));
+                reads, checks, checked(checkedThrough), mark(), limit, page -> done.accept(page.rows())));
     }
 
     private static Checked checked(long through) {
         return new Checked(through, position -> position > through);
     }
 
-    /** The lists are gone under the reads, whose answers a real node throws away, and then they are back. */
-    void whileTheShardsLeave(Runnable reads) {
-        isAway = true;
-        reads.run();
-        isAway = false;
-        holdings = new Object();
-    }
-
-    private final class Leaving implements Facts {
-        @Override
-        public byte[] get(int shard, Table table, byte[] key) {
-            return facts.get(shard, table, key);
-        }
-
-        @Override
-        public void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
-            if (!isAway || table != Table.WORKLISTS) {
-                facts.scan(shard, table, prefix, from, visitor);
-            }
-        }
-    }
-
     <T> T await(Consumer<Consumer<T>> query) {
+        return await(reads, query);
+    }
+
+    static <T> T await(OneProcessReads reads, Consumer<Consumer<T>> query) {
         var results = new ArrayList<T>();
         query.accept(results::add);
         while (results.isEmpty()) {

@@ -45,31 +45,37 @@ class StandingsTest {
     }
 
     @Test
-    void aConfirmationThatWasMissedWhileItsShardLeftIsReadOnItsReturn() {
+    void aLegThatMoreCasesCiteThanAreReadIsNotClean() {
         var leg = office.timeout("leg");
-        office.act(Target.CASE, office.ring("A", leg), Verb.CONFIRM);
+        for (int i = 0; i < 4 * CitingCases.MAX_CASES_OF_A_SHARD; i++) {
+            office.act(Target.CASE, office.ring("A" + i, leg), Verb.FALSE_ALARM);
+        }
 
-        office.whileTheShardsLeave(
-                () -> assertThat(office.objectionsTo(leg, office.position)).isEmpty());
-
-        assertThat(office.objectionsTo(leg, office.position)).containsExactly(Ground.CONFIRMED_FRAUD);
+        assertThat(office.objectionsTo(leg, office.position)).containsExactly(Ground.OPEN_CASE);
     }
 
     @Test
-    void aLegIsNotCleanForAsLongAsAnAlertThatCitesItIsConfirmed() {
+    void aLegIsNotCleanWhileACaseThatCitesItIsOpenOrTheAlertThatDoesIsConfirmed() {
         for (int seed = 0; seed < 20; seed++) {
             var random = new SplittableRandom(seed);
             var busy = new Office(seed, 1 + random.nextInt(5), new MemoryFacts());
             var legs = new ArrayList<Name>();
             var cited = new HashMap<Name, Set<Name>>();
             var confirmed = new HashMap<Name, Set<Name>>();
+            var open = new HashSet<Name>();
+            var dismissed = new HashSet<Name>();
             for (int round = 0; round < 60; round++) {
                 legs.add(busy.timeout("leg" + round));
                 var leg = legs.get(random.nextInt(legs.size()));
                 var ring = busy.ring("A" + random.nextInt(8), leg);
                 cited.computeIfAbsent(ring, _ -> new HashSet<>()).add(leg);
-                if (random.nextInt(3) == 0 && confirmed.putIfAbsent(ring, Set.copyOf(cited.get(ring))) == null) {
+                open.add(ring);
+                if (dismissed.contains(ring) || (random.nextInt(8) == 0 && dismissed.add(ring))) {
+                    busy.act(Target.CASE, ring, Verb.FALSE_ALARM);
+                    open.remove(ring);
+                } else if (random.nextInt(3) == 0 && confirmed.putIfAbsent(ring, Set.copyOf(cited.get(ring))) == null) {
                     busy.act(Target.CASE, ring, Verb.CONFIRM);
+                    open.remove(ring);
                 } else if (random.nextInt(3) == 0 && confirmed.remove(ring) != null) {
                     busy.act(Target.CASE, ring, Verb.REOPEN);
                 }
@@ -77,7 +83,10 @@ class StandingsTest {
                 assertThat(listed(busy, LateCheck.FLAGGED))
                         .as("seed %d", seed)
                         .isEqualTo(legs.stream()
-                                .filter(id -> confirmed.values().stream().anyMatch(fraud -> fraud.contains(id)))
+                                .filter(id -> open.stream()
+                                                .anyMatch(
+                                                        each -> cited.get(each).contains(id))
+                                        || confirmed.values().stream().anyMatch(fraud -> fraud.contains(id)))
                                 .toList());
             }
         }
@@ -93,7 +102,7 @@ class StandingsTest {
                 .map(leg -> office.ring("HUGE", leg))
                 .toList();
         office.act(Target.CASE, huge.getFirst(), Verb.CONFIRM);
-        office.ring("HUGE", legs.getLast());
+        office.act(Target.CASE, office.ring("HUGE", legs.getLast()), Verb.FALSE_ALARM);
 
         assertThat(listed(office, LateCheck.FLAGGED)).isEqualTo(legs.subList(0, 6999));
     }

@@ -1,0 +1,105 @@
+package ringwatch.pipeline.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.wire.Codec;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Facts;
+import ringwatch.store.Table;
+
+/**
+ * The index from a transfer to the cases whose alerts have it among their evidence. It stands on the case's shard, beside
+ * the alert that it follows from, so a reader asks every shard. A strong alert's own transfer is left out, since that has a
+ * {@link Indexes.Finding}.
+ */
+public final class Citations {
+    /** A transfer. Its position tells it from an earlier one with its id. */
+    public record Cited(Name id, long position) {}
+
+    /** The first alert of a case that cites a transfer. */
+    public record Citation(Cited transfer, String caseId, long number, long announcedThrough) {}
+
+    /** The key comes first because the store's filters look only at the start of a prefix. */
+    private record Id(long key, Name name) {}
+
+    /** Of the alert. */
+    private record Positions(long position, long announcedThrough) {}
+
+    private static final Codec<Id> ID = Codec.of(Id.class);
+    private static final Codec<Positions> POSITIONS = Codec.of(Positions.class);
+
+    private final Keys keys;
+    private final Facts facts;
+
+    public Citations(Keys keys, Facts facts) {
+        this.keys = keys;
+        this.facts = facts;
+    }
+
+    public static List<FactStore.Fact> factsOf(Keys keys, int shard, String caseId, Alert alert) {
+        var value = POSITIONS.encode(new Positions(alert.position(), alert.announcedThrough()));
+        return alert.cited().stream()
+                .filter(id -> alert.evidence().weak() || !id.equals(alert.transfer()))
+                .map(id -> new FactStore.Fact(
+                        shard, Table.CITATIONS, FactKey.of(prefix(keys, id, caseId), alert.number()), value))
+                .toList();
+    }
+
+    /** One for each of a shard's cases that cites the transfer by an alert through a number, and {@code limit} at most. */
+    public List<Citation> of(int shard, Cited transfer, long through, int limit) {
+        var prefix = prefix(keys, transfer.id);
+        var found = new ArrayList<Citation>();
+        for (var from = prefix; found.size() < limit; ) {
+            var next = first(shard, transfer, through, prefix, from);
+            if (next.isEmpty()) {
+                break;
+            }
+            found.add(next.get());
+            // A step towards a mule may be cited by all of its case's alerts.
+            from = FactKey.of(prefix(keys, transfer.id, next.get().caseId), Long.MAX_VALUE);
+        }
+        return found;
+    }
+
+    /** On the case's shard. */
+    public boolean isInCase(int shard, Cited transfer, String caseId) {
+        var prefix = prefix(keys, transfer.id, caseId);
+        return first(shard, transfer, Long.MAX_VALUE, prefix, prefix).isPresent();
+    }
+
+    /** An alert below a transfer's position meant an earlier transfer with that id. */
+    private Optional<Citation> first(int shard, Cited transfer, long through, byte[] prefix, byte[] from) {
+        var found = new ArrayList<Citation>(1);
+        facts.scan(shard, Table.CITATIONS, prefix, from, (key, value) -> {
+            var alert = POSITIONS.decode(value);
+            if (alert.position >= transfer.position && FactKey.number(key) <= through) {
+                int start = prefix(keys, transfer.id).length;
+                var caseId = new String(key, start, key.length - start - 1 - Long.BYTES, UTF_8);
+                found.add(new Citation(transfer, caseId, FactKey.number(key), alert.announcedThrough));
+            }
+            return found.isEmpty();
+        });
+        return found.stream().findFirst();
+    }
+
+    private static byte[] prefix(Keys keys, Name id) {
+        return ID.encode(new Id(keys.key(id), id));
+    }
+
+    private static byte[] prefix(Keys keys, Name id, String caseId) {
+        var start = prefix(keys, id);
+        var end = AlertSink.prefix(caseId);
+        return ByteBuffer.allocate(start.length + end.length)
+                .put(start)
+                .put(end)
+                .array();
+    }
+}

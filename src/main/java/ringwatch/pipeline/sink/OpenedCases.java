@@ -1,0 +1,62 @@
+package ringwatch.pipeline.sink;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Keys;
+import ringwatch.base.wire.Codec;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Facts;
+import ringwatch.store.Table;
+
+/**
+ * The cases that analysts open from weak alerts. Each has just its one alert, whose number gives its id, so opening it again
+ * makes no second one. It exists once its shard has a copy of that alert. Its other facts follow from the alert alone and
+ * have no position, so a restored cluster may hold them without the case.
+ */
+public final class OpenedCases {
+    private static final String PREFIX = "weak-";
+    private static final Pattern ID = Pattern.compile(PREFIX + "[1-9][0-9]{0,17}");
+    private static final Codec<Alert> ALERT = Codec.of(Alert.class);
+
+    private OpenedCases() {}
+
+    public static String idOf(Alert weak) {
+        return PREFIX + weak.number();
+    }
+
+    public static boolean isId(String caseId) {
+        return ID.matcher(caseId).matches();
+    }
+
+    public static int shardOf(Keys keys, Alert weak) {
+        return AlertSink.shardOf(keys, idOf(weak));
+    }
+
+    public static List<FactStore.Fact> factsOf(Keys keys, long position, Alert weak) {
+        int shard = shardOf(keys, weak);
+        var key = FactKey.of(FactKey.of(weak.number()), position);
+        var facts = new ArrayList<FactStore.Fact>();
+        facts.add(new FactStore.Fact(shard, Table.OPENED_ALERTS, key, ALERT.encode(weak)));
+        facts.add(Indexes.byValue(shard, idOf(weak), weak));
+        facts.addAll(Citations.factsOf(keys, shard, idOf(weak), weak));
+        return facts;
+    }
+
+    /** The alert of the case with such an id, unless it was never opened or is forgotten. */
+    public static Optional<Alert> alertOf(Facts facts, int shard, String caseId) {
+        long number = Long.parseLong(caseId.substring(PREFIX.length()));
+        return firstAbove(facts, shard, number - 1).filter(alert -> alert.number() == number);
+    }
+
+    /** A shard's first alert above a number that has such a case, and is not forgotten. */
+    public static Optional<Alert> firstAbove(Facts facts, int shard, long number) {
+        var found = new ArrayList<Alert>(1);
+        var from = FactKey.of(Math.max(number, facts.cutoff().alerts()) + 1);
+        facts.scan(shard, Table.OPENED_ALERTS, FactKey.NONE, from, (_, value) -> !found.add(ALERT.decode(value)));
+        return found.stream().findFirst();
+    }
+}

@@ -1,0 +1,82 @@
+package ringwatch.serve.api;
+
+import java.util.Currency;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import ringwatch.base.input.Names;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Name;
+import ringwatch.pipeline.sink.OpenedCases;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.Listing;
+
+/** The alerts of one transfer or account, strong and weak, and opening a case from a weak one. */
+final class AlertRoutes {
+    private final Service service;
+    private final FormerNames names;
+    private final Actions actions;
+    private final CaseViews views;
+
+    AlertRoutes(Service service, FormerNames names, Currency currency) {
+        this.service = service;
+        this.names = names;
+        this.actions = new Actions(service);
+        this.views = new CaseViews(currency);
+    }
+
+    void addTo(Routes routes, SameHistory sameHistory) {
+        routes.add("GET", "/v1/transfers/{id}/alerts", Access.ANALYST, this::ofTransfer);
+        routes.add("GET", "/v1/accounts/{id}/alerts", Access.ANALYST, this::ofAccount);
+        routes.add("POST", "/v1/transfers/{id}/case", Access.ANALYST, sameHistory.guard(this::openCase));
+    }
+
+    private CompletionStage<Reply> ofTransfer(Call call) {
+        var id = call.parameter("id");
+        return call.read(
+                service.casework().alertsOfTransfer(Name.of(id)),
+                () -> CaseRoutes.missing("transfer", id),
+                found -> Reply.ok(CaseRoutes.listing(new Listing<>(found, true), views::exhibit)));
+    }
+
+    private CompletionStage<Reply> ofAccount(Call call) {
+        var id = call.parameter("id");
+        return names.ofAccount(
+                call,
+                Name.of(Names.anyAccount("id", id)),
+                stored -> call.read(
+                        service.casework().alertsOfAccount(stored),
+                        () -> CaseRoutes.missing("account", id),
+                        page -> Reply.ok(json -> {
+                            CaseRoutes.listing(new Listing<>(page.exhibits(), page.complete()), views::exhibit)
+                                    .write(json);
+                            json.writeNumberProperty("searched", page.searched());
+                        })));
+    }
+
+    /** An alert that has a case already, whoever or whatever opened it, is answered with that. */
+    private CompletionStage<Reply> openCase(Call call, JsonRow row) {
+        var kind = Choices.one("kind", row.get("kind"), CaseRoutes.ALERTED);
+        var why = Actions.why(row, Action.Verb.OPEN_CASE, Actions.MAX_WHY_CHARS);
+        var id = Name.of(call.parameter("id"));
+        return call.read(service.casework().standings(List.of(id)), found -> found)
+                .thenCompose(found -> {
+                    var standing =
+                            found.stream().findFirst().orElseThrow(() -> CaseRoutes.missing("transfer", id.toString()));
+                    var known = standing.file().caseOf(kind);
+                    if (known.isPresent()) {
+                        return reply(known.get()).now();
+                    }
+                    var alert = standing.file().weakAlerts().stream()
+                            .filter(weak -> weak.evidence().kind() == kind)
+                            .findFirst()
+                            .orElseThrow(() -> CaseRoutes.missing("alert", id + "/" + kind.label()));
+                    var action = Action.opening(alert, call.caller().name(), service.nowMicros(), why);
+                    return actions.save(call, List.of(new Actions.Attempt(action, null)), null)
+                            .thenApply(_ -> reply(OpenedCases.idOf(alert)));
+                });
+    }
+
+    private static Reply reply(String caseId) {
+        return Reply.ok(json -> json.writeStringProperty("case", caseId));
+    }
+}

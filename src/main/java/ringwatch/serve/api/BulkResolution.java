@@ -1,0 +1,131 @@
+package ringwatch.serve.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Name;
+import ringwatch.cluster.ledger.Premise;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Ruling;
+import ringwatch.serve.casework.Standing;
+import ringwatch.serve.casework.TransferFile;
+
+/** Saves one call's resolutions of many transfers as a rule allows them, and counts those that it does not. */
+final class BulkResolution {
+    /** With these two bounds they fit in one entry of the log. */
+    static final int MAX_PER_BATCH = 1000;
+
+    private static final int MAX_WHY_CHARS = 200;
+
+    private final Service service;
+    private final Actions actions;
+    private final Call call;
+    private final Action.Verb verb;
+    private final String why;
+    private final BiFunction<Action, Standing, Ruling> rule;
+    private final Map<String, Integer> spared = new TreeMap<>();
+
+    /** Null unless its author sent her view of a case. No colleague had resolved any of its transfers by this position. */
+    private Premise.@Nullable Untouched untouchedCase;
+
+    private int resolved;
+
+    BulkResolution(
+            Service service, Call call, Action.Verb verb, JsonRow row, BiFunction<Action, Standing, Ruling> rule) {
+        this.service = service;
+        this.actions = new Actions(service);
+        this.call = call;
+        this.verb = verb;
+        this.why = Actions.why(row, verb, MAX_WHY_CHARS);
+        this.rule = rule;
+    }
+
+    /** Ends the call if a colleague resolves one of the case's transfers after the position. */
+    void whileUntouched(String caseId, long readAt) {
+        untouchedCase = new Premise.Untouched(Name.of(caseId), readAt);
+    }
+
+    int resolved() {
+        return resolved;
+    }
+
+    /** How many still wait, by the cause or the first objection. One cause is named even if it spared none. */
+    Json.Members spared(Ruling.Cause always) {
+        spared.putIfAbsent(Choices.label(always), 0);
+        return json -> spared.forEach(json::writeNumberProperty);
+    }
+
+    /** If it is cut short after some were saved, the problem says so. */
+    CompletionStage<Boolean> resolve(List<TransferFile> files) {
+        // By the time of the save, an id may belong to a later transfer.
+        var positions = files.stream().map(TransferFile::position).collect(Collectors.toSet());
+        var ids = files.stream().map(file -> file.transfer().id()).distinct().toList();
+        CompletionStage<Boolean> all = CompletableFuture.completedFuture(true);
+        for (int from = 0; from < ids.size(); from += MAX_PER_BATCH) {
+            var batch = ids.subList(from, Math.min(ids.size(), from + MAX_PER_BATCH));
+            all = all.thenCompose(_ -> resolve(batch, positions, Actions.MAX_TRIES));
+        }
+        return all.exceptionallyCompose(failure -> CompletableFuture.failedStage(
+                resolved > 0 && failure.getCause() instanceof Problem problem
+                        ? problem.afterSaving("Before that, this call resolved " + resolved)
+                        : failure));
+    }
+
+    private CompletionStage<Boolean> resolve(List<Name> ids, Set<Long> positions, int triesLeft) {
+        if (ids.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return actions.standings(call, ids, triesLeft).thenCompose(standings -> {
+            var attempts = standings.stream()
+                    .filter(standing -> positions.contains(standing.file().position()))
+                    .flatMap(this::attempt)
+                    .toList();
+            return save(attempts, standings).thenCompose(entries -> {
+                resolved += (int) entries.stream().filter(History.Entry::counts).count();
+                var saved =
+                        entries.stream().map(entry -> entry.action().subject()).collect(Collectors.toSet());
+                var left = attempts.stream()
+                        .map(attempt -> attempt.action().subject())
+                        .filter(id -> !saved.contains(id));
+                return resolve(left.toList(), positions, triesLeft - 1);
+            });
+        });
+    }
+
+    private Stream<Actions.Attempt> attempt(Standing standing) {
+        var id = standing.file().transfer().id();
+        var wish = new Action(Action.Target.TRANSFER, id, verb, call.caller().name(), service.nowMicros(), why, 0, 0);
+        return switch (rule.apply(wish, standing)) {
+            case Ruling.Allowed(var action) -> Stream.of(new Actions.Attempt(action, standing.condition(verb)));
+            case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
+            case Ruling.Objected(var objections) -> spare(objections.getFirst().ground());
+            case Ruling.Spared(var cause) -> cause == Ruling.Cause.NOT_WAITING ? Stream.of() : spare(cause);
+        };
+    }
+
+    private Stream<Actions.Attempt> spare(Enum<?> cause) {
+        spared.merge(Choices.label(cause), 1, Integer::sum);
+        return Stream.of();
+    }
+
+    private CompletionStage<List<History.Entry>> save(List<Actions.Attempt> attempts, List<Standing> standings) {
+        var earlier = untouchedCase;
+        if (earlier == null || attempts.isEmpty()) {
+            return actions.save(call, attempts, null);
+        }
+        var premise = new Premise.Untouched(
+                earlier.subject(), standings.getFirst().read().position());
+        untouchedCase = premise;
+        return actions.refuseIfColleagueResolved(call, earlier.subject().toString(), earlier.readAt())
+                .thenCompose(_ -> actions.save(call, attempts, premise));
+    }
+}

@@ -1,0 +1,172 @@
+package ringwatch.serve.casework;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.RuleVersions;
+import ringwatch.serve.casework.CaseFile.Exhibit;
+import ringwatch.store.Direction;
+import ringwatch.store.Edges;
+import ringwatch.store.Ref;
+import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Span;
+
+/**
+ * Reads the {@link Grading} of alerts. The search for a strong finding leaves no trace when it fails, so the evidence of a weak
+ * alert is examined here, when someone looks at it. Nothing is decided by that.
+ */
+final class Gradings {
+    @WireId(724)
+    record RulesOf(long version) implements Question.Query<Rules> {}
+
+    /** Whether an account or an identifier weakens some evidence. */
+    interface Suspicion extends Question.Query<Boolean> {
+        Name name();
+    }
+
+    /** A span of time, ends included. */
+    record Times(long fromMicros, long toMicros) {}
+
+    /** @param uncounted the positions of the judged transfer and of the evidence */
+    @WireId(725)
+    record IsBusy(Name name, Times times, long amountMinor, int limit, List<Long> uncounted, long position)
+            implements Suspicion {}
+
+    @WireId(726)
+    record IsWidelyHeld(Name name, long position) implements Suspicion {}
+
+    private record Asked(int exhibit, Suspicion suspicion) {}
+
+    private final Archive archive;
+    private final Edges edges;
+
+    Gradings(Archive archive, Edges edges) {
+        this.archive = archive;
+        this.edges = edges;
+    }
+
+    void serve(Answers answers) {
+        answers.serve(
+                RulesOf.class,
+                Rules.class,
+                (_, ask) -> RuleVersions.graded(archive.facts, ask.version).orElse(Rules.DEFAULT));
+        answers.serve(
+                IsBusy.class,
+                Boolean.class,
+                (_, ask) -> count(ask, Direction.IN) + count(ask, Direction.OUT) > ask.limit);
+        answers.serve(IsWidelyHeld.class, Boolean.class, (_, ask) -> {
+            var holders = archive.reference.holdersOf(ask.name, null, Span.at(ask.position), ReferenceData.PAGE_NAMES);
+            return holders.names().size() > Grading.MAX_HOLDERS;
+        });
+    }
+
+    /** In the order of the exhibits. */
+    void read(Reads reads, List<Exhibit> exhibits, Consumer<List<Grading>> done) {
+        var versions = exhibits.stream().map(Gradings::versionOf).distinct().toList();
+        reads.<Long, Rules>askAll(versions, _ -> RuleVersions.SHARD, RulesOf::new, allRules -> {
+            var gradings = new ArrayList<Grading>();
+            var asked = new ArrayList<Asked>();
+            for (var exhibit : exhibits) {
+                var rules = allRules.get(versions.indexOf(versionOf(exhibit)));
+                suspicions(exhibit, rules).forEach(each -> asked.add(new Asked(gradings.size(), each)));
+                gradings.add(new Grading(rules, new ArrayList<>(), new ArrayList<>()));
+            }
+            reads.<Asked, Boolean>askAll(
+                    asked, each -> archive.keys.shard(each.suspicion.name()), Asked::suspicion, holds -> {
+                        IntStream.range(0, asked.size())
+                                .filter(holds::get)
+                                .mapToObj(asked::get)
+                                .forEach(each -> {
+                                    var grading = gradings.get(each.exhibit);
+                                    (each.suspicion instanceof IsBusy ? grading.busy() : grading.widelyHeld())
+                                            .add(each.suspicion.name());
+                                });
+                        done.accept(gradings);
+                    });
+        });
+    }
+
+    /** No alert is ahead of its row. */
+    private static long versionOf(Exhibit exhibit) {
+        var row = exhibit.subject().stored().row();
+        return row == null ? 0 : row.rulesVersion();
+    }
+
+    private static Stream<Suspicion> suspicions(Exhibit exhibit, Rules rules) {
+        var evidence = exhibit.alert().evidence();
+        if (!evidence.weak() || !exhibit.isWhole()) {
+            return Stream.of();
+        }
+        var legs = exhibit.legs().stream().map(TransferFile::transfer).toList();
+        long now = exhibit.subject().transfer().timeMicros();
+        long window = Math.min(rules.busyWindowMicros(), Transfer.MAX_TIME_MICROS);
+        var period = new Times(Math.max(0, now - window), Math.min(Transfer.MAX_TIME_MICROS, now + window));
+        return switch (evidence.kind()) {
+            case RING ->
+                IntStream.range(0, legs.size()).mapToObj(i -> {
+                    var earlier = legs.get(Math.max(0, i - 1));
+                    var later = i == 0 ? legs.getLast() : legs.get(i);
+                    var between = new Times(earlier.timeMicros(), later.timeMicros());
+                    return isBusy(exhibit, rules, legs.get(i).payer(), between, later.amountMinor());
+                });
+            case HIGH_RISK_FLOW ->
+                legs.stream().skip(1).map(leg -> isBusy(exhibit, rules, leg.payer(), period, leg.amountMinor()));
+            case NEAR_MULE ->
+                Stream.concat(
+                        legs.stream()
+                                .flatMap(leg -> Stream.of(leg.payer(), leg.payee()))
+                                .filter(account ->
+                                        !account.equals(evidence.accounts().getLast()))
+                                .distinct()
+                                .map(account -> isBusy(exhibit, rules, account, period, 0)),
+                        evidence.links().stream()
+                                .filter(link -> !link.startsWith("customer:"))
+                                .distinct()
+                                .map(link -> new IsWidelyHeld(
+                                        Name.of(link), exhibit.alert().position())));
+            case MULE, TIMEOUT -> Stream.of();
+        };
+    }
+
+    private static Suspicion isBusy(Exhibit exhibit, Rules rules, Name account, Times times, long amountMinor) {
+        var uncounted = exhibit.transfers().map(TransferFile::position).toList();
+        return new IsBusy(
+                account,
+                times,
+                amountMinor,
+                rules.busyLimit(),
+                uncounted,
+                exhibit.alert().position());
+    }
+
+    /** Stops once it is past the limit. */
+    private int count(IsBusy ask, Direction direction) {
+        var band = new Edges.Band(
+                archive.keys.key(ask.name),
+                direction,
+                Math.max(1, Math.ceilDiv(ask.amountMinor, 2)),
+                Transfer.MAX_AMOUNT_MINOR,
+                ask.times.fromMicros,
+                ask.times.toMicros);
+        int count = 0;
+        while (true) {
+            var slice = edges.slice(band, ask.limit + 1 + ask.uncounted.size(), ask.position);
+            for (int at = Edges.Slice.STRIDE - 1; at < slice.edges().length; at += Edges.Slice.STRIDE) {
+                count += ask.uncounted.contains(Ref.position(slice.edges()[at])) ? 0 : 1;
+            }
+            if (count > ask.limit || slice.remaining() == 0) {
+                return count;
+            }
+            band = band.beyond(slice.cut());
+        }
+    }
+}

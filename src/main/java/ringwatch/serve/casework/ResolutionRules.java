@@ -1,0 +1,102 @@
+package ringwatch.serve.casework;
+
+import java.util.List;
+import java.util.Optional;
+import ringwatch.base.model.Action;
+import ringwatch.serve.casework.Ruling.Cause;
+import ringwatch.serve.casework.Standing.Objection;
+
+/** The rules for releasing and rejecting money. Each is a function of a wish, what its author had seen, and a {@link Standing}. */
+public final class ResolutionRules {
+    private ResolutionRules() {}
+
+    /**
+     * For one transfer that is not resolved yet.
+     *
+     * @param despite its author overrules the objections through this position
+     */
+    public static Ruling forOne(Action wish, Viewpoint view, long despite, Standing standing) {
+        if (!standing.file().wasStopped()) {
+            return new Ruling.Refused("the transfer is neither held nor in review");
+        }
+        return view.missedChange(standing, wish.verb())
+                .or(() -> view.missedAlert(standing))
+                .<Ruling>map(Ruling.Refused::new)
+                .orElseGet(() -> weigh(wish, standing, standing.objections(), despite));
+    }
+
+    /** For one of all the timeouts that were listed as clean. */
+    public static Ruling forCleanTimeout(Action wish, Viewpoint view, Standing standing) {
+        if (!standing.file().isWaiting()) {
+            return new Ruling.Spared(Cause.NOT_WAITING);
+        }
+        if (!standing.file().findings().isEmpty()
+                || !standing.objections().isEmpty()
+                || view.missedChange(standing, wish.verb()).isPresent()) {
+            return new Ruling.Spared(Cause.CHANGED_SINCE);
+        }
+        return allow(wish, standing);
+    }
+
+    /**
+     * For one of all the transfers of a case. That the case is open is no objection here. No transfer is released that another
+     * case has a claim on, and none is rejected that is only evidence here and has its alert elsewhere.
+     */
+    public static Ruling forAllOfCase(String caseId, Action wish, Viewpoint view, Standing standing) {
+        var file = standing.file();
+        var stale = standing.cases().stream()
+                .filter(inCase -> inCase.status().id().equals(caseId))
+                .flatMap(inCase -> view.missedIn(inCase.status().history()).stream())
+                .findFirst()
+                .or(() -> file.history()
+                        .resolutionByColleague(view.author(), view.seen().position())
+                        .map(ResolutionRules::resolvedSince));
+        if (stale.isPresent()) {
+            return new Ruling.Refused(stale.get());
+        } else if (!file.isWaiting()) {
+            return new Ruling.Spared(Cause.NOT_WAITING);
+        }
+        boolean isElsewhere =
+                file.findings().stream().anyMatch(own -> !own.caseId().equals(caseId));
+        if (isElsewhere && (wish.verb() == Action.Verb.RELEASE || !file.hasAlertIn(caseId))) {
+            return new Ruling.Spared(Cause.IN_OTHER_CASES);
+        }
+        var objections = standing.objections().stream()
+                .filter(each -> each.ground() != Standing.Ground.OPEN_CASE || !caseId.equals(each.caseId()))
+                .toList();
+        var ruling = weigh(wish, standing, objections, 0);
+        return view.missedChange(standing, wish.verb())
+                .filter(_ -> ruling instanceof Ruling.Allowed)
+                .<Ruling>map(Ruling.Refused::new)
+                .orElse(ruling);
+    }
+
+    /** The confirmation that leaves nothing to release among a case's alerts through a number. */
+    public static Optional<History.Entry> confirmationOfAll(CaseState state, long through) {
+        return state.history()
+                .confirmation()
+                .filter(entry -> through <= entry.action().alertsThrough()
+                        || state.lastClosing()
+                                .filter(Action.Verb.CONFIRM::equals)
+                                .isPresent());
+    }
+
+    /** A page of a case is out of date once a colleague has released or rejected one of the case's transfers. */
+    public static String resolvedSince(History.Entry byColleague) {
+        var action = byColleague.action();
+        var deed = action.verb() == Action.Verb.RELEASE ? "released" : "rejected";
+        return "%s has since %s the case's transfer %s".formatted(action.by(), deed, action.subject());
+    }
+
+    private static Ruling weigh(Action wish, Standing standing, List<Objection> objections, long despite) {
+        if (wish.verb() != Action.Verb.RELEASE || objections.isEmpty()) {
+            return allow(wish, standing);
+        }
+        var objected = new Ruling.Objected(objections);
+        return despite > 0 && objected.despite() <= despite ? allow(wish.despite(objected.text()), standing) : objected;
+    }
+
+    private static Ruling allow(Action wish, Standing standing) {
+        return new Ruling.Allowed(wish.forTransferAt(standing.file().position()));
+    }
+}

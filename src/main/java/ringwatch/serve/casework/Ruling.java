@@ -1,0 +1,39 @@
+package ringwatch.serve.casework;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import ringwatch.base.model.Action;
+
+/** What the {@link ResolutionRules} make of a wish to release or reject one transfer. */
+public sealed interface Ruling {
+    /** It is to be saved, for as long as the standing that it was judged on holds. */
+    record Allowed(Action action) implements Ruling {}
+
+    /** The whole call ends with this cause. */
+    record Refused(String cause) implements Ruling {}
+
+    /** There is at least one objection. */
+    record Objected(List<Standing.Objection> objections) implements Ruling {
+        public String text() {
+            return objections.stream().map(Standing.Objection::text).collect(Collectors.joining(", and "));
+        }
+
+        /** The position that overrules them all. */
+        public long despite() {
+            return objections.stream()
+                    .mapToLong(Standing.Objection::position)
+                    .max()
+                    .orElseThrow();
+        }
+    }
+
+    /** A call for many transfers passes over this one. */
+    record Spared(Cause cause) implements Ruling {}
+
+    /** Why a transfer is spared. */
+    enum Cause {
+        NOT_WAITING,
+        IN_OTHER_CASES,
+        CHANGED_SINCE
+    }
+}

@@ -1,0 +1,58 @@
+package ringwatch.serve.casework;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import ringwatch.base.model.Action;
+
+/**
+ * What the author of a release or rejection had seen. Those are final, so each is refused if something that bears on it has
+ * happened since. All methods give that as the cause of a refusal.
+ *
+ * @param seen either part is {@link Long#MAX_VALUE} if she claims no view of it
+ */
+public record Viewpoint(String author, ReadMark seen) {
+    /** A colleague's action or note on the transfer or on one of its cases, or a flag that speaks against the verb. */
+    Optional<String> missedChange(Standing standing, Action.Verb verb) {
+        return Stream.concat(
+                        standing.cases().stream().map(inCase -> inCase.status().history()),
+                        Stream.of(standing.file().history()))
+                .flatMap(history -> missedIn(history).stream())
+                .findFirst()
+                .or(() -> standing.flags().stream()
+                        .flatMap(flags -> missedFlag(standing.file(), flags, verb).stream())
+                        .findFirst());
+    }
+
+    Optional<String> missedIn(History history) {
+        return history.changeByColleague(author, seen.position())
+                .or(() -> history.noteByColleague(author, seen.position()))
+                .map(History.Entry::asCause);
+    }
+
+    /** An alert that has put the transfer into a further case. */
+    Optional<String> missedAlert(Standing standing) {
+        var own = standing.file().findings().stream()
+                .filter(finding -> finding.number() > seen.alerts())
+                .map(finding -> "the transfer has raised a %s alert since, in case %s"
+                        .formatted(finding.kind().label(), finding.caseId()));
+        var citing = standing.cases().stream()
+                .filter(inCase -> inCase.number() > seen.alerts())
+                .map(inCase -> "the case " + inCase.status().id() + " has cited the transfer since");
+        return Stream.concat(own, citing).findFirst();
+    }
+
+    /** A new mule at either end is an objection to a release, which can be overruled at once. */
+    private Optional<String> missedFlag(TransferFile file, Standing.Flags flags, Action.Verb verb) {
+        boolean pays = verb == Action.Verb.RELEASE;
+        boolean isEnd = flags.account().equals(file.transfer().payer())
+                || flags.account().equals(file.transfer().payee());
+        if (flags.mule().since() > seen.position() && flags.mule().set() == pays && !(pays && isEnd)) {
+            return Optional.of(
+                    flags.account() + (pays ? " has been flagged as a mule since" : " has lost its mule flag since"));
+        }
+        if (flags.exempt().since() > seen.position() && flags.exempt().set() != pays) {
+            return Optional.of(flags.account() + (pays ? " has lost its exemption since" : " has been exempted since"));
+        }
+        return Optional.empty();
+    }
+}

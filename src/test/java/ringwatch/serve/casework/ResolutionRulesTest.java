@@ -1,0 +1,152 @@
+package ringwatch.serve.casework;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Action.Target;
+import ringwatch.base.model.Action.Verb;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.serve.casework.Ruling.Cause;
+import ringwatch.store.MemoryFacts;
+
+/** Ben resolves transfers from a page, while his colleague Ana works too. */
+class ResolutionRulesTest {
+    private final Office office = new Office(1, 3, new MemoryFacts());
+
+    @Test
+    void aLegOfAnOpenCaseIsPaidOnlyWithItsCaseOrBySomeoneWhoOverrulesThat() {
+        var leg = office.timeout("leg");
+        var ring = office.ring("A", leg);
+        var page = page();
+
+        assertThat(ResolutionRules.forCleanTimeout(wish(leg, Verb.RELEASE), page, standing(leg)))
+                .isInstanceOf(Ruling.Spared.class);
+        var objected = (Ruling.Objected) one(leg, Verb.RELEASE, page, 0);
+        assertThat(objected.text()).isEqualTo("the open case " + ring + " cites this transfer");
+        assertThat(one(leg, Verb.RELEASE, page, objected.despite())).isInstanceOf(Ruling.Allowed.class);
+        assertThat(all(ring, leg, Verb.RELEASE, page)).isInstanceOf(Ruling.Allowed.class);
+
+        office.ring("B", leg);
+        assertThat(one(leg, Verb.RELEASE, page(), objected.despite())).isInstanceOf(Ruling.Objected.class);
+        assertThat(one(leg, Verb.REJECT, page, 0)).isInstanceOf(Ruling.Refused.class);
+        assertThat(all(ring, leg, Verb.RELEASE, page)).isInstanceOf(Ruling.Objected.class);
+    }
+
+    @Test
+    void overrulingAnOpenCaseDoesNotCoverItsReopening() {
+        var leg = office.timeout("leg");
+        var ring = office.ring("A", leg);
+        long despite = ((Ruling.Objected) one(leg, Verb.RELEASE, page(), 0)).despite();
+        office.act(Target.CASE, ring, Verb.FALSE_ALARM);
+        assertThat(one(leg, Verb.RELEASE, page(), 0)).isInstanceOf(Ruling.Allowed.class);
+
+        office.act(Target.CASE, ring, Verb.REOPEN);
+
+        assertThat(one(leg, Verb.RELEASE, page(), despite)).isInstanceOf(Ruling.Objected.class);
+    }
+
+    @Test
+    void nothingFinalPassesAColleaguesNewNoteOnTheTransferOrItsCase() {
+        for (var target : List.of(Target.TRANSFER, Target.CASE)) {
+            var id = office.timeout("on" + target);
+            var ring = office.ring("R" + target, id);
+            office.act(Target.CASE, ring, Verb.FALSE_ALARM);
+            var page = page();
+            office.act(target, target == Target.CASE ? ring : id, Verb.NOTE);
+
+            for (var verb : List.of(Verb.RELEASE, Verb.REJECT)) {
+                assertThat(List.of(one(id, verb, page, 0), all(ring, id, verb, page)))
+                        .allMatch(ruling ->
+                                ruling instanceof Ruling.Refused(var cause) && cause.startsWith("ana chose note"));
+                assertThat(one(id, verb, page(), 0)).isInstanceOf(Ruling.Allowed.class);
+            }
+            assertThat(ResolutionRules.forCleanTimeout(wish(id, Verb.RELEASE), page, standing(id)))
+                    .isEqualTo(new Ruling.Spared(Cause.CHANGED_SINCE));
+        }
+    }
+
+    @Test
+    void noRejectionPassesARemovedFlagOrANewExemptionAndNoReleaseTheirOpposites() {
+        office.flag("MULE");
+        var id = office.timeout("near", "PAYER", "SHOP");
+        var mule = Name.of(office.alert(id, Reason.NEAR_MULE, "MULE", 1).caseId());
+        var page = page();
+
+        office.flag("MULE", Flag.MULE, true);
+        assertThat(List.of(one(id, Verb.REJECT, page, 0), all(mule, id, Verb.REJECT, page)))
+                .containsOnly(new Ruling.Refused("MULE has lost its mule flag since"));
+        assertThat(one(id, Verb.RELEASE, page, 0)).isInstanceOf(Ruling.Allowed.class);
+
+        page = page();
+        office.flag("SHOP", Flag.EXEMPT_ACCOUNT, false);
+        assertThat(one(id, Verb.REJECT, page, 0)).isEqualTo(new Ruling.Refused("SHOP has been exempted since"));
+
+        page = page();
+        office.flag("SHOP", Flag.EXEMPT_ACCOUNT, true);
+        assertThat(one(id, Verb.RELEASE, page, 0)).isEqualTo(new Ruling.Refused("SHOP has lost its exemption since"));
+
+        page = page();
+        office.flag("MULE");
+        assertThat(one(id, Verb.RELEASE, page, 0))
+                .isEqualTo(new Ruling.Refused("MULE has been flagged as a mule since"));
+        assertThat(one(id, Verb.REJECT, page, 0)).isInstanceOf(Ruling.Allowed.class);
+    }
+
+    @Test
+    void rejectingAllOfACaseLeavesALegWhoseOwnAlertIsInAnother() {
+        var leg = office.timeout("leg");
+        office.alert(leg, Reason.MULE, "MULE", 1);
+        var ring = office.ring("A", leg);
+
+        assertThat(all(ring, leg, Verb.REJECT, page())).isEqualTo(new Ruling.Spared(Cause.IN_OTHER_CASES));
+    }
+
+    @Test
+    void aClosedCaseIsUnresolvedWhileAnEarlierLegWaitsAndAColleaguesRejectionOfThatIsNews() {
+        var leg = office.timeout("leg");
+        var closing = Name.of("closing" + office.position);
+        var ring = office.ring("A", leg);
+        office.act(Target.CASE, ring, Verb.CONFIRM);
+        office.reject(closing);
+        assertThat(unresolved()).containsExactly(ring.toString());
+        long seen = office.position;
+
+        office.reject(office.timeout("other"));
+        office.reject(leg);
+
+        assertThat(unresolved()).isEmpty();
+        Listing<History.Entry> news = office.await(done -> office.readers.resolutions.byColleague(
+                office.reads, ring.toString(), "ben", seen, office.position, done));
+        assertThat(news.items()).extracting(entry -> entry.action().subject()).containsExactly(leg);
+    }
+
+    private List<String> unresolved() {
+        return office.queue(CaseQueue.View.UNRESOLVED, Office.ALL, 0, 10).items().stream()
+                .map(row -> row.state().id())
+                .toList();
+    }
+
+    private Viewpoint page() {
+        return new Viewpoint("ben", office.mark());
+    }
+
+    private Ruling one(Name id, Verb verb, Viewpoint page, long despite) {
+        return ResolutionRules.forOne(wish(id, verb), page, despite, standing(id));
+    }
+
+    private Ruling all(Name caseId, Name id, Verb verb, Viewpoint page) {
+        return ResolutionRules.forAllOfCase(caseId.toString(), wish(id, verb), page, standing(id));
+    }
+
+    private Standing standing(Name id) {
+        return office.standing(id, office.position);
+    }
+
+    private static Action wish(Name id, Verb verb) {
+        return new Action(Target.TRANSFER, id, verb, "ben", 1, "why", 0, 0);
+    }
+}
