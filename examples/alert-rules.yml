@@ -32,6 +32,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Transfers are being refused: {{ $labels.cause }}"}
+      - alert: RingwatchNotStamping
+        expr: max(ringwatch_stamping and ringwatch_ready == 1) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Transfers without a time are refused. `ringwatch clock` says why"}
       - alert: RingwatchDiskNearlyFull
         expr: ringwatch_disk_hours_left < 6 or ringwatch_disk_free_bytes < 2e9
         for: 5m
@@ -42,6 +47,16 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is down or not ready"}
+      - alert: RingwatchNoSiteMayFail
+        expr: max(ringwatch_sites_that_may_fail) == 0 and max(ringwatch_sites) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Losing a site now may stop the cluster or lose saved transfers. `ringwatch status` says why"}
+      - alert: RingwatchClockIsOff
+        expr: abs(ringwatch_clock_offset_seconds) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value }} s off"}
       - alert: RingwatchShortOfCopies
         expr: min(ringwatch_shards_short_of_copies) > 0
         for: 20m

@@ -110,6 +110,16 @@ final class NodeControls implements Controls {
     }
 
     @Override
+    public CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros) {
+        return inquiries
+                .ofLedger(_ -> {
+                    proposer.propose(new Proposal.ResetStamps(lastStampMicros));
+                    return lastStampMicros;
+                })
+                .thenCompose(_ -> clocks());
+    }
+
+    @Override
     public Set<Integer> seated() {
         return presence.seated();
     }

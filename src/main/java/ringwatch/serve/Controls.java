@@ -22,6 +22,9 @@ public interface Controls {
 
     CompletableFuture<Read<Clocks>> clocks();
 
+    /** Tries once to let stamps go on from the agreed time, if this is the last and stands ahead. Trying again is harmless. */
+    CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros);
+
     /** The start of a backup. It has all that was acknowledged before the call. */
     CompletableFuture<Read<Snapshot>> snapshot();
 

@@ -12,8 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Retention;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Stamps.Refusal;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Wrong wall clocks move neither the stamps nor the age of what is kept. */
 class ClocksTest {
@@ -102,14 +104,97 @@ class ClocksTest {
     }
 
     @Test
-    @KnownBug("If most members' clocks are ahead at once, stamps stay ahead until the true time has caught up")
-    void stampsAreTrueAgainAfterMostClocksWereAhead() {
-        cluster.hosts.forEach(host -> faults.jumpClock(host, HOUR_MICROS));
+    void theClocksOfStoppedMembersVoteNoMore() {
+        var others = cluster.followers();
+        for (var host : others.subList(0, 2)) {
+            faults.jumpClock(host, HOUR_MICROS);
+            cluster.runFor(ofSeconds(1));
+            faults.kill(host);
+            faults.jumpClock(host, 0);
+            cluster.runFor(ofSeconds(3));
+        }
+        faults.jumpClock(others.get(2), HOUR_MICROS);
         cluster.runFor(ofSeconds(1));
-        nextStamp();
-        cluster.hosts.forEach(host -> faults.jumpClock(host, 0));
+        assertRefused(Refusal.DISPUTED);
+
+        faults.jumpClock(others.get(2), 0);
         cluster.runFor(ofSeconds(1));
 
+        assertNextStampIsTrue();
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void withTwoClocksAgainstTwoOnlyNewTransfersWithoutATimeAreRefused() {
+        var saved = bare();
+        var row = cluster.decide(cluster.leader(), saved);
+        faults.kill(cluster.followers().getFirst());
+        cluster.runFor(ofSeconds(3));
+        faults.jumpClock(cluster.leader(), -HOUR_MICROS);
+        faults.jumpClock(cluster.followers().get(1), -HOUR_MICROS);
+        cluster.runFor(ofSeconds(1));
+
+        var lines = List.of(cluster.world.harmless(), bare(), saved, cluster.world.harmless());
+        cluster.clients.submitOnce(cluster.leader(), lines, _ -> {});
+        cluster.runUntil("it is answered", cluster.clients::areIdle);
+
+        var outcomes = lines.stream()
+                .map(line -> cluster.clients.outcomes(line.id()).getLast())
+                .toList();
+        assertThat(outcomes.subList(1, 3))
+                .containsExactly(new Outcome.Refused(Refusal.DISPUTED.cause()), new Outcome.Decided(row));
+        assertThat(List.of(outcomes.getFirst(), outcomes.getLast()))
+                .allSatisfy(
+                        outcome -> assertThat(((Outcome.Decided) outcome).row().decidedAtMicros())
+                                .isCloseTo(cluster.followers().getLast().wallMicros(), within(100_000L)));
+        cluster.healAndCheck();
+    }
+
+    /** The checkers hold that each is either refused and not saved, or saved with a true stamp. */
+    @Test
+    void transfersThatAreUnderWayWhenClocksPartAreRefusedByTheLog() {
+        cluster.followers().subList(0, 2).forEach(faults::kill);
+        cluster.runFor(ofSeconds(3));
+        var door = cluster.followers().getLast();
+        var bare = new ArrayList<Transfer>();
+
+        for (int millis = 0; millis < 1200; millis++) {
+            faults.jumpClock(cluster.leader(), millis / 300 % 2 * HOUR_MICROS);
+            bare.add(bare());
+            cluster.clients.submitOnce(door, List.of(bare.getLast(), cluster.world.harmless()), _ -> {});
+            cluster.runFor(ofMillis(1));
+        }
+        cluster.healAndCheck();
+
+        long stamped = bare.stream()
+                .filter(line -> cluster.witness.first(line.id()).isPresent())
+                .count();
+        assertThat(stamped).isBetween(300L, 900L);
+        assertThat(cluster.witness.liveTransfers).isEqualTo(1200 + stamped);
+    }
+
+    @Test
+    void neitherTwoDeadLeadersNorAFreezeOfAllCostsAStamp() {
+        var sent = new ArrayList<Transfer>();
+        for (int step = 0; step < 1200; step++) {
+            if (step == 100 || step == 500) {
+                faults.kill(cluster.leader());
+            }
+            sent.add(bare());
+            cluster.clients.submitOnce(cluster.scheduler.pick(cluster.hosts), List.of(sent.getLast()), _ -> {});
+            if (step == 900) {
+                var thaws = cluster.hosts.stream()
+                        .filter(Host::isReady)
+                        .map(faults::freeze)
+                        .toList();
+                cluster.runFor(ofMillis(2500));
+                thaws.forEach(Runnable::run);
+            }
+            cluster.runFor(ofMillis(10));
+        }
+
+        assertThat(sent.stream().flatMap(line -> cluster.clients.outcomes(line.id()).stream()))
+                .noneMatch(StampsAreTrue::isRefusalOfAStamp);
         assertNextStampIsTrue();
     }
 
@@ -157,12 +242,20 @@ class ClocksTest {
         hub.runUntil("it is forgotten in its time", () -> hub.witness.cutoff.edges() > 0);
     }
 
+    private void assertRefused(Refusal refusal) {
+        assertThat(cluster.submit(cluster.leader(), bare())).isEqualTo(new Outcome.Refused(refusal.cause()));
+    }
+
+    private Transfer bare() {
+        return cluster.world.harmless().stampedAt(0);
+    }
+
     private void assertNextStampIsTrue() {
         assertThat(nextStamp()).isCloseTo(cluster.followers().getLast().wallMicros(), within(100_000L));
     }
 
     private long nextStamp() {
-        var transfer = cluster.world.harmless().stampedAt(0);
+        var transfer = bare();
         cluster.decide(cluster.leader(), transfer);
         return cluster.witness.first(transfer.id()).orElseThrow().transfer().timeMicros();
     }

@@ -72,6 +72,7 @@ final class SimulatedCluster {
                 new AcknowledgedIsSaved(scheduler, witness),
                 new RefusedIsNotSaved(witness),
                 new PositionsKeepOrder(witness),
+                new StampsAreTrue(scheduler, witness, health, hosts),
                 new OneRightRow(witness),
                 new LateIsTimeout(scheduler, witness),
                 new OneSoundAlert(witness),
@@ -241,6 +242,12 @@ final class SimulatedCluster {
     /** Ends all faults and waits until nothing is left to do and the log is trimmed. Then it makes the last checks. */
     void healAndCheck() {
         faults.healAll();
+        // Two wrong clocks must do no harm, so those stay.
+        hosts.stream()
+                .filter(host -> host.wallSkewMicros != 0)
+                .skip(2)
+                .toList()
+                .forEach(host -> faults.jumpClock(host, 0));
         runUntil("every client has its answer", () -> workload.isOver() && clients.areIdle());
         runUntil("every node is ready", () -> hosts.stream().allMatch(Host::isReady));
         runUntil("every reader has every row and alert", this::readersAreThrough);

@@ -29,7 +29,7 @@ public final class Ledger {
     private long index;
     private long term;
     private long lastPosition;
-    private Stamps stamps;
+    private volatile Stamps stamps;
     private long announcedThrough;
     private long placementIndex;
     private long trimmedThrough;
@@ -110,7 +110,8 @@ public final class Ledger {
         format = formats.inForce();
         age(entry, changes);
         long wallMicros = entry.wallMicros();
-        stamps.onEntry(wallMicros, Agreement.UNCHECKED);
+        stamps.onEntry(
+                wallMicros, entry.uptime().map(Proposal.Uptime::agreement).orElse(Agreement.UNCHECKED));
         if (entry.term() > term && entry.format() == 1) {
             // Release 0.1.0 showed a timeout for all that a change of leader found undecided.
             owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough, changes));
@@ -131,6 +132,7 @@ public final class Ledger {
                 case Proposal.Verdicts verdicts -> owed.onJudged(new Outcomes(verdicts.asVouched()), moment);
                 case Proposal.Expired(var batches) -> owed.onExpired(Set.copyOf(batches), moment);
                 case Proposal.Place(var next) -> place(next, changes);
+                case Proposal.ResetStamps(long seenMicros) -> stamps.reset(seenMicros);
                 case Proposal.Uptime _ -> {} // It has aged the ledger already.
                 case Proposal.Trim(long throughIndex) -> {
                     trimmedThrough = Math.max(trimmedThrough, throughIndex);

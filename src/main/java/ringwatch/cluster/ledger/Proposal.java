@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Codec;
 
@@ -56,12 +57,22 @@ public sealed interface Proposal {
      * Ends each entry since format 3: the leader's monotonic clock, which can be compared only within a term.
      *
      * @param isServing every shard has a copy that is ready, as far as the leader knows
+     * @param agreement on the entry's time of day
      */
-    record Uptime(long micros, boolean isServing) implements Proposal {}
+    record Uptime(long micros, boolean isServing, @Since(4) Agreement agreement) implements Proposal {
+        /** As earlier releases wrote it. */
+        Uptime(long micros, boolean isServing) {
+            this(micros, isServing, Agreement.UNCHECKED);
+        }
+    }
 
     /** A batch that counts only while its proviso holds. Older releases wrote the batch alone. */
     record Provided(Batch batch, Proviso proviso) implements Proposal {}
 
     /** Saves nothing, and only tells every node. It takes a batch's place in its sender's order. */
     record Turn(BatchId id, long ticket, Wishes wishes) implements Proposal {}
+
+    /** An operator lets stamps that stand ahead go on from the agreed time. It counts only while this is the last stamp. */
+    @Since(4)
+    record ResetStamps(long lastStampMicros) implements Proposal {}
 }

@@ -164,7 +164,7 @@ public final class Sequencer {
                 // Read afresh, since this thread may have stood still while it filled the entry.
                 long sealedNanos = loop.nowNanos();
                 var time = dating.read(sealedNanos);
-                entry.add(stopwatch.read(sealedNanos));
+                entry.add(stopwatch.read(sealedNanos, time.agreement()));
                 log.append(entry.seal(ledger.format(), time.micros()));
                 underWayNanos.enqueue(now);
                 appendedNanos = now;

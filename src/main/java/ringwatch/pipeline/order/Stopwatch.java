@@ -3,6 +3,7 @@ package ringwatch.pipeline.order;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Agreement;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.mesh.Presence;
@@ -24,12 +25,12 @@ final class Stopwatch {
         lookedNanos = nowNanos;
     }
 
-    Proposal.Uptime read(long nowNanos) {
+    Proposal.Uptime read(long nowNanos, Agreement agreement) {
         if (nowNanos - lookedNanos >= LOOK_EVERY_NANOS) {
             lookedNanos = nowNanos;
             isServing = ledger.placement().copies().stream()
                     .allMatch(nodes -> nodes.stream().anyMatch(presence::isUp));
         }
-        return new Proposal.Uptime(NANOSECONDS.toMicros(nowNanos - startNanos), isServing);
+        return new Proposal.Uptime(NANOSECONDS.toMicros(nowNanos - startNanos), isServing, agreement);
     }
 }
