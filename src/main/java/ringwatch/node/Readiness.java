@@ -76,8 +76,8 @@ final class Readiness {
     String problem() {
         var problem = find();
         hasBeenReady |= problem.isEmpty();
-
-        return problem;
+        var unmet = hasBeenReady ? "" : machine.transport().unmet(_ -> true);
+        return unmet.isEmpty() ? problem : problem + ". " + unmet;
     }
 
     private String find() {

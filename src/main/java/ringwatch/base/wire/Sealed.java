@@ -5,43 +5,51 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
-/** A record's bytes behind a checksum and a format number, for whatever is stored or leaves the cluster. */
+/** A record's bytes behind a checksum and a version of its kind of file, for whatever is stored or leaves the cluster. */
 public final class Sealed<T> {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private final Codec<T> codec;
-    private final int format;
+    private final int version;
+    private final int oldestRead;
 
-    public Sealed(Class<T> type, int format) {
+    public Sealed(Class<T> type, int version) {
+        this(type, version, version);
+    }
+
+    /** A record that gains components needs no new version. One only makes the releases before it refuse the file by name. */
+    public Sealed(Class<T> type, int version, int oldestRead) {
+        this.oldestRead = oldestRead;
         this.codec = Codec.of(type);
-        this.format = format;
+        this.version = version;
     }
 
     public byte[] seal(T value) {
         var body = codec.encode(value);
         var bytes = ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .putInt(0)
-                .putInt(format)
+                .putInt(version)
                 .put(body);
         return bytes.putInt(0, checksum(bytes.array())).array();
     }
 
-    /** Empty if the bytes fail their checksum. Sound bytes in another format are an {@link IllegalArgumentException}. */
+    /** Empty if the bytes fail their checksum. Sound bytes of another version are an {@link IllegalArgumentException}. */
     public Optional<T> open(byte[] bytes) {
         var header = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_BYTES || header.getInt() != checksum(bytes)) {
             return Optional.empty();
         }
         int found = header.getInt();
-        if (found != format) {
-            throw new IllegalArgumentException("This release reads format " + format + ", not format " + found);
+        if (found < oldestRead || found > version) {
+            throw new IllegalArgumentException(
+                    "This release reads version " + version + " of such a file, not version " + found);
         }
         return Optional.of(codec.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length)));
     }
 
-    /** Whether the bytes claim to be in this format. */
+    /** Whether the bytes claim to be of this version. */
     public boolean isOf(byte[] bytes) {
-        return bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt(Integer.BYTES) == format;
+        return bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt(Integer.BYTES) == version;
     }
 
     private static int checksum(byte[] bytes) {

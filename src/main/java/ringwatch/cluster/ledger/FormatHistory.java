@@ -4,17 +4,23 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import ringwatch.base.wire.Formats;
 
 /** The format in force, and the position at which each began. Every node learns both from the log, and a backup carries them along. */
-final class FormatHistory {
+public final class FormatHistory {
     /** The first whose beginning is kept. */
     private static final int FIRST = 3;
 
     private final LongArrayList savedBefore;
 
     FormatHistory(LedgerState state) {
+        Formats.requireKnown(formatOf(state), "The cluster");
         savedBefore = new LongArrayList(state.savedBeforeFormats());
         state.seen()
                 .madeUpFiles()
                 .forEach(file -> file.savedBeforeFormat3(state.lastPosition()).ifPresent(savedBefore::add));
+    }
+
+    /** Nothing that was stored up to this state is of a later format. */
+    public static int formatOf(LedgerState state) {
+        return Math.max(FIRST, FIRST - 1 + state.savedBeforeFormats().length);
     }
 
     /** The state of a cluster that is created in a format. */

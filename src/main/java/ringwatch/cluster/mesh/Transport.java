@@ -1,6 +1,7 @@
 package ringwatch.cluster.mesh;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import ringwatch.base.model.Member;
 
 /**
@@ -36,6 +37,11 @@ public interface Transport {
 
     /** These nodes have left, so their certificates count no more. A transport without certificates has no use for it. */
     default void shutOut(List<Integer> left) {}
+
+    /** Says, for people, which of these nodes run a release that cannot meet this one. Empty if none does. */
+    default String unmet(IntPredicate nodes) {
+        return "";
+    }
 
     /** From any thread, to another node. Never blocks. */
     void send(int to, byte[] frame);

@@ -4,9 +4,8 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,13 +19,14 @@ import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.config.Credentials;
-import ringwatch.base.files.Folders;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.log.RestoredLog;
 import ringwatch.cluster.log.ratis.Founding;
+import ringwatch.cluster.log.ratis.MisjudgedLog;
 import ringwatch.cluster.log.ratis.RatisLog;
 import ringwatch.node.Node;
 import ringwatch.node.upgrade.Respelling;
@@ -51,6 +51,9 @@ public final class NodeProcess {
 
     private static final long STOP_MILLIS = 4000;
 
+    /** Each running node calls a port that has opened within this time. */
+    private static final long GREETINGS_MILLIS = 2000;
+
     private final ClusterFolder folder;
     private final ClusterConfig config;
     private final List<Member> added;
@@ -71,20 +74,21 @@ public final class NodeProcess {
     }
 
     /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
-    public void run(Runnable warmUp) throws IOException {
+    public void run(Runnable warmUp) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
-        try (var lock = FileChannel.open(
-                Folders.create(data).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            if (lock.tryLock() == null) {
-                throw new IOException("Another node is using " + data);
-            }
+        try (var own = new DataFolder(data)) {
             if (tls.isEmpty() && !InetAddress.getByName(self.host()).isLoopbackAddress()) {
                 throw new IOException(
                         "A node listens on " + self.host() + " only with the credentials that `ringwatch init` makes");
             }
             var transport = new TcpTransport(config.id(), self, tls);
-            var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
             var logFolder = data.resolve("log").toAbsolutePath();
+            if (own.isOpenToFormat3() && Files.exists(logFolder)) {
+                refuseBesideOtherReleases(transport);
+                MisjudgedLog.putBack(logFolder, config.id());
+            }
+            own.raiseTo(Formats.WRITTEN.oldest());
+            var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
             var ratis = RatisLog.open(
                     config.knowing(added),
                     self.id(),
@@ -118,6 +122,17 @@ public final class NodeProcess {
                 }
                 System.gc(); // Gives back the memory of the last start's edges.
             }
+        }
+    }
+
+    /** A node that is upgraded by mistake while the others run can then still go back to its release. */
+    private void refuseBesideOtherReleases(TcpTransport transport) throws IOException, InterruptedException {
+        Thread.sleep(GREETINGS_MILLIS);
+        var left = folder.left();
+        var unmet = transport.unmet(node -> !left.contains(node));
+        if (!unmet.isEmpty()) {
+            throw new IOException(unmet + ". Stop all nodes, and then start them with this release. Nothing in " + data
+                    + " was changed");
         }
     }
 

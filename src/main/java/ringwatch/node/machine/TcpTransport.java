@@ -30,13 +30,18 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.model.Member;
+import ringwatch.base.model.Since;
 import ringwatch.base.net.Doorway;
+import ringwatch.base.net.UnmetPeers;
 import ringwatch.base.tls.MutualTls;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.mesh.Transport;
 
 /**
@@ -77,8 +82,15 @@ final class TcpTransport implements Transport, AutoCloseable {
     /** After a partition, TCP would wait out a long back-off. A new connection is quicker. */
     private static final int UNACKNOWLEDGED_MILLIS = 1500;
 
-    /** The first frame on a connection. */
-    private record Hello(String cluster, int from, int to, Line line) {}
+    /** The first frame on a connection. It gains no more components, since every release must be able to read it. */
+    private record Hello(
+            String cluster,
+            int from,
+            int to,
+            Line line,
+            @Since(4) @Nullable Formats formats) {}
+
+    private record Caller(int node, Line line) {}
 
     private final String cluster;
     private final Member self;
@@ -87,8 +99,9 @@ final class TcpTransport implements Transport, AutoCloseable {
     private final Map<Line, Ticker> tickers = new EnumMap<>(Line.class);
     private final SentCounts counts = new SentCounts();
     private final Map<Integer, Links> links = new ConcurrentHashMap<>();
-    private final Map<Hello, Channel> inbound = new ConcurrentHashMap<>();
+    private final Map<Caller, Channel> inbound = new ConcurrentHashMap<>();
     private final Doorway doorway = Doorway.forNodes();
+    private final UnmetPeers unmet = new UnmetPeers(LOG);
     private volatile Receiver receiver = (_, _) -> {};
 
     TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
@@ -134,6 +147,11 @@ final class TcpTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public String unmet(IntPredicate nodes) {
+        return unmet.describe(nodes);
+    }
+
+    @Override
     public void send(int to, byte[] frame) {
         send(to, frame, Way.NEXT_PACKET);
     }
@@ -170,7 +188,7 @@ final class TcpTransport implements Transport, AutoCloseable {
     /** A node may call before this one has met it, or after. */
     private void settleWith(int peer) {
         var link = links.get(peer);
-        var theirs = inbound.get(new Hello(cluster, peer, self.id(), Line.MAIN));
+        var theirs = inbound.get(new Caller(peer, Line.MAIN));
         if (link != null && theirs != null && peer < self.id()) {
             link.main.adopt(theirs);
         }
@@ -188,7 +206,10 @@ final class TcpTransport implements Transport, AutoCloseable {
                     addFraming(channel, peer.id());
                 }));
         return new PeerLink(
-                bootstrap, ticker(line), HELLO.encode(new Hello(cluster, self.id(), peer.id(), line)), counts);
+                bootstrap,
+                ticker(line),
+                HELLO.encode(new Hello(cluster, self.id(), peer.id(), line, Formats.WRITTEN)),
+                counts);
     }
 
     private void setUpInbound(Channel channel) {
@@ -226,7 +247,7 @@ final class TcpTransport implements Transport, AutoCloseable {
             var frame = ByteBufUtil.getBytes(buffer);
             if (from != UNKNOWN) {
                 receiver.receive(from, frame);
-            } else {
+            } else if (context.channel().isOpen()) {
                 greet(HELLO.decode(frame), context.channel());
             }
         }
@@ -236,6 +257,10 @@ final class TcpTransport implements Transport, AutoCloseable {
             if (!hello.cluster.equals(cluster) || hello.to != self.id()) {
                 throw new IOException("The caller wants node " + hello.to + " of cluster " + hello.cluster);
             }
+            if (!unmet.admit(hello.from, hello.formats)) {
+                channel.close();
+                return;
+            }
             from = hello.from;
             doorway.keep(channel);
             channel.deregister()
@@ -243,7 +268,7 @@ final class TcpTransport implements Transport, AutoCloseable {
                             .loop()
                             .register(channel)
                             .addListener(_ -> {
-                                var replaced = inbound.put(hello, channel);
+                                var replaced = inbound.put(new Caller(hello.from, hello.line), channel);
                                 if (replaced != null) {
                                     replaced.close();
                                 }

@@ -14,7 +14,7 @@ import ringwatch.store.FactStore;
 public record Checkpoint(String cluster, LedgerState ledger, byte[] manifest, int[] wholeShards) {
     public static final String FILE = "checkpoint";
 
-    /** Rises with any change to the bytes of the ledger or the stores. Backups hold the same bytes, and share it. {@link CheckpointFile} has taken 6. */
+    /** The version of the file, which a backup's files share. What is in it says its own format. {@link CheckpointFile} has taken 6. */
     public static final int FORMAT = 5;
 
     /** For a node that starts: as {@link #readOrFirst}, once the facts have proved to be the ones that it was written with. */

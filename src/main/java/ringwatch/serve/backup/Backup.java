@@ -11,9 +11,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Digests;
+import ringwatch.base.wire.Formats;
+import ringwatch.base.wire.NewerFormat;
 import ringwatch.base.wire.Sealed;
 import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.store.disk.FolderDisk;
 
 /** A finished backup in a folder. */
@@ -44,6 +47,7 @@ public final class Backup {
 
     static Backup take(Snapshot snapshot, Lineage lineage, Function<Cursor, Part> parts, Path folder)
             throws IOException, InterruptedException, ExecutionException {
+        Formats.requireKnown(FormatHistory.formatOf(snapshot.ledger()), "The cluster");
         requireEmpty(folder);
         var disk = new FolderDisk(folder);
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
@@ -69,11 +73,16 @@ public final class Backup {
         if (Files.notExists(file)) {
             throw new IOException(folder + " holds no backup, or one that was never finished: it has no manifest");
         }
-        return new Backup(
-                folder,
-                Manifest.SEALED
-                        .open(Files.readAllBytes(file))
-                        .orElseThrow(() -> new IOException("The backup is damaged: " + file + " fails its checksum")));
+        var what = "The backup " + folder;
+        try {
+            var manifest = Manifest.SEALED
+                    .open(Files.readAllBytes(file))
+                    .orElseThrow(() -> new IOException("The backup is damaged: " + file + " fails its checksum"));
+            Formats.requireKnown(FormatHistory.formatOf(manifest.snapshot().ledger()), what);
+            return new Backup(folder, manifest);
+        } catch (NewerFormat newer) {
+            throw newer.of(what);
+        }
     }
 
     /** Reads every byte, and fails unless all are as they were written. Gives their number. */

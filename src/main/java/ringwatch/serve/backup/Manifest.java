@@ -13,6 +13,9 @@ record Manifest(String id, Snapshot snapshot, List<byte[]> digests) {
     /** Of the files, and of the calls that fetch them. */
     static final int FORMAT = Checkpoint.FORMAT;
 
+    /** Of what a backup is read from first, since format 4. The earlier releases refuse it by this number. */
+    static final int TAGGED = 7;
+
     static final String FILE = "manifest";
-    static final Sealed<Manifest> SEALED = new Sealed<>(Manifest.class, FORMAT);
+    static final Sealed<Manifest> SEALED = new Sealed<>(Manifest.class, TAGGED, FORMAT);
 }

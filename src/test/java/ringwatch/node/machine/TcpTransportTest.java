@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Codec;
 import ringwatch.cluster.mesh.Transport.Way;
 import ringwatch.tools.cli.FreePorts;
 
@@ -221,6 +223,28 @@ class TcpTransportTest {
                 Thread.sleep(10);
             }
             assertThat(senders).doesNotContain(3);
+        }
+    }
+
+    record HelloOfFormat3(String cluster, int from, int to, int line) {}
+
+    @Test
+    void aNodeOfAnEarlierReleaseIsNamedAndNotHeard() throws IOException {
+        var hello = Codec.of(HelloOfFormat3.class).encode(new HelloOfFormat3(CLUSTER.toString(), 0, higher.id(), 1));
+        var heard = new AtomicBoolean();
+        try (var transport = new TcpTransport(CLUSTER, higher, Optional.empty());
+                var earlier = new Socket(higher.host(), higher.meshPort())) {
+            transport.listen((_, _) -> heard.set(true));
+            var frames = ByteBuffer.allocate(hello.length + 9)
+                    .putInt(hello.length)
+                    .put(hello)
+                    .putInt(1);
+            earlier.setSoTimeout(20_000);
+            earlier.getOutputStream().write(frames.array());
+
+            assertThat(earlier.getInputStream().read()).isEqualTo(-1);
+            assertThat(heard).isFalse();
+            assertThat(transport.unmet(_ -> true)).startsWith("Node 0 runs a release with format 3 or older");
         }
     }
 

@@ -1,5 +1,7 @@
 package ringwatch.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,13 +16,15 @@ import java.util.List;
 import org.apache.ratis.util.FileUtils;
 import ringwatch.base.config.Blueprint;
 import ringwatch.client.Call;
+import ringwatch.serve.iso.Messages;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Makes the archive that {@link StoredClusterIT} opens: a cluster that was stopped, took more events and was
- * killed, a backup of it, its tokens, and what it answered just before.
+ * killed, a backup of it, its tokens, some calls to send again, and what it answered just before.
  */
 final class StoredCluster {
     /** The log and the ledger name their members' addresses, so these stay. Hardly anything else listens there. */
@@ -46,12 +50,16 @@ final class StoredCluster {
             "/v1/neighbours?kind=account&id=LATER",
             "/v1/transfers/H1",
             "/v1/transfers/R3/file",
+            "/v1/transfers/N1/file",
+            "/v1/transfers/N3/file",
             "/v1/transfers/north:B1",
             "/v1/neighbours?kind=account&id=MULE");
 
     private final LocalCluster cluster;
     private final Path folder;
     private final ObjectNode tokens = JsonMapper.shared().createObjectNode();
+
+    private final ArrayNode calls = JsonMapper.shared().createArrayNode();
 
     private StoredCluster(LocalCluster cluster, Path folder) {
         this.cluster = cluster;
@@ -65,7 +73,7 @@ final class StoredCluster {
                 var cluster = new LocalCluster(folder, 5)) {
             new StoredCluster(cluster, folder).make();
         }
-        pack(folder, Path.of(args[0]), "cluster", "backup", "data-set", "tokens.json", "answers.json");
+        pack(folder, Path.of(args[0]), "cluster", "backup", "data-set", "tokens.json", "answers.json", "calls.json");
         FileUtils.deleteFully(folder);
     }
 
@@ -132,11 +140,13 @@ final class StoredCluster {
         importDataSet();
         setUpTheHub();
         catchFraud();
+        sendWhatMayComeAgain("P1", "N1", "a");
         cluster.run("down").succeeded();
         cluster.restart();
         post("/v1/accounts", "{'account':'LATE','customer':'late'}");
         importLateRows();
         submit(cluster, folder, "O3,OC,OD,900,2026-06-03T09:00:00\nN3,ANN,MULE,7,\n");
+        sendWhatMayComeAgain("P2", "N3", "b");
         cluster.run("backup", folder.resolve("backup")).succeeded();
         record();
     }
@@ -198,6 +208,30 @@ final class StoredCluster {
                         .formatted(file.required("seen"), file.required("alerts_through")));
     }
 
+    /** A message, a release that overrules a mule flag, and the beginning of an import. */
+    private void sendWhatMayComeAgain(String payment, String held, String digit) {
+        var message = Messages.document("M" + payment, Messages.transaction(payment, "8.00"));
+        send("/v1/transfers", "application/xml", message.replace("EUR", "CHF"));
+        var actions = "/v1/transfers/" + held + "/actions";
+        var release =
+                JsonMapper.shared().createObjectNode().put("action", "release").put("why", "Her son");
+        var objection =
+                cluster.client().post(actions, release.toString()).join().json();
+        send(
+                actions,
+                "application/json",
+                release.set("despite", objection.required("despite")).toString());
+        send("/v1/imports/" + digit.repeat(64) + "/begin", "application/json", "");
+    }
+
+    private void send(String path, String type, String body) {
+        var reply = cluster.client()
+                .call(Call.post(path, type, body.getBytes(UTF_8)))
+                .join()
+                .orThrow();
+        calls.addObject().put("path", path).put("type", type).put("body", body).put("reply", reply.text());
+    }
+
     private void record() throws IOException {
         var answers = JsonMapper.shared().createObjectNode();
         var paths = new ArrayList<>(CALLS);
@@ -206,6 +240,7 @@ final class StoredCluster {
                         "/v1/cases/" + Call.encode(found.required("id").asString()) + "/file"));
         paths.forEach(path -> answers.set(path, get(cluster, path)));
         Files.writeString(folder.resolve("answers.json"), answers.toPrettyString());
+        Files.writeString(folder.resolve("calls.json"), calls.toPrettyString());
         Files.writeString(folder.resolve("tokens.json"), tokens.toPrettyString());
     }
 

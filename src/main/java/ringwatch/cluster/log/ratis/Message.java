@@ -1,9 +1,24 @@
 package ringwatch.cluster.log.ratis;
 
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Since;
+import ringwatch.base.wire.Formats;
+
 /** All that members of the log say to each other. A byte array is one of Ratis's own messages. */
 sealed interface Message {
-    /** Opens a connection. It keeps a node of another cluster on the same port from answering. */
-    record Hello(String cluster, int from, int to) implements Message {}
+    /**
+     * Opens a connection. It keeps a node of another cluster on the same port from answering, and one with no format in common.
+     * It gains no more components, since every release must be able to read it.
+     */
+    record Hello(
+            String cluster,
+            int from,
+            int to,
+            @Since(4) @Nullable Formats formats) implements Message {
+        Hello(String cluster, int from, int to) {
+            this(cluster, from, to, Formats.WRITTEN);
+        }
+    }
 
     /**
      * The entries that follow {@code previous} travel with it. Without any it is a heartbeat, which also finds out whether

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.net.Doorway;
+import ringwatch.base.net.UnmetPeers;
 
 /** Where the other members call this one. Their calls are carried out on the loop, in the order of each connection. */
 final class Port implements AutoCloseable {
@@ -25,6 +26,7 @@ final class Port implements AutoCloseable {
     private final Callee callee;
     private final Doorway doorway = Doorway.forNodes();
     private final ChannelGroup channels;
+    private final UnmetPeers unmet;
 
     interface Callee {
         /** May complete on any thread. A failure of either kind is passed on as a refusal. */
@@ -34,6 +36,7 @@ final class Port implements AutoCloseable {
     Port(Context context, Callee callee) {
         this.context = context;
         this.callee = callee;
+        unmet = new UnmetPeers(context.logger());
         channels = new DefaultChannelGroup(context.loop().sockets(), true);
     }
 
@@ -119,6 +122,9 @@ final class Port implements AutoCloseable {
                     && greeting.cluster().equals(context.config().id().toString())
                     && greeting.to() == context.node())) {
                 throw new IOException("The caller wants another node: " + first);
+            }
+            if (!unmet.admit(greeting.from(), greeting.formats())) {
+                throw new IOException("The caller has no format in common with this node");
             }
             return greeting;
         }

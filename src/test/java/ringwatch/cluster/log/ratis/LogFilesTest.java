@@ -18,6 +18,7 @@ import org.apache.ratis.util.function.CheckedConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.wire.Formats;
 
 /** Each of a member's files may be old, empty, missing or changed by a bit. */
 class LogFilesTest extends OnMembers {
@@ -67,6 +68,46 @@ class LogFilesTest extends OnMembers {
         members.stop(List.of(a, d));
 
         assertLogHolds(List.of(b, c, e), "first");
+    }
+
+    /** They then made an empty one in its place, and ended. */
+    @Test
+    void soundLogsThatAnEarlierReleaseMovedAsideOnAllMembersComeBack() throws IOException {
+        trimAllSoFar(FIVE);
+        members.commit("saved", FIVE);
+        members.stop(FIVE);
+        for (int node : FIVE) {
+            Files.move(members.file(node, ""), members.folder(node).resolve("damaged"));
+            Files.createDirectories(members.file(node, "current"));
+            Files.writeString(members.file(node, VOTE), "term=0\nvotedFor=\n");
+
+            MisjudgedLog.putBack(members.folder(node), members.config.id());
+        }
+        members.start(FIVE);
+
+        assertLogHolds(FIVE, "saved");
+    }
+
+    @Test
+    void aLogThatHasTakenEntriesIsNotReplacedByOneThatWasMovedAside() throws IOException {
+        members.stop(a);
+        var aside = Files.createDirectories(members.folder(a).resolve("damaged/current"));
+
+        MisjudgedLog.putBack(members.folder(a), members.config.id());
+
+        assertThat(aside).exists();
+        assertThat(members.file(a, VOTE)).exists();
+    }
+
+    @Test
+    void onlyACallerWithAFormatInCommonIsAnswered() {
+        try (var earlier = new Script(members.config, a, b, null);
+                var next = new Script(members.config, a, b, new Formats(Formats.NEWEST, 99));
+                var later = new Script(members.config, a, b, new Formats(98, 99))) {
+            assertThat(earlier.isAnswered()).isFalse();
+            assertThat(next.isAnswered()).isTrue();
+            assertThat(later.isAnswered()).isFalse();
+        }
     }
 
     /** Those had no checksum for their seats, and no seats in their trim points. */

@@ -50,7 +50,7 @@ final class Members implements AutoCloseable {
     private static final Duration LONG_ENOUGH = Duration.ofMillis(1800);
 
     private final Path root;
-    private final ClusterConfig config;
+    final ClusterConfig config;
     private final Map<Integer, RatisLog> running = new ConcurrentHashMap<>();
     private final Map<Integer, Credentials> credentials = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();

@@ -16,7 +16,9 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.wire.Formats;
 
 /** Sends one member's messages by hand, for the orders of arrival that a live cluster only hits by chance. */
 final class Script implements AutoCloseable {
@@ -26,10 +28,14 @@ final class Script implements AutoCloseable {
     private final List<Seat> everyone;
 
     Script(ClusterConfig config, int from, int to) {
+        this(config, from, to, Formats.WRITTEN);
+    }
+
+    Script(ClusterConfig config, int from, int to, @Nullable Formats formats) {
         loop = new LogLoop(failure -> {
             throw new AssertionError(failure);
         });
-        var hello = new Message.Hello(config.id().toString(), from, to);
+        var hello = new Message.Hello(config.id().toString(), from, to, formats);
         everyone = Seat.of(config.members());
         link = new Link(loop, everyone.get(to), hello, Optional.empty());
         header = RaftRpcRequestProto.newBuilder()
