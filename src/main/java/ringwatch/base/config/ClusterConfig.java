@@ -21,7 +21,7 @@ import ringwatch.base.wire.Formats;
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
  * @param restoredFrom the id of the backup that the cluster was made from, if any
  * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
- * @param currentNamesOnly no earlier release, with its other rules for names, can have stored anything here. Those left it out
+ * @param currentNamesOnly no release before the one that created it can have stored anything here. The first two left it out
  * @param lineage earlier releases left it out too
  * @param createdInFormat formats 1 to 3 left it out
  */
@@ -90,8 +90,9 @@ public record ClusterConfig(
         return Objects.requireNonNullElse(createdInFormat, 1);
     }
 
+    /** Format 4 came with the latest change to the rules for names. */
     public boolean mayHaveOldNames() {
-        return !Boolean.TRUE.equals(currentNamesOnly);
+        return !Boolean.TRUE.equals(currentNamesOnly) || firstFormat() < 4;
     }
 
     /** Whether an earlier release created the cluster. */
