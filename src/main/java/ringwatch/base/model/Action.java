@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param subject a case's id, a transfer's id as the hub sees it, or an account
  * @param by the name of the author's token
  * @param seen the position of the last action on the subject that the author had seen, or 0
- * @param alertsThrough the number of the last alert that closing a case deals with. A release or rejection has its
- *     {@link #transferPosition} here, opening a case has its one alert's, and other verbs have 0
+ * @param alertsThrough the number of the last alert that closing or opening a case deals with. Other verbs have 0
  * @param opened the weak alert that a case is opened from. The log brings it to that case's shard
+ * @param transferPosition which of the transfers that have had its id a release or rejection is for. 0 in formats 1 and 2
+ * @param overruled the objections that a release was made against, as a clause. Empty if there were none
  */
 public record Action(
         Target target,
@@ -23,7 +24,9 @@ public record Action(
         String why,
         long seen,
         long alertsThrough,
-        @Since(4) @Nullable Alert opened) {
+        @Since(4) @Nullable Alert opened,
+ @Since(4) long transferPosition,
+ @Since(4) String overruled) {
 
     private static final String DESPITE = "\nReleased although ";
 
@@ -72,6 +75,19 @@ public record Action(
         }
     }
 
+    /** Format 3 had the transfer's position in the place of the last alert, and the objections at the end of the reason. */
+    public Action {
+        if (verb.resolvesTransfer() && alertsThrough != 0) {
+            transferPosition = alertsThrough;
+            alertsThrough = 0;
+            int end = why.lastIndexOf(DESPITE);
+            if (end >= 0 && why.endsWith(".") && !why.endsWith(DESPITE + ".")) {
+                overruled = why.substring(end + DESPITE.length(), why.length() - 1);
+                why = why.substring(0, end);
+            }
+        }
+    }
+
     public Action(
             Target target,
             Name subject,
@@ -81,41 +97,40 @@ public record Action(
             String why,
             long seen,
             long alertsThrough) {
-        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null);
+        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, 0, "");
     }
 
     public static Action opening(Alert weak, String by, long atMicros, String why) {
-        return new Action(Target.TRANSFER, weak.transfer(), Verb.OPEN_CASE, by, atMicros, why, 0, weak.number(), weak);
+        return new Action(Target.TRANSFER, weak.transfer(), Verb.OPEN_CASE, by, atMicros, why, 0, weak.number(), weak, 0, "");
     }
 
     /** Actions outlive any retention, and an alert's evidence must not. */
     public Action asKept() {
-        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough);
+        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, transferPosition, overruled);
     }
 
-    /** A release that overrules objections says so in its reason, wherever that is shown or exported. */
+    /** The reason as it is shown and exported, with any objections that were overruled. */
+    public String explanation() {
+        return overruled.isEmpty() ? why : why + DESPITE + overruled + ".";
+    }
+
     public Action despite(String objections) {
-        return new Action(target, subject, verb, by, atMicros, why + DESPITE + objections + ".", seen, alertsThrough);
+        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough, opened, transferPosition, objections);
     }
 
     /** Whether one author asked for the same, with the same reason, in this and in a saved action on the same subject. */
     public boolean repeats(Action saved) {
         return verb == saved.verb
                 && by.equals(saved.by)
-                && (saved.why.equals(why) || saved.why.startsWith(why + DESPITE))
-                && alertsThrough == saved.alertsThrough;
-    }
-
-    /** Which of the transfers that have had its id a release or rejection is for. It is 0 in those of older releases. */
-    public long transferPosition() {
-        return verb.resolvesTransfer() ? alertsThrough : 0;
+                && (saved.why.equals(why) || saved.explanation().equals(why))
+                && alertsThrough == saved.alertsThrough && transferPosition == saved.transferPosition;
     }
 
     public Action forTransferAt(long position) {
-        return withAlertsThrough(position);
+        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough, opened, position, overruled);
     }
 
     public Action withAlertsThrough(long number) {
-        return new Action(target, subject, verb, by, atMicros, why, seen, number);
+        return new Action(target, subject, verb, by, atMicros, why, seen, number, opened, transferPosition, overruled);
     }
 }

@@ -135,7 +135,7 @@ final class CaseCsv {
         row.put("kind", entry.action().verb().label());
         row.put("time", Times.format(entry.action().atMicros()));
         row.put("by", entry.action().by());
-        row.put("text", entry.action().why());
+        row.put("text", entry.action().explanation());
         return row;
     }
 

@@ -35,7 +35,7 @@ record CaseViews(Currency currency) {
         return json -> {
             deed(entry).write(json);
             json.writeStringProperty("by", entry.action().by());
-            json.writeStringProperty("why", entry.action().why());
+            json.writeStringProperty("why", entry.action().explanation());
             json.writeBooleanProperty("counts", entry.counts());
         };
     }
