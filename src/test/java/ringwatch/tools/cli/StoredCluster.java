@@ -212,6 +212,7 @@ final class StoredCluster {
     private void sendWhatMayComeAgain(String payment, String held, String digit) {
         var message = Messages.document("M" + payment, Messages.transaction(payment, "8.00"));
         send("/v1/transfers", "application/xml", message.replace("EUR", "CHF"));
+        post("/v1/flags", "{'subject':'ANN','flag':'mule'}");
         var actions = "/v1/transfers/" + held + "/actions";
         var release =
                 JsonMapper.shared().createObjectNode().put("action", "release").put("why", "Her son");
@@ -221,6 +222,7 @@ final class StoredCluster {
                 actions,
                 "application/json",
                 release.set("despite", objection.required("despite")).toString());
+        post("/v1/flags", "{'subject':'ANN','flag':'mule','remove':true}");
         send("/v1/imports/" + digit.repeat(64) + "/begin", "application/json", "");
     }
 

@@ -1,5 +1,7 @@
 package ringwatch.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import ringwatch.client.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.tools.cli.StoredCluster.get;
 
@@ -20,10 +22,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What was stored in each format must keep opening. A failure here asks for a migration, not for a new archive. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "packs-v1", "packs-v2"})
+@ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7"})
 class StoredClusterIT {
     private static final int POSITION_OF_THE_IMPORTED_FLAG = 7;
-    private static final Set<String> WITH_NARROWER_SEEN = Set.of("0.1.0", "packs-v1");
+    private static final Set<String> WITH_NARROWER_SEEN = Set.of("0.1.0", "packs-v1", "fd837d6");
 
     @Parameter
     String format;
@@ -73,6 +75,9 @@ class StoredClusterIT {
             assertHasAllOf(then, now, path);
         });
 
+        if (Files.exists(folder.resolve("calls.json"))) {
+            read("calls.json").forEach(call -> assertIsAnsweredAsThen(cluster, call));
+        }
         assertThat(as("bank", cluster, "/v1/transfers/B1")
                         .json()
                         .required("payer")
@@ -92,6 +97,13 @@ class StoredClusterIT {
                 .map(alert -> alert.required("id").asString() + " " + alert.required("transfers"))
                 .containsExactlyInAnyOrder("O4/ring [\"H1\",\"O2\",\"O3\",\"O4\"]", "N4/near_mule []");
         cluster.run("audit").succeeded();
+    }
+
+    private static void assertIsAnsweredAsThen(LocalCluster cluster, JsonNode then) {
+        var path = then.required("path").asString();
+        var again = Call.post(path, then.required("type").asString(), then.required("body").asString().getBytes(UTF_8));
+        var reply = cluster.client().call(again).join().orThrow();
+        assertHasAllOf(JsonMapper.shared().readTree(then.required("reply").asString()), reply.json(), path);
     }
 
     /** A later release may add fields to an answer. */
