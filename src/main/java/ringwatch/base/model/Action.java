@@ -25,8 +25,8 @@ public record Action(
         long seen,
         long alertsThrough,
         @Since(4) @Nullable Alert opened,
- @Since(4) long transferPosition,
- @Since(4) String overruled) {
+        @Since(4) long transferPosition,
+        @Since(4) String overruled) {
 
     private static final String DESPITE = "\nReleased although ";
 
@@ -101,12 +101,14 @@ public record Action(
     }
 
     public static Action opening(Alert weak, String by, long atMicros, String why) {
-        return new Action(Target.TRANSFER, weak.transfer(), Verb.OPEN_CASE, by, atMicros, why, 0, weak.number(), weak, 0, "");
+        return new Action(
+                Target.TRANSFER, weak.transfer(), Verb.OPEN_CASE, by, atMicros, why, 0, weak.number(), weak, 0, "");
     }
 
     /** Actions outlive any retention, and an alert's evidence must not. */
     public Action asKept() {
-        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, transferPosition, overruled);
+        return new Action(
+                target, subject, verb, by, atMicros, why, seen, alertsThrough, null, transferPosition, overruled);
     }
 
     /** The reason as it is shown and exported, with any objections that were overruled. */
@@ -115,7 +117,8 @@ public record Action(
     }
 
     public Action despite(String objections) {
-        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough, opened, transferPosition, objections);
+        return new Action(
+                target, subject, verb, by, atMicros, why, seen, alertsThrough, opened, transferPosition, objections);
     }
 
     /** Whether one author asked for the same, with the same reason, in this and in a saved action on the same subject. */
@@ -123,7 +126,8 @@ public record Action(
         return verb == saved.verb
                 && by.equals(saved.by)
                 && (saved.why.equals(why) || saved.explanation().equals(why))
-                && alertsThrough == saved.alertsThrough && transferPosition == saved.transferPosition;
+                && alertsThrough == saved.alertsThrough
+                && transferPosition == saved.transferPosition;
     }
 
     public Action forTransferAt(long position) {

@@ -17,9 +17,9 @@ import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
-import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
+import ringwatch.store.legacy.StrayIds;
 import ringwatch.store.reference.StoredEvents;
 
 /** The stored events that have old names, shard by shard, in files beside the checkpoint. Owned by one thread. */

@@ -22,7 +22,7 @@ import ringwatch.node.upgrade.Findings.Listing;
 import ringwatch.node.upgrade.Findings.Stage;
 import ringwatch.pipeline.write.GraphWriter;
 import ringwatch.store.Disk;
-import ringwatch.store.StrayIds;
+import ringwatch.store.legacy.StrayIds;
 
 /**
  * Gathers every shard's events with old names: it searches this node's own shards, and fetches the lists of the others.

@@ -22,11 +22,11 @@ import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.SelfPayers;
-import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
 import ringwatch.store.edges.ShardEdit;
+import ringwatch.store.legacy.StrayIds;
 import ringwatch.store.reference.ReferenceData;
 
 /**

@@ -1,4 +1,4 @@
-package ringwatch.pipeline.sink;
+package ringwatch.pipeline.legacy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +8,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.pipeline.sink.Indexes;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.Facts;

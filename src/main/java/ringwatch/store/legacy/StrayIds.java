@@ -1,4 +1,4 @@
-package ringwatch.store;
+package ringwatch.store.legacy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +7,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Facts;
+import ringwatch.store.Ids;
+import ringwatch.store.Table;
+import ringwatch.store.Transfers;
 
 /**
  * Finds a transfer by what follows its id's prefix, where that prefix is no known bank's. Earlier releases dropped a bank's name

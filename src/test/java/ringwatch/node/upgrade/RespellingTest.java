@@ -40,10 +40,10 @@ import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.MemoryFacts;
 import ringwatch.store.SelfPayers;
-import ringwatch.store.StrayIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
+import ringwatch.store.legacy.StrayIds;
 import ringwatch.store.reference.ReferenceData;
 import ringwatch.store.reference.Span;
 

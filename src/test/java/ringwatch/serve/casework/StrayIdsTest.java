@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.store.MemoryFacts;
-import ringwatch.store.StrayIds;
+import ringwatch.store.legacy.StrayIds;
 
 /** The search for ids whose prefix no token had at the upgrade. */
 class StrayIdsTest {

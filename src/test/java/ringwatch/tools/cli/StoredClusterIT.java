@@ -1,7 +1,6 @@
 package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import ringwatch.client.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.tools.cli.StoredCluster.get;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import tools.jackson.databind.JsonNode;
@@ -101,7 +101,10 @@ class StoredClusterIT {
 
     private static void assertIsAnsweredAsThen(LocalCluster cluster, JsonNode then) {
         var path = then.required("path").asString();
-        var again = Call.post(path, then.required("type").asString(), then.required("body").asString().getBytes(UTF_8));
+        var again = Call.post(
+                path,
+                then.required("type").asString(),
+                then.required("body").asString().getBytes(UTF_8));
         var reply = cluster.client().call(again).join().orThrow();
         assertHasAllOf(JsonMapper.shared().readTree(then.required("reply").asString()), reply.json(), path);
     }
