@@ -129,6 +129,15 @@ public interface Edges {
     /** Gives at most {@code limit} edges, and always moves the cut on. It costs what it gives, whatever the list's size. */
     Slice slice(Band band, int limit, long position);
 
+    /** Fills a selection, and returns its edges. A store reads little more than those, whatever the list's size. */
+    default List<Edge> select(Selection selection, long position) {
+        scan(selection.band().account(), selection.band().direction(), position, (other, amount, time, ref) -> {
+            selection.offer(other, amount, time, ref);
+            return !selection.isComplete();
+        });
+        return selection.edges();
+    }
+
     /** Says that these bands are about to be sliced. It changes nothing but speed. */
     default void prefetch(List<Band> bands) {}
 

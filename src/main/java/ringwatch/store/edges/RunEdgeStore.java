@@ -7,8 +7,10 @@ import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 import ringwatch.store.Direction;
 import ringwatch.store.Disk;
+import ringwatch.store.Edge;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.Scrub;
+import ringwatch.store.Selection;
 
 /** Edges in sorted runs on a {@link Disk}. Any call that reads a run may throw {@link ringwatch.store.Damaged}. */
 public final class RunEdgeStore implements EdgeStore {
@@ -44,6 +46,13 @@ public final class RunEdgeStore implements EdgeStore {
         var slicer = new Slicer(band, limit, maxRef);
         shardOf(band.account()).find(band, maxRef, slicer);
         return slicer.finish();
+    }
+
+    @Override
+    public List<Edge> select(Selection selection, long position) {
+        long maxRef = lastRefOf(position);
+        shardOf(selection.band().account()).find(selection.band(), maxRef, new Selector(selection, maxRef));
+        return selection.edges();
     }
 
     @Override

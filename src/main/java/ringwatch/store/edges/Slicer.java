@@ -273,11 +273,11 @@ final class Slicer implements Source.Parts {
         return edges.ref(index) & Shard.MAX_REF;
     }
 
-    private static long firstKey(Band band, int bucket) {
+    static long firstKey(Band band, int bucket) {
         return SortKey.of(bucket, Math.clamp(band.minTime(), 0, SortKey.MAX_TIME + 1));
     }
 
-    private static long endKey(Band band, int bucket) {
+    static long endKey(Band band, int bucket) {
         return SortKey.of(bucket, Math.clamp(band.maxTime(), -1, SortKey.MAX_TIME) + 1);
     }
 }

@@ -1,8 +1,11 @@
 package ringwatch.pipeline.check;
 
+import java.util.List;
 import ringwatch.store.Direction;
+import ringwatch.store.Edge;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
+import ringwatch.store.Selection;
 import ringwatch.store.Table;
 
 /** A node's stores, which count what is read from them. */
@@ -26,6 +29,13 @@ public final class CountedStores implements Edges, Facts {
         var slice = edges.slice(band, limit, position);
         count(slice.edges().length / Slice.STRIDE);
         return slice;
+    }
+
+    @Override
+    public List<Edge> select(Selection selection, long position) {
+        var found = edges.select(selection, position);
+        count(found.size());
+        return found;
     }
 
     @Override

@@ -13,6 +13,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.write.Writes;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
@@ -125,6 +126,8 @@ public final class OneProcessGraph {
         if (event instanceof Event.Payment payment) {
             Writes.addEdges(keys, edges, position, payment.transfer(), _ -> true);
             facts.write(Transfers.factsOf(keys.shard(payment.transfer().id()), position, payment));
+        } else if (event instanceof Event.Acted(var action)) {
+            facts.write(Indexes.factsOf(keys, position, action));
         } else {
             facts.write(ReferenceData.factsOf(keys, saved));
         }

@@ -30,6 +30,7 @@ import ringwatch.store.Facts;
  */
 public final class MuleCheck implements Check {
     private final Keys keys;
+    private final Edges edges;
     private final Facts facts;
     private final Filters filters;
     private final LoadServer loads;
@@ -52,6 +53,7 @@ public final class MuleCheck implements Check {
             Turns.Giver turns) {
         this.turns = turns;
         this.keys = keys;
+        this.edges = edges;
         this.facts = facts;
         this.filters = new Filters(keys, limits, files);
         this.loads = new LoadServer(keys, edges, facts, limits, holdings);
@@ -62,7 +64,7 @@ public final class MuleCheck implements Check {
     public void serve(Answers answers) {
         loads.serve(answers);
         answers.serve(Probe.class, Probe.Leads.class, (_, probe) -> prober.answer(probe));
-        MuleSearch.serve(answers, keys, facts);
+        MuleSearch.serve(answers, keys, edges, facts);
     }
 
     @Override

@@ -57,6 +57,17 @@ final class Dominance {
         }
     }
 
+    /** Whether trails that end in the same leg as this one can finish whatever it could. */
+    boolean covers(List<Trail> sameLeg, Trail trail) {
+        var family = new ArrayList<Member>(sameLeg.size());
+        for (var rival : sameLeg) {
+            if (shorterCovers || rival.legs == trail.legs) {
+                family.add(new Member(rival));
+            }
+        }
+        return covers(family, family.size(), trail);
+    }
+
     private int compareInSweep(Trail a, Trail b) {
         int byKind = Integer.compare(kind(a), kind(b));
         return byKind != 0 ? byKind : a.time != b.time ? Long.compare(a.time, b.time) : BY_LEGS.compare(a, b);

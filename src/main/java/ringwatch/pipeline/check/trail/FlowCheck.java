@@ -15,6 +15,7 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.RecentLegs;
+import ringwatch.pipeline.check.grade.Grading;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 
@@ -108,6 +109,12 @@ public final class FlowCheck implements Check {
 
     private void trace(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
         var rules = subject.policy().rules();
+        var grading = new Grading(
+                subject,
+                hard,
+                (judged, agenda) -> new StrongChainSearch(keys, judged, agenda, hard.limits.maxTrails()).begin(),
+                done);
+        reader.gradeAfter(1, grading);
         new Pursuit(
                         keys,
                         subject,
@@ -118,7 +125,7 @@ public final class FlowCheck implements Check {
                                 Scope.of(subject, rules.flowWindowMicros(), List.of(), graph),
                                 rules.flowMinLegs(),
                                 hard.limits.maxTrails()),
-                        found -> done.accept(found.map(Witness::asFlow)))
+                        found -> grading.onOrdinarySearchEnded(found.map(Witness::asFlow)))
                 .startIn(new KeyedGraph(keys, reader, Ends.of(keys, subject), false));
     }
 }

@@ -71,7 +71,7 @@ public final class HardSearches implements Turns.Giver {
         static Limits forHeap(long heapBytes) {
             var levels = List.of(
                     new Level(65_536, 8), new Level(262_144, 4), new Level(2_097_152, 2), new Level(Long.MAX_VALUE, 2));
-            return new Limits(2048, 65_536, levels, Math.min(500_000, heapBytes / 4 / 8 / 240));
+            return new Limits(Turns.FREE_WORK, 65_536, levels, Math.min(500_000, heapBytes / 4 / 8 / 240));
         }
     }
 
@@ -124,6 +124,11 @@ public final class HardSearches implements Turns.Giver {
     @Override
     public Turns open(Subject subject, Reads reads) {
         return new HardTurns(this, subject, new Reader(keys, subject, reads));
+    }
+
+    @Override
+    public long freeWork() {
+        return limits.freeWork;
     }
 
     @Override

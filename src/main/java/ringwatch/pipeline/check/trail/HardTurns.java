@@ -10,7 +10,7 @@ final class HardTurns implements Turns {
     private final HardSearches hard;
     private final Reader reader;
     private final HardSearch claim;
-    private Consumer<Reads> step = _ -> {};
+    private Consumer<Reads> firstStepOfLease = _ -> {};
     private long workInLease;
 
     HardTurns(HardSearches hard, Subject subject, Reader reader) {
@@ -20,13 +20,13 @@ final class HardTurns implements Turns {
     }
 
     @Override
-    public void next(long work, Consumer<Reads> nextStep) {
-        step = nextStep;
+    public void next(long work, Consumer<Reads> step, Consumer<Reads> afterWaiting) {
+        firstStepOfLease = afterWaiting;
         workInLease += work;
         if (!claim.isHard()) {
             hard.makeHard(claim);
         } else if (hard.mayGoOn(claim, workInLease, () -> 0)) {
-            hard.inTurn(claim, this::step);
+            hard.inTurn(claim, () -> step.accept(reader.reads()));
         }
     }
 
@@ -37,10 +37,6 @@ final class HardTurns implements Turns {
 
     private void beginLease() {
         workInLease = 0;
-        step();
-    }
-
-    private void step() {
-        step.accept(reader.reads());
+        firstStepOfLease.accept(reader.reads());
     }
 }

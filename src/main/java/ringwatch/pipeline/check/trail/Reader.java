@@ -17,6 +17,7 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.RecentLegs;
+import ringwatch.pipeline.check.grade.Grading;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 
@@ -40,6 +41,11 @@ final class Reader {
 
     private long judged;
     private boolean isAnnounced = true;
+
+    private @Nullable Grading grading;
+
+    /** After so many more rounds, a finding is likely enough to begin the search for a strong one. */
+    private int roundsUntilGrading;
 
     // Only while it reads at a base.
     private @Nullable RecentLegs recent;
@@ -73,6 +79,12 @@ final class Reader {
         return reader;
     }
 
+    /** The strong search begins once the transfer is announced, and this one has gone past so many rounds or has found something. */
+    void gradeAfter(int rounds, Grading itsGrading) {
+        grading = itsGrading;
+        roundsUntilGrading = rounds + 1;
+    }
+
     void onSaved(long savedAt, RecentLegs legs, Reads asOfBase) {
         judged = savedAt;
         recent = legs;
@@ -88,6 +100,7 @@ final class Reader {
     void onAnnounced(Reads announced) {
         isAnnounced = true;
         asOfNotice = announced;
+        gradeIfDue();
         var step = afterNotice;
         afterNotice = null;
         if (step != null) {
@@ -162,6 +175,8 @@ final class Reader {
     /** Asks each group of shards once, and gives the slices in the order wanted. At least one must be. */
     void list(List<Wanted> wanted, boolean skipExempt, Consumer<List<Edges.Slice>> then) {
         work += (long) Probe.LOOKUP_WORK * wanted.size();
+        roundsUntilGrading = Math.max(0, roundsUntilGrading - 1);
+        gradeIfDue();
         var shards = new int[wanted.size()];
         Arrays.setAll(shards, slot -> keys.shard(wanted.get(slot).band().account()));
         var slices = new Edges.Slice[shards.length];
@@ -182,6 +197,8 @@ final class Reader {
     }
 
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
+        roundsUntilGrading = 0;
+        gradeIfDue();
         var boxed = LongStream.of(refs).boxed().toList();
         reads.askAll(boxed, Ref::idShard, ref -> new ShardQuestions.TransferAt(Ref.position(ref), lane), then);
     }
@@ -210,6 +227,14 @@ final class Reader {
 
     void describe(List<Name> accounts, Consumer<List<ShardQuestions.Description>> then) {
         reads.askAll(accounts, keys::shard, account -> new ShardQuestions.Describe(account, position), then);
+    }
+
+    private void gradeIfDue() {
+        if (grading != null && isAnnounced && roundsUntilGrading == 0) {
+            var announced = asOfNotice != null ? asOfNotice : reads;
+            grading.beginStrongSearch(judged, lane == Lane.SLOW ? announced.inSlowLane() : announced);
+            grading = null;
+        }
     }
 
     private List<Edges.Slice> withRecent(List<Wanted> wanted, Edges.Slice[] slices) {

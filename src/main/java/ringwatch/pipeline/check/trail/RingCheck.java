@@ -18,17 +18,22 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
+import ringwatch.pipeline.check.grade.Grading;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 
 /** Tells whether a transfer is a leg of a ring. */
 public final class RingCheck implements Check {
+    /** Nearly all searches that find no ring end within so many rounds. */
+    private static final int ROUNDS_BEFORE_GRADING = 2;
+
     final LegCache cache = new LegCache();
     final DeadEnds deadEnds;
 
     private final Keys keys;
     private final ShardQuestions shards;
     private final HardSearches hard;
+    private final Grading.StrongSearch strongSearch;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
@@ -39,6 +44,8 @@ public final class RingCheck implements Check {
         this.keys = keys;
         this.shards = new ShardQuestions(keys, edges, facts);
         this.hard = hard;
+        this.strongSearch =
+                (subject, agenda) -> new StrongRingSearch(keys, subject, agenda, hard.limits.maxTrails()).walk();
         this.deadEnds = new DeadEnds(keys, edges, limits);
     }
 
@@ -63,15 +70,21 @@ public final class RingCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        search(subject, new Reader(keys, subject, reads), List.of(), done);
+        searchAndGrade(subject, new Reader(keys, subject, reads), done);
     }
 
     @Override
     public HeadStart headStart(Subject atBase, Reads reads) {
         var reader = Reader.ahead(keys, atBase, reads);
         var early = new EarlySearch(reader);
-        search(atBase, reader, List.of(), early::onEnded);
+        searchAndGrade(atBase, reader, early::onEnded);
         return early;
+    }
+
+    private void searchAndGrade(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
+        var grading = new Grading(subject, hard, strongSearch, done);
+        reader.gradeAfter(ROUNDS_BEFORE_GRADING, grading);
+        search(subject, reader, List.of(), grading::onOrdinarySearchEnded);
     }
 
     private void search(Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
@@ -30,18 +31,23 @@ record Scope(
     }
 
     static Scope of(Subject subject, long window, List<Name> barred, Graph graph) {
+        var numbers = barred.isEmpty()
+                ? LongSets.emptySet()
+                : LongOpenHashSet.toSet(barred.stream().mapToLong(graph::number));
+        return of(subject, window, numbers, graph::number);
+    }
+
+    static Scope of(Subject subject, long window, LongSet barred, ToLongFunction<Name> number) {
         var transfer = subject.transfer();
         return new Scope(
                 subject.forgottenThrough(),
                 subject.position(),
-                graph.number(transfer.payer()),
-                graph.number(transfer.payee()),
+                number.applyAsLong(transfer.payer()),
+                number.applyAsLong(transfer.payee()),
                 transfer.amountMinor(),
                 transfer.timeMicros(),
                 window,
-                barred.isEmpty()
-                        ? LongSets.emptySet()
-                        : LongOpenHashSet.toSet(barred.stream().mapToLong(graph::number)));
+                barred);
     }
 
     boolean sees(long ref) {

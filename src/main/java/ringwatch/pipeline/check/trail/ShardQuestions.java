@@ -9,6 +9,8 @@ import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 import ringwatch.store.TransferCache;
@@ -39,11 +41,13 @@ final class ShardQuestions {
 
     record Description(boolean exempt, @Nullable String country) {}
 
+    private final Keys keys;
     private final Edges edges;
     private final Facts facts;
     private final ReferenceData reference;
 
     ShardQuestions(Keys keys, Edges edges, Facts facts) {
+        this.keys = keys;
         this.edges = edges;
         this.facts = facts;
         this.reference = new ReferenceData(keys, facts);
@@ -52,6 +56,9 @@ final class ShardQuestions {
     /** Both checks serve these, in the same way. */
     void serve(Answers answers) {
         answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing, null));
+        answers.serve(QuietLegs.class, Activity.Found.class, (_, question) -> question.in(edges));
+        Activity.serve(answers, edges);
+        Standing.serve(answers, keys, facts);
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
         answers.serve(TransferAt.class, Transfer.class, (shard, question) -> transfers.at(shard, question.position));
         answers.serve(Describe.class, Description.class, (_, question) -> describe(question));

@@ -10,7 +10,7 @@ import ringwatch.pipeline.check.trail.Trail.Stage;
 /** All the trails of one heading in a ring search. */
 final class Side {
     /** A ring's other accounts are the judged transfer's two and at most this many more. */
-    private static final int INNER_ACCOUNTS = Rules.MAX_LEGS - 2;
+    static final int INNER_ACCOUNTS = Rules.MAX_LEGS - 2;
 
     final Heading heading;
 

@@ -19,7 +19,15 @@ record Witness(List<Transfer> legs, long position) {
     }
 
     boolean isRing() {
-        return isPath() && meet(legs.getLast(), legs.getFirst());
+        return gapsInRing().isEmpty();
+    }
+
+    /** The payees that only share a key with the next leg's payer. */
+    List<Name> gapsInRing() {
+        return IntStream.range(0, legs.size())
+                .filter(i -> !meet(legs.get(i), legs.get((i + 1) % legs.size())))
+                .mapToObj(i -> legs.get(i).payee())
+                .toList();
     }
 
     List<Name> payers() {
@@ -44,7 +52,7 @@ record Witness(List<Transfer> legs, long position) {
         return new Evidence(kind, legs.stream().map(Transfer::id).toList(), accounts, List.of(), position);
     }
 
-    private static boolean meet(Transfer leg, Transfer next) {
+    static boolean meet(Transfer leg, Transfer next) {
         return leg.payee().equals(next.payer());
     }
 }

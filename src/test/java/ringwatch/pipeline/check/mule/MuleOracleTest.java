@@ -22,6 +22,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
@@ -113,6 +114,24 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
+    @Test
+    void agreesOnStrengthWhileRulesChangeAndTransfersAreRejected() {
+        var shapes = new HashSet<String>();
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, new EnumMap<>(Reason.class), seed % 4 == 0 ? 2 : 0);
+            world.isGraded = true;
+            world.keptPositions = seed % 3 == 0 ? 20 + seed % 100 : Long.MAX_VALUE;
+            world.save(world.anyGradedRules());
+            world.run();
+            shapes.addAll(world.shapes);
+        }
+
+        for (var steps : List.of("1 + 0", "2 + 0", "1 + 1", "0 + 1", "0 + 2")) {
+            assertThat(shapes).contains("strong by " + steps);
+        }
+        assertThat(shapes).contains("weak by 1 + 0", "weak by 2 + 0", "weak by 1 + 1", "weak by 0 + 1");
+    }
+
     private record Node(MuleCheck check, MemoryDisk disk) {}
 
     private static final class World {
@@ -136,6 +155,12 @@ class MuleOracleTest {
         private final List<Event> removals = new ArrayList<>();
         private final Set<Name> flaggedSuspects = new HashSet<>();
         private long keptPositions = Long.MAX_VALUE;
+        private boolean isGraded;
+
+        /** Of graded findings: the strength, and how many steps are transfers and how many links. */
+        private final Set<String> shapes = new HashSet<>();
+
+        private final int keyBits;
         private int preparePercent;
         private int linkPercent;
         private int rowsSpared;
@@ -172,8 +197,9 @@ class MuleOracleTest {
                     oneOf(suspects > 0 && chance(70) ? 3 : 0, 10, 1_000),
                     oneOf(5, 9, 20),
                     sharedBytes);
-            graph = new OneProcessGraph(
-                    new Keys(seed, oneOf(1, 5), oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE)), seed);
+            int shards = oneOf(1, 5);
+            keyBits = oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE);
+            graph = new OneProcessGraph(new Keys(seed, shards, keyBits), seed);
         }
 
         long run() {
@@ -280,9 +306,20 @@ class MuleOracleTest {
             return Name.of("N" + (strangers - 1 - random.nextInt(1 + random.nextInt(strangers))));
         }
 
+        private Event anyGradedRules() {
+            return Graded.change(Graded.anyRules(random, 20, oneOf(100, 101)));
+        }
+
         private Event transfer(Name payer, Name payee) {
-            return new Event.Live(
-                    new Transfer(Name.of("T" + subjects.size()), payer, payee, 100, random.nextInt(5), false, null));
+            long amount = isGraded ? oneOf(1, 49, 50, 51, 99, 100, 101, 5_000) : 100;
+            return new Event.Live(new Transfer(
+                    Name.of("T" + subjects.size()),
+                    payer,
+                    payee,
+                    amount,
+                    random.nextInt(isGraded ? 20 : 5),
+                    false,
+                    null));
         }
 
         private Node anyNode() {
@@ -359,7 +396,13 @@ class MuleOracleTest {
             assertThat(verdict.map(Evidence::kind))
                     .as("seed %d, %s", seed, subject)
                     .isEqualTo(expected);
-            verdict.ifPresent(evidence -> {
+            // Accounts that share a key look busier than they are, so a finding may pass for weak.
+            verdict.filter(evidence -> !evidence.weak() || keyBits == Long.SIZE).ifPresent(evidence -> {
+                if (subject.policy().rules().graded()) {
+                    shapes.add(
+                            evidence.strength() + " by " + evidence.transfers().size() + " + "
+                                    + evidence.links().size());
+                }
                 assertThat(oracle.fault(subject.position(), evidence))
                         .as("seed %d, %s", seed, evidence)
                         .isEmpty();
@@ -368,7 +411,15 @@ class MuleOracleTest {
         }
 
         private Event nextEvent() {
-            if (chance(transferPercent)) {
+            if (isGraded && chance(10) && !subjects.isEmpty()) {
+                return chance(20)
+                        ? anyGradedRules()
+                        : Graded.anyAction(random, subjects.get(random.nextInt(subjects.size())));
+            } else if (isGraded && seed % 2 == 0 && chance(25)) {
+                // Customers without accounts keep two identifiers at about the most holders that a strong step allows.
+                return new Event.Identifier(
+                        Name.of("X" + random.nextInt(12)), Name.of("phone:" + random.nextInt(2)), chance(25));
+            } else if (chance(transferPercent)) {
                 return transfer(account(), account());
             } else if (!removals.isEmpty() && chance(15)) {
                 return removals.remove(random.nextInt(removals.size()));

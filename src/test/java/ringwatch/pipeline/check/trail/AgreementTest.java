@@ -22,6 +22,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.tools.oracle.Oracle;
 
 /** Compares both checks with the brute-force oracle on every transfer of seeded small graphs. */
@@ -100,6 +101,42 @@ final class AgreementTest {
         assertThat(seen).containsKey("RING of 5 at 5");
     }
 
+    @Test
+    void agreesOnStrengthWhileTransfersAreRejectedAndForgotten() {
+        IntStream.range(0, GRAPHS).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4));
+            trial.isGraded = true;
+            trial.keptPositions = seed % 4 == 0 ? 20L + seed % 160 : Long.MAX_VALUE;
+            trial.addGraph(Stream.iterate(0, n -> n + 1).map(n -> "A" + n), true);
+            trial.compare(_ -> true);
+        });
+
+        System.out.println("Compared with the oracle: " + seen);
+        for (int legs = 3; legs <= 8; legs++) {
+            assertThat(seen).containsKeys("strong HIGH_RISK_FLOW of " + legs, "weak HIGH_RISK_FLOW of " + legs);
+            for (int place = 1; place <= legs; place++) {
+                var ring = "RING of " + legs + " at " + place;
+                assertThat(seen).containsKeys("strong " + ring, "weak " + ring);
+            }
+        }
+    }
+
+    /** Accounts that share a key look busier than they are, so a finding may pass for weak. */
+    @Test
+    void strongEvidenceIsTrueWhenAccountsShareKeys() {
+        IntStream.range(0, GRAPHS / 3).parallel().forEach(seed -> {
+            var keys = new Keys(seed, 4, 6);
+            var trial = new Trial(seed, keys);
+            trial.isGraded = true;
+            trial.mayUnderrate = true;
+            trial.addGraph(namesInKeyOrder(keys, "A"), false);
+            trial.addGraph(namesInKeyOrder(keys, "B"), false);
+            trial.compare(_ -> true);
+        });
+
+        assertThat(seen).containsKeys("strong RING of 5 at 5", "strong HIGH_RISK_FLOW of 4");
+    }
+
     /** The n-th name has the n-th key, whatever the prefix. */
     private static Stream<String> namesInKeyOrder(Keys keys, String prefix) {
         return Stream.iterate(0L, n -> n + 1)
@@ -117,6 +154,8 @@ final class AgreementTest {
         private final Oracle oracle = new Oracle();
         private final List<Subject> subjects = new ArrayList<>();
 
+        private boolean isGraded;
+        private boolean mayUnderrate;
         private long keptPositions = Long.MAX_VALUE;
 
         Trial(int seed, Keys keys) {
@@ -131,7 +170,10 @@ final class AgreementTest {
         }
 
         void addGraph(Stream<String> allNames, boolean withExemptions) {
-            var graph = new SmallGraph(random);
+            var graph = new SmallGraph(random, isGraded);
+            if (isGraded) {
+                save(graph.anyGradedRules());
+            }
             var names = allNames.limit(graph.accounts).toList();
             for (var payment : graph.payments) {
                 if (random.nextInt(12) == 0) {
@@ -145,6 +187,9 @@ final class AgreementTest {
                         random.nextInt(4) == 0 ? null : Bank.RISKY);
                 oracle.add(new Saved(subject.position(), new Event.Live(subject.transfer())));
                 subjects.add(subject);
+                if (isGraded && random.nextInt(2 + seed % 7) == 0) {
+                    save(Graded.anyAction(random, subjects.get(random.nextInt(subjects.size()))));
+                }
                 if (subject.position() > keptPositions && random.nextInt(5) == 0) {
                     save(new Event.Forgot(
                             new Cutoff(subject.position() + 1, subject.position() - keptPositions, 0, 0, 0, 0, 0)));
@@ -184,14 +229,15 @@ final class AgreementTest {
             assertThat(found.isPresent())
                     .as("seed %s, %s: %s", seed, subject, found)
                     .isEqualTo(holds);
-            found.ifPresent(evidence -> {
+            found.filter(evidence -> !(mayUnderrate && evidence.weak())).ifPresent(evidence -> {
                 assertThat(oracle.fault(subject.position(), evidence))
                         .as("seed %s, %s: %s", seed, subject, evidence)
                         .isEmpty();
                 var legs = evidence.transfers();
                 var place = " at " + (legs.indexOf(subject.transfer().id()) + 1);
                 seen.merge(
-                        evidence.kind() + " of " + legs.size() + (evidence.kind() == Reason.RING ? place : ""),
+                        (subject.policy().rules().graded() ? evidence.strength() + " " : "") + evidence.kind() + " of "
+                                + legs.size() + (evidence.kind() == Reason.RING ? place : ""),
                         1L,
                         Long::sum);
             });
@@ -200,7 +246,14 @@ final class AgreementTest {
         private void changeTheWorld(SmallGraph graph, Name account, boolean withExemptions) {
             switch (random.nextInt(withExemptions ? 3 : 2)) {
                 case 0 ->
-                    save(Bank.rules(graph.anyWindow(), graph.anyWindow(), random.nextInt(2, 9), random.nextBoolean()));
+                    save(
+                            isGraded
+                                    ? graph.anyGradedRules()
+                                    : Bank.rules(
+                                            graph.anyWindow(),
+                                            graph.anyWindow(),
+                                            random.nextInt(2, 9),
+                                            random.nextBoolean()));
                 case 1 -> save(new Event.Account(account, null, null, random.nextBoolean() ? Bank.RISKY : "DE"));
                 default -> save(new Event.Flagged(account, Flag.EXEMPT_ACCOUNT, random.nextInt(4) == 0));
             }

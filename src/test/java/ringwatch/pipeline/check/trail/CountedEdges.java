@@ -1,7 +1,10 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.List;
 import ringwatch.store.Direction;
+import ringwatch.store.Edge;
 import ringwatch.store.Edges;
+import ringwatch.store.Selection;
 
 /** Counts what a search reads. It can also give short slices, so that small graphs are searched the way large ones are. */
 final class CountedEdges implements Edges {
@@ -27,6 +30,14 @@ final class CountedEdges implements Edges {
         probes++;
         listed += slice.edges().length / Slice.STRIDE;
         return new Slice(slice.edges(), slice.cut(), slice.remaining() * exaggeration);
+    }
+
+    @Override
+    public List<Edge> select(Selection selection, long position) {
+        var found = edges.select(selection, position);
+        probes++;
+        listed += found.size();
+        return found;
     }
 
     @Override

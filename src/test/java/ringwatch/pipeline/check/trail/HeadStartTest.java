@@ -27,6 +27,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.LogTail;
 import ringwatch.tools.oracle.Oracle;
@@ -51,6 +52,14 @@ final class HeadStartTest {
             assertThat(seen).contains("HIGH_RISK_FLOW of " + legs + " with a recent leg at 1");
         }
         assertThat(seen).contains("outdated");
+    }
+
+    /** Void legs make no account busy, and a rejection counts though it lies above the base. */
+    @Test
+    void agreesOnStrength() {
+        IntStream.range(0, GRAPHS / 2).parallel().forEach(seed -> new Trial(seed, new Keys(seed, 4), true, true).run());
+
+        assertThat(seen).contains("strong RING", "weak RING", "strong HIGH_RISK_FLOW", "weak HIGH_RISK_FLOW");
     }
 
     @Test
@@ -174,6 +183,8 @@ final class HeadStartTest {
 
         private final int seed;
         private final boolean isExact;
+        private final boolean isGraded;
+        private final List<Subject> paid = new ArrayList<>();
         private final SplittableRandom random;
         private final SmallGraph graph;
         private final Bank bank;
@@ -184,16 +195,24 @@ final class HeadStartTest {
         private long lastPosition;
 
         Trial(int seed, Keys keys, boolean isExact) {
+            this(seed, keys, isExact, false);
+        }
+
+        Trial(int seed, Keys keys, boolean isExact, boolean isGraded) {
+            this.isGraded = isGraded;
             this.seed = seed;
             this.isExact = isExact;
             random = new SplittableRandom(seed);
-            graph = new SmallGraph(random);
+            graph = new SmallGraph(random, isGraded);
             int mostEdges = random.nextInt(3) == 0 ? Integer.MAX_VALUE : random.nextInt(1, 3);
             long maxTrails = random.nextInt(4) == 0 ? random.nextInt(30) : Bank.LIMITS.maxTrails();
             var limits = seed % 3 == 0 ? Bank.allHard(maxTrails) : Bank.unhindered(maxTrails);
             bank = new Bank(keys, mostEdges, random.nextBoolean() ? 1 : 1000, limits, EAGER);
             tail = new LogTail(keys);
             save(new Event.HighRisk(Bank.RISKY, false));
+            if (isGraded) {
+                save(graph.anyGradedRules());
+            }
         }
 
         void run() {
@@ -223,6 +242,10 @@ final class HeadStartTest {
                         random.nextInt(4) == 0 ? null : Bank.RISKY);
                 onSaved(new Saved(subject.position(), new Event.Live(subject.transfer())));
                 subjects.add(subject);
+                paid.add(subject);
+                if (isGraded && random.nextInt(5) == 0) {
+                    save(Graded.anyAction(random, paid.get(random.nextInt(paid.size()))));
+                }
                 recentIds.add(subject.transfer().id());
             }
             return subjects;
@@ -272,6 +295,9 @@ final class HeadStartTest {
                             .as("seed %s, %s: %s", seed, one.subject, evidence)
                             .isEmpty();
                 }
+                if (one.subject.policy().rules().graded()) {
+                    seen.add(evidence.strength() + " " + one.kind);
+                }
                 var legs = evidence.transfers();
                 for (int i = 0; i < legs.size(); i++) {
                     if (recentIds.contains(legs.get(i))
@@ -309,8 +335,13 @@ final class HeadStartTest {
             save(
                     switch (random.nextInt(5)) {
                         case 0 ->
-                            Bank.rules(
-                                    graph.anyWindow(), graph.anyWindow(), random.nextInt(2, 9), random.nextBoolean());
+                            isGraded
+                                    ? graph.anyGradedRules()
+                                    : Bank.rules(
+                                            graph.anyWindow(),
+                                            graph.anyWindow(),
+                                            random.nextInt(2, 9),
+                                            random.nextBoolean());
                         case 1 -> new Event.Flagged(account, Flag.EXEMPT_ACCOUNT, random.nextInt(4) == 0);
                         case 2 -> new Event.Forgot(new Cutoff(lastPosition + 1, lastPosition / 4, 0, 0, 0, 0, 0));
                         default -> new Event.Account(account, null, null, random.nextBoolean() ? Bank.RISKY : "DE");

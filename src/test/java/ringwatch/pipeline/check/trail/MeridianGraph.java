@@ -12,11 +12,13 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.store.Direction;
 import ringwatch.store.Disk;
+import ringwatch.store.Edge;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.Edges;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
 import ringwatch.store.Ref;
+import ringwatch.store.Selection;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
@@ -97,6 +99,11 @@ final class MeridianGraph implements Edges, Facts {
     @Override
     public void prefetch(List<Band> bands) {
         storeOf(bands.getFirst().account()).prefetch(bands);
+    }
+
+    @Override
+    public List<Edge> select(Selection selection, long position) {
+        return storeOf(selection.band().account()).select(selection, position);
     }
 
     @Override

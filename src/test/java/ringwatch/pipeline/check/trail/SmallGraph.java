@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Rules;
+import ringwatch.pipeline.check.Graded;
 
 /** A few dozen transfers among numbered accounts, drawn so that rings and near misses of every length are common. */
 final class SmallGraph {
@@ -34,10 +37,16 @@ final class SmallGraph {
     private final Shape shape;
     private final Amounts amounts;
     private final int span;
+    private final long tickMicros;
     private final int layers;
     private final int strayOneIn;
 
     SmallGraph(SplittableRandom random) {
+        this(random, false);
+    }
+
+    /** In one that {@code lastsHours}, some legs are exactly an hour apart, and others a microsecond more or less. */
+    SmallGraph(SplittableRandom random, boolean lastsHours) {
         this.random = random;
         accounts = 4 + random.nextInt(random.nextInt(3) == 0 ? 36 : 14);
         shape = Shape.values()[random.nextInt(Shape.values().length)];
@@ -50,10 +59,26 @@ final class SmallGraph {
             addPayment();
         }
         Collections.shuffle(payments, random);
+        tickMicros = lastsHours
+                ? TimeUnit.HOURS.toMicros(10) / span / (1 << random.nextInt(3)) * (random.nextInt(4) == 0 ? 20 : 1)
+                : 1;
+        if (lastsHours) {
+            payments.replaceAll(one ->
+                    new Payment(one.payer, one.payee, one.amount, one.time * tickMicros + random.nextInt(5) / 4));
+        }
     }
 
     long anyWindow() {
-        return random.nextInt(3) == 0 ? random.nextInt(span + 1) : Rules.NO_WINDOW;
+        return random.nextInt(3) == 0 ? random.nextInt(span + 1) * tickMicros : Rules.NO_WINDOW;
+    }
+
+    Event anyGradedRules() {
+        long amount = payments.get(random.nextInt(payments.size())).amount;
+        return Graded.change(Graded.anyRules(random, span * tickMicros, amount)
+                .with(Rules.Field.RING_WINDOW, anyWindow())
+                .with(Rules.Field.FLOW_WINDOW, anyWindow())
+                .with(Rules.Field.FLOW_MIN_LEGS, random.nextBoolean() ? 2 : random.nextInt(2, 9))
+                .with(Rules.Field.RING_SKIPS_EXEMPT, random.nextInt(2)));
     }
 
     private void addPayment() {

@@ -65,6 +65,11 @@ public final class AccountTable {
         return isMule(account, keys.key(account), position);
     }
 
+    /** False only if no account with this key was ever flagged. */
+    public boolean mayBeMule(long key) {
+        return log.newest(Flag.MULE.ordinal(), key) != EntryLog.NONE;
+    }
+
     public Known isExempt(Name account, long key, long position) {
         // Read first: loading may end between the two.
         boolean isWhole = has(EXEMPTIONS);

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.mule.filter.EntryLog;
 import ringwatch.pipeline.check.mule.filter.Level;
 import ringwatch.pipeline.check.mule.filter.LinkGraph;
@@ -20,7 +21,7 @@ import ringwatch.store.reference.Span;
 final class Links {
     private static final int ENTRIES_IN_A_MOVE = 64;
 
-    private final MuleSearch search;
+    private final PathSearch search;
     private final Keys keys;
     private final Agenda agenda;
     private final MuleNeighbours neighbours;
@@ -29,7 +30,7 @@ final class Links {
     private final boolean lists;
 
     /** Unless it {@code lists}, it follows only the links that the filter has. */
-    Links(MuleSearch search, Keys keys, Agenda agenda, MuleNeighbours neighbours, long position, boolean lists) {
+    Links(PathSearch search, Keys keys, Agenda agenda, MuleNeighbours neighbours, long position, boolean lists) {
         this.search = search;
         this.keys = keys;
         this.agenda = agenda;
@@ -49,9 +50,15 @@ final class Links {
     void follow(Path path, Level level, Name name, @Nullable Name outer) {
         if (level.kind() == Level.Kind.HOLDER) {
             agenda.add(() -> follow(path.by("customer:" + name), level.inner().inner(), name, name));
-        } else if (level.kind() == Level.Kind.IDENTIFIER && neighbours.table().isExemptIdentifier(name, position)) {
-            return;
         }
+        if (level.kind() != Level.Kind.IDENTIFIER) {
+            leave(path, level, name, outer);
+        } else if (!neighbours.table().isExemptIdentifier(name, position)) {
+            search.throughIdentifier(name, () -> leave(path, level, name, outer));
+        }
+    }
+
+    private void leave(Path path, Level level, Name name, @Nullable Name outer) {
         if (!lists || areKnown(neighbours, level, position)) {
             followEntries(path, level, name, outer, graph.newest(level, name));
         } else if (level.kind() == Level.Kind.IDENTIFIER && neighbours.filter().isWide(name)) {

@@ -1,7 +1,6 @@
 package ringwatch.pipeline.check.mule.search;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,23 +19,25 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.Turns;
+import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Grading;
+import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.pipeline.check.mule.filter.AccountTable;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.Leg;
 import ringwatch.pipeline.check.mule.filter.Level;
-import ringwatch.pipeline.check.mule.filter.MuleNeighbours;
 import ringwatch.pipeline.check.mule.hubs.Probe;
+import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 import ringwatch.store.Ref;
 import ringwatch.store.TransferCache;
+import ringwatch.store.reference.Names;
 import ringwatch.store.reference.ReferenceData;
 
-/**
- * Walks from one transfer's payee towards a mule. Flags and the transfers of mules come from memory, by name. Links are
- * only claims until their shards have confirmed them, which all do in one round once a path has reached a mule.
- */
-public final class MuleSearch {
+/** Looks for any path from one transfer's payee to a mule, and has it graded. The transfers of mules come from memory. */
+public final class MuleSearch extends PathSearch {
     @WireId(514)
     record LegAt(long position) implements Question<Leg> {}
 
@@ -50,13 +51,8 @@ public final class MuleSearch {
 
     private static final int CACHED_TRANSFERS = HeapBudget.CACHED_TRANSFERS.bound() / 4;
 
-    private final Keys keys;
-    private final Filters filters;
-    private final Subject subject;
-    private final long position;
-    private final Consumer<Optional<Evidence>> done;
-    private final Agenda agenda;
-    private final Map<Claim, Boolean> confirmed = new HashMap<>(0);
+    private final Grading grading;
+
     /** The leads that were read, and the accounts that they led to. */
     private final Set<Record> tried = new HashSet<>(0);
 
@@ -66,27 +62,21 @@ public final class MuleSearch {
     /** For each key that keeps coming up though its account was tried, the hubs that may have another account behind it. */
     private final Map<Long, List<Unmasking>> masked = new LinkedHashMap<>(0);
 
-    private @Nullable MuleNeighbours neighbours;
-    private boolean hasListed;
-    private int staleAccounts;
-
     private record Lead(Name from, long ref) {}
 
-    private MuleSearch(
-            Keys keys, Filters filters, Turns.Giver turns, Subject subject, Consumer<Optional<Evidence>> done) {
-        this.agenda = new Agenda(turns, subject, this::finish);
-        this.keys = keys;
-        this.filters = filters;
-        this.subject = subject;
-        this.position = subject.position();
-        this.done = done;
+    private MuleSearch(Keys keys, Filters filters, Subject subject, Agenda agenda, Grading grading) {
+        super(keys, filters, subject, agenda);
+        this.grading = grading;
     }
 
-    public static void serve(Answers answers, Keys keys, Facts facts) {
+    public static void serve(Answers answers, Keys keys, Edges edges, Facts facts) {
         var reference = new ReferenceData(keys, facts);
         answers.serve(Claim.Owned.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
         answers.serve(Claim.Held.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
         answers.serve(Claim.NotExempt.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
+        answers.serve(StrongPathSearch.Holders.class, Names.class, (_, holders) -> holders.in(reference));
+        Activity.serve(answers, edges);
+        Standing.serve(answers, keys, facts);
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
         answers.serve(LegAt.class, Leg.class, (shard, q) -> Leg.of(transfers.at(shard, q.position), q.position));
     }
@@ -106,101 +96,30 @@ public final class MuleSearch {
                 && !filters.table().isMule(payee, key, subject.position())) {
             done.accept(Optional.empty());
         } else {
-            var search = new MuleSearch(keys, filters, turns, subject, done);
+            var grading = new Grading(
+                    subject, turns, (_, agenda) -> new StrongPathSearch(keys, filters, subject, agenda).begin(), done);
+            var search = new MuleSearch(keys, filters, subject, new Agenda(turns, subject, null), grading);
             search.begin();
-            search.agenda.run(reads);
+            search.agenda.start(reads, search::onEnded);
         }
     }
 
-    /** Takes a path's last step, to an account at the level of mules or of neighbours. */
-    void arrive(Path path, Level level, Name account) {
-        if (path.accounts().contains(account)) {
-            return;
-        } else if (filters.table().isMule(account, position)) {
-            confirm(path.to(account), agenda::finish);
-        } else if (level == Level.NEIGHBOUR && neighbours().everHas(keys.key(account))) {
-            unlessExempt(path.to(account), this::stepToMule);
-        }
-    }
-
-    /** For an account in the filter. A former mule may have left a whole crowd there, which counts toward building another. */
-    boolean isStillNear(Name account) {
-        boolean isNear = neighbours().has(keys.key(account), subject.forgottenThrough(), position);
-        staleAccounts += isNear ? 0 : 1;
-        return isNear;
-    }
-
-    /** False once any of its claims has been refuted. */
-    boolean mayHold(Path path) {
-        return confirmed.isEmpty() || path.claims().stream().allMatch(claim -> confirmed.getOrDefault(claim, true));
-    }
-
-    /** Waits for the filter to read on. If it has been closed meanwhile, the search begins again with another. */
-    void pause(Runnable move) {
-        var awaited = neighbours();
-        filters.hurry();
-        agenda.pause(() -> {
-            if (awaited.equals(neighbours) && awaited.isClosed()) {
-                tried.clear();
-                spent.clear();
-                masked.clear();
-                begin();
-            } else if (awaited.equals(neighbours)) {
-                var _ = filters.neighboursAt(position); // That keeps it in use.
-                move.run();
-            }
-        });
-    }
-
-    private void begin() {
-        var path = Path.from(subject.transfer().payee());
-        if (!filters.hasFlags(position)) {
-            agenda.pause(this::begin);
-        } else if (filters.table().isMule(path.end(), position)) {
-            agenda.finish(path);
-        } else {
-            unlessExempt(path, assumed -> confirm(assumed, this::searchFrom));
-        }
-    }
-
-    private void searchFrom(Path path) {
-        var near = filters.neighboursAt(position);
-        if (near == null) {
-            agenda.pause(() -> searchFrom(path));
-            return;
-        }
-        neighbours = near;
-        boolean areLinksKnown = Links.areKnown(near, Level.LINKED, position);
+    @Override
+    void addFirstSteps(Path path) {
+        tried.clear();
+        spent.clear();
+        masked.clear();
         stepToMule(path);
         if (subject.transfer().isLeg()) {
             agenda.add(() -> step(path, Level.NEIGHBOUR, Leg.of(subject.transfer(), position)));
         }
-        links(false).follow(path, Level.LINKED, path.end(), null);
+        followKnownLinks(path, Level.LINKED);
         agenda.add(() -> probe(path, null));
-        if (!areLinksKnown && isWaitInVain()) {
-            agenda.widen();
-            agenda.add(() -> followAllLinks(path));
-        } else if (!areLinksKnown) {
-            agenda.defer(() -> followAllLinks(path));
-        }
-    }
-
-    /** The few reads for a new neighbour take fewer rounds than listing the payee's links would. */
-    private void followAllLinks(Path path) {
-        if (Links.areKnown(neighbours(), Level.LINKED, position) || isWaitInVain()) {
-            hasListed |= !Links.areKnown(neighbours(), Level.LINKED, position);
-            links(true).follow(path, Level.LINKED, path.end(), null);
-        } else {
-            pause(() -> followAllLinks(path));
-        }
-    }
-
-    private boolean isWaitInVain() {
-        return !neighbours().hubs().isEmpty() || neighbours().filter().graph.isLagging();
     }
 
     /** A transfer with a mule itself is the best evidence, and needs no question. */
-    private void stepToMule(Path path) {
+    @Override
+    void stepToMule(Path path) {
         var legs = neighbours().filter().legs;
         long key = keys.key(path.end());
         var leg = legs.toMule(path.end(), key, subject.forgottenThrough(), position);
@@ -208,7 +127,7 @@ public final class MuleSearch {
             arrive(path.by(leg), Level.MULE, leg.payee());
             return;
         }
-        links(false).follow(path, Level.NEIGHBOUR, path.end(), null);
+        followKnownLinks(path, Level.NEIGHBOUR);
         for (var hub : neighbours().hubs()) {
             if (legs.mayTouch(hub, key)) {
                 agenda.add(() -> confirm(path, sure -> probe(sure, hub.key)));
@@ -227,6 +146,9 @@ public final class MuleSearch {
 
     private void ask(Path path, Probe probe) {
         agenda.ask(keys.shard(probe.account()), probe, leads -> {
+            if (leads.refs().length > 0) {
+                grading.beginStrongSearch(position, agenda.reads());
+            }
             for (long ref : leads.refs()) {
                 agenda.add(() -> read(path, probe.target() == null ? Level.NEIGHBOUR : Level.MULE, ref));
             }
@@ -293,52 +215,9 @@ public final class MuleSearch {
         return spent.size() < Probe.MOST_SPENT && neighbours().namesOnly(key, tried::contains) && spent.add(key);
     }
 
-    private void unlessExempt(Path path, Consumer<Path> then) {
-        switch (filters.table().isExempt(path.end(), keys.key(path.end()), position)) {
-            case NO -> then.accept(path);
-            case UNKNOWN -> then.accept(path.given(new Claim.NotExempt(path.end(), position)));
-            case YES -> {}
-        }
-    }
-
-    /** Asks in one round about all of a path's claims that are still open. */
-    private void confirm(Path path, Consumer<Path> then) {
-        if (path.claims().isEmpty()) {
-            then.accept(path);
-            return;
-        } else if (!mayHold(path)) {
-            return;
-        }
-        var open = path.claims().stream()
-                .filter(claim -> !confirmed.containsKey(claim))
-                .distinct()
-                .toList();
-        int[] unanswered = {open.size()};
-        open.forEach(claim -> agenda.ask(keys.shard(claim.subject()), claim, holds -> {
-            confirmed.put(claim, holds);
-            if (--unanswered[0] == 0) {
-                confirm(path, then);
-            }
-        }));
-        if (open.isEmpty()) {
-            then.accept(path);
-        }
-    }
-
-    private Links links(boolean lists) {
-        return new Links(this, keys, agenda, neighbours(), position, lists);
-    }
-
-    private MuleNeighbours neighbours() {
-        return Objects.requireNonNull(neighbours);
-    }
-
-    private void finish(Optional<Path> found) {
-        int wasted = agenda.cost() - (found.isPresent() ? FAIR_QUESTIONS_TO_FIND : 1) - (confirmed.isEmpty() ? 0 : 1);
-        int misled = hasListed ? staleAccounts : wasted;
-        if (neighbours != null && misled > 0) {
-            neighbours.filter().onMisled(misled);
-        }
-        done.accept(found.map(Path::evidence));
+    private void onEnded(Optional<Evidence> found) {
+        reportWaste(agenda.cost() - (found.isPresent() ? FAIR_QUESTIONS_TO_FIND : 1));
+        grading.onOrdinarySearchEnded(found);
+        grading.beginStrongSearch(position, agenda.reads());
     }
 }

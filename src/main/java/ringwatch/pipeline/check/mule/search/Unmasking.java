@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
+import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.mule.filter.FarEnds;
 import ringwatch.pipeline.check.mule.filter.MuleLegs;
 import ringwatch.pipeline.check.mule.hubs.Probe;

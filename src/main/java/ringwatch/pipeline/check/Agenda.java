@@ -1,24 +1,25 @@
-package ringwatch.pipeline.check.mule.search;
+package ringwatch.pipeline.check;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
-import ringwatch.pipeline.check.Turns;
 
 /**
- * Runs one search in rounds, deepest move first. It follows one lead at first, because that nearly always ends the search,
+ * Runs one search in rounds, deepest move first. Unless it is a {@link Task}, it follows one lead at first, because that nearly always ends the search,
  * and ever more at once when leads fail. Past a little work it is <em>costly</em>: it and its questions leave the checks' loops,
  * and each further slice of work waits for its {@linkplain Turns turn}. Owned by the loop of its reads.
  */
-final class Agenda {
+public final class Agenda {
     private static final int WIDENING = 4;
     private static final int MAX_WIDTH = 256;
 
@@ -37,70 +38,109 @@ final class Agenda {
     private static final long SHORTEST_PAUSE_NANOS = Nanos.millis(2);
     private static final long LONGEST_PAUSE_NANOS = Nanos.millis(50);
 
+    /** A task may do this many times the work that is free for any search, unless its sender has a crowd of costly ones. */
+    private static final int TASK_ALLOWANCE = 4;
+
+    /**
+     * A search that mostly finds nothing, and so follows all its leads at once. When it is costly and must wait for room, it drops
+     * all that it holds, and later begins again.
+     *
+     * @param begin adds its first moves
+     * @param isWanted once this is false, it ends with nothing
+     */
+    public record Task(Consumer<Agenda> begin, BooleanSupplier isWanted) {}
+
     private final ArrayList<Runnable> stack = new ArrayList<>();
     private final List<Runnable> deferred = new ArrayList<>(0);
     private final List<Asked<?>> round = new ArrayList<>(0);
-    private final Consumer<Optional<Path>> done;
+    private final @Nullable Task task;
     private final Turns.Giver giver;
     private final Subject subject;
 
     /** Null until it is costly. */
     private @Nullable Turns turns;
 
-    private @Nullable Path found;
+    private Consumer<Optional<Evidence>> done = _ -> {};
+    private @Nullable Evidence found;
+    private @Nullable Reads lastReads;
     private int firstAdded;
     private int width = 1;
-    private int chargedCost;
-    private int questions;
-    private int moves;
+    private long chargedCost;
+    private long questions;
+    private long moves;
     private int unanswered;
     private int pauses;
     private boolean mustPause;
 
-    Agenda(Turns.Giver giver, Subject subject, Consumer<Optional<Path>> done) {
+    /** Without a task, its maker adds the first moves. */
+    public Agenda(Turns.Giver giver, Subject subject, @Nullable Task task) {
         this.giver = giver;
         this.subject = subject;
-        this.done = done;
+        this.task = task;
+        if (task != null) {
+            width = MAX_WIDTH;
+            add(() -> task.begin.accept(this));
+        }
     }
 
     /** What the search has cost so far, in questions. */
-    int cost() {
+    public long cost() {
         return questions + moves / MOVES_FOR_A_QUESTION;
     }
 
     /** The moves that one move or one round's answers add run in the order given, and before all older ones. */
-    void add(Runnable move) {
+    public void add(Runnable move) {
         stack.add(move);
     }
 
     /** Runs a move once nothing else is left to do. */
-    void defer(Runnable move) {
+    public void defer(Runnable move) {
         deferred.add(move);
     }
 
     /** The same, after a pause that grows with each. It sends no message, so many searches can wait at once. */
-    void pause(Runnable move) {
+    public void pause(Runnable move) {
         mustPause = true;
         defer(move);
     }
 
-    void widen() {
+    /** For a move that took as long as this many more. */
+    public void charge(int moreMoves) {
+        moves += moreMoves;
+    }
+
+    public void widen() {
         width = Math.min(width * WIDENING, MAX_WIDTH);
     }
 
     /** The question joins the next round. One that polls is free, since the wait is not its sender's doing. */
-    <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+    public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
         questions += question.delayNanos() > 0 ? 0 : 1;
         round.add(new Asked<>(shard, question, then));
     }
 
-    void finish(Path path) {
+    public void finish(Evidence evidence) {
         if (found == null) {
-            found = path;
+            found = evidence;
         }
     }
 
-    void run(Reads reads) {
+    /** Those that it last ran with, for a move or an answer that begins other work on the same loop. */
+    public Reads reads() {
+        return Objects.requireNonNull(lastReads);
+    }
+
+    public void start(Reads reads, Consumer<Optional<Evidence>> onEnded) {
+        done = onEnded;
+        run(reads);
+    }
+
+    private void run(Reads reads) {
+        lastReads = reads;
+        if (task != null && !task.isWanted.getAsBoolean()) {
+            end();
+            return;
+        }
         for (orderAdded(); found == null && hasRoom() && !stack.isEmpty(); orderAdded()) {
             var move = stack.removeLast();
             firstAdded = stack.size();
@@ -124,14 +164,27 @@ final class Agenda {
     }
 
     private boolean isStillFree() {
+        if (task != null) {
+            long work = WORK_OF_A_QUESTION * cost();
+            return work < giver.freeWork() || (work / TASK_ALLOWANCE < giver.freeWork() && !giver.isCrowded(subject));
+        }
         return cost() < FEW_QUESTIONS || (cost() < FREE_QUESTIONS && !giver.isCrowded(subject));
     }
 
     private void awaitTurn(Reads reads) {
         turns = turns == null ? giver.open(subject, reads) : turns;
-        long work = (long) WORK_OF_A_QUESTION * (cost() - chargedCost);
+        long work = WORK_OF_A_QUESTION * (cost() - chargedCost);
         chargedCost = cost();
-        turns.next(work, slow -> run(slow.inSlowLane()));
+        Consumer<Reads> goOn = slow -> run(slow.inSlowLane());
+        turns.next(work, goOn, task == null ? goOn : afresh(task));
+    }
+
+    /** What it returns does not refer to this agenda. */
+    private Consumer<Reads> afresh(Task again) {
+        var fresh = new Agenda(giver, subject, again);
+        fresh.done = done;
+        fresh.turns = turns;
+        return slow -> fresh.run(slow.inSlowLane());
     }
 
     private void end() {

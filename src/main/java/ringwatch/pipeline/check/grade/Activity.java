@@ -1,0 +1,52 @@
+package ringwatch.pipeline.check.grade;
+
+import java.util.ArrayList;
+import java.util.List;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.store.Direction;
+import ringwatch.store.Edge;
+import ringwatch.store.Edges;
+import ringwatch.store.Selection;
+
+/**
+ * Asks for the transfers, in or out, that count towards an account being busy in a span of time. If there are more than {@code most},
+ * the answer has at least the first so many in the order.
+ */
+@WireId(420)
+public record Activity(
+        long account,
+        long minAmount,
+        long minTime,
+        long maxTime,
+        Selection.Order order,
+        int most,
+        long forgottenThrough,
+        long position)
+        implements Question<Activity.Found> {
+    /** Some of one account's edges. */
+    public record Found(List<Edge> edges) {}
+
+    public static void serve(Answers answers, Edges edges) {
+        answers.serve(Activity.class, Found.class, (_, question) -> new Found(question.in(edges)));
+    }
+
+    /** The smallest transfer that makes an account busier at an amount: half of it, which is not rounded down. */
+    public static long leastCountedAt(long amount) {
+        return Math.ceilDiv(amount, 2);
+    }
+
+    public List<Edge> in(Edges edges) {
+        var found = new ArrayList<Edge>();
+        for (var direction : Direction.values()) {
+            int wanted = order == Selection.Order.ANY ? most - found.size() : most;
+            if (wanted > 0) {
+                var band = new Edges.Band(account, direction, minAmount, Transfer.MAX_AMOUNT_MINOR, minTime, maxTime);
+                found.addAll(edges.select(new Selection(band, order, wanted, forgottenThrough), position));
+            }
+        }
+        return found;
+    }
+}

@@ -1,0 +1,103 @@
+package ringwatch.pipeline.check.grade;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.Turns;
+
+/**
+ * Gives one check's finding its strength. Strong evidence is searched for by itself, so that nothing found by accident can mask it.
+ * Either search may end the check: with no finding there is no strong one, and a strong one is a finding. Only a weak one needs
+ * both. They may end on different threads.
+ */
+public final class Grading {
+    /** Puts the first moves of a search for strong evidence on an agenda. */
+    public interface StrongSearch {
+        void begin(Subject subject, Agenda agenda);
+    }
+
+    private final Subject subject;
+    private final Turns.Giver turns;
+    private final StrongSearch search;
+    private final Consumer<Optional<Evidence>> done;
+    private boolean hasBegun;
+
+    // Changed under this object's lock.
+    private @Nullable Evidence finding;
+    private boolean hasNothingStrong;
+    private volatile boolean hasEnded;
+
+    /** Only the subject's transfer and policy are used, so it may be that of a head start. */
+    public Grading(Subject subject, Turns.Giver turns, StrongSearch search, Consumer<Optional<Evidence>> done) {
+        this.subject = subject;
+        this.turns = turns;
+        this.search = search;
+        this.done = done;
+        this.hasNothingStrong = isBelowFloor();
+    }
+
+    /**
+     * The ordinary search calls this on its own loop, once a finding is likely and at the latest when it has one. The transfer
+     * must be announced at this position, and the reads as of that.
+     */
+    public void beginStrongSearch(long position, Reads reads) {
+        if (!hasBegun && !hasEnded && subject.policy().rules().graded() && !isBelowFloor()) {
+            hasBegun = true;
+            var judged = new Subject(position, subject.transfer(), subject.policy());
+            var task = new Agenda.Task(agenda -> search.begin(judged, agenda), () -> !hasEnded);
+            new Agenda(turns, judged, task).start(reads, this::onStrongSearchEnded);
+        }
+    }
+
+    public void onOrdinarySearchEnded(Optional<Evidence> found) {
+        if (found.isEmpty() || !subject.policy().rules().graded() || found.get().kind() == Reason.MULE) {
+            end(found);
+        } else {
+            synchronized (this) {
+                finding = found.get();
+            }
+            endIfWeak();
+        }
+    }
+
+    private void onStrongSearchEnded(Optional<Evidence> strong) {
+        if (strong.isPresent()) {
+            end(strong);
+        } else {
+            synchronized (this) {
+                hasNothingStrong = true;
+            }
+            endIfWeak();
+        }
+    }
+
+    private boolean isBelowFloor() {
+        return subject.transfer().amountMinor() < subject.policy().rules().strongMinAmountMinor();
+    }
+
+    private void endIfWeak() {
+        Evidence weak;
+        synchronized (this) {
+            weak = hasNothingStrong ? finding : null;
+        }
+        if (weak != null) {
+            end(Optional.of(weak.asWeak()));
+        }
+    }
+
+    private void end(Optional<Evidence> result) {
+        boolean isFirst;
+        synchronized (this) {
+            isFirst = !hasEnded;
+            hasEnded = true;
+        }
+        if (isFirst) {
+            done.accept(result);
+        }
+    }
+}

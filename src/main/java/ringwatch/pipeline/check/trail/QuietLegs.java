@@ -1,0 +1,66 @@
+package ringwatch.pipeline.check.trail;
+
+import java.util.ArrayList;
+import java.util.List;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.store.Edge;
+import ringwatch.store.Edges;
+import ringwatch.store.Selection;
+
+/**
+ * Asks which edges could be an account's other leg in a ring, with the account not busy between the two. However large the account,
+ * they are few: each such edge makes it busier for all that lie further off in time.
+ *
+ * @param amount that of the known leg, as is {@code time}
+ * @param bands of the account, each wholly before or after that time
+ */
+@WireId(422)
+record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, long forgottenThrough, long position)
+        implements Question<Activity.Found> {
+    private static final int OWN_LEGS = 2;
+
+    Activity.Found in(Edges edges) {
+        var found = new ArrayList<Edge>();
+        for (var band : bands) {
+            // It takes a doubling of amounts at a time, within which every edge counts against every other.
+            for (long most = band.maxAmount(); most >= band.minAmount(); most = leastCountedWith(most) - 1) {
+                var alike = new Edges.Band(
+                        band.account(), band.direction(), leastCountedWith(most), most, band.minTime(), band.maxTime());
+                addQuiet(edges, alike, band.minAmount(), found);
+            }
+        }
+        return new Activity.Found(found);
+    }
+
+    private void addQuiet(Edges edges, Edges.Band alike, long minAmount, List<Edge> found) {
+        var nearest = alike.minTime() > time ? Selection.Order.EARLIEST : Selection.Order.LATEST;
+        for (var edge : edges.select(new Selection(alike, nearest, busyLimit + 1, forgottenThrough), position)) {
+            if (edge.amountMinor() < minAmount) {
+                continue;
+            } else if (!isBusyUpTo(edges, alike.account(), edge)) {
+                found.add(edge);
+            } else if (leastCountedWith(edge.amountMinor()) == alike.minAmount()) {
+                return; // What counts against this one counts against the rest.
+            }
+        }
+    }
+
+    private boolean isBusyUpTo(Edges edges, long account, Edge edge) {
+        var between = new Activity(
+                account,
+                leastCountedWith(edge.amountMinor()),
+                Math.min(time, edge.timeMicros()),
+                Math.max(time, edge.timeMicros()),
+                Selection.Order.ANY,
+                OWN_LEGS + busyLimit + 1,
+                forgottenThrough,
+                position);
+        return between.in(edges).size() > OWN_LEGS + busyLimit;
+    }
+
+    private long leastCountedWith(long otherAmount) {
+        return Activity.leastCountedAt(Math.min(amount, otherAmount));
+    }
+}

@@ -1,0 +1,234 @@
+package ringwatch.pipeline.check.trail;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Subject;
+import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Standing;
+import ringwatch.pipeline.check.trail.Trail.Stage;
+import ringwatch.store.Edge;
+import ringwatch.store.Edges;
+
+/**
+ * Walks both ways from the judged transfer, through accounts that are not busy between their two legs, until two trails make a
+ * strong ring.
+ *
+ * <p>Why it is exact: cut a strong ring at its one busy account. Both halves are such walks, and they end there within an hour of each
+ * other, so that account need never be passed. If no account is busy, both halves reach any one of its legs. A trail is dropped
+ * only when another with the same last leg can finish any ring that it could.
+ */
+final class QuietWalk {
+    /** The most time between the legs of a ring's one busy account. */
+    private static final long BUSY_SPAN_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    /** Trying so many pairs of trails takes about as long as a move. */
+    private static final int PAIRS_IN_A_MOVE = 32;
+
+    private final Keys keys;
+    private final Subject subject;
+    private final Scope scope;
+    private final Agenda agenda;
+    private final long maxTrails;
+    private final boolean readsEachLeg;
+    private final Consumer<Join> onJoin;
+    private final Half ahead = new Half();
+    private final Half behind = new Half();
+    private boolean hasJoined;
+
+    // Only when the trails outgrow their room. Backward ones then come in lots, and the forward ones are walked again
+    // for each lot.
+    private final List<Trail> nextLot = new ArrayList<>();
+    private boolean hasDroppedAhead;
+    private boolean mayHaveMissed;
+
+    /** The trails of one heading. */
+    private static final class Half {
+        final TrailsByLeg byLeg = new TrailsByLeg(new Dominance(Side.INNER_ACCOUNTS, true));
+        final Long2ObjectOpenHashMap<Trail> newestAt = new Long2ObjectOpenHashMap<>(2);
+
+        void clear() {
+            byLeg.clear();
+            newestAt.clear();
+        }
+    }
+
+    /** Unless it {@code readsEachLeg}, the join may have undone legs. It stops at the first. */
+    QuietWalk(
+            Keys keys,
+            Subject subject,
+            Scope scope,
+            Agenda agenda,
+            long maxTrails,
+            boolean readsEachLeg,
+            Consumer<Join> onJoin) {
+        this.keys = keys;
+        this.subject = subject;
+        this.scope = scope;
+        this.agenda = agenda;
+        this.maxTrails = maxTrails / 2;
+        this.readsEachLeg = readsEachLeg;
+        this.onJoin = onJoin;
+    }
+
+    void begin() {
+        plan(Trail.root(Heading.FORWARD, scope));
+        plan(Trail.root(Heading.BACKWARD, scope));
+        agenda.defer(this::onLotDone);
+    }
+
+    private void plan(Trail trail) {
+        agenda.add(() -> {
+            if (hasJoined) {
+                return;
+            } else if (trail.heading == Heading.BACKWARD && behind.byLeg.exceeds(maxTrails)) {
+                nextLot.add(trail);
+            } else if (readsEachLeg && trail.legs > 0) {
+                goOnUnlessUndone(trail);
+            } else if (arrive(trail)) {
+                extend(trail, longer -> longer.forEach(this::plan));
+            }
+        });
+    }
+
+    private void onLotDone() {
+        if (hasJoined || (!mayHaveMissed && nextLot.isEmpty())) {
+            return;
+        } else if (mayHaveMissed) {
+            ahead.clear();
+            hasDroppedAhead = false;
+            mayHaveMissed = false;
+            plan(Trail.root(Heading.FORWARD, scope));
+        } else {
+            behind.clear();
+            nextLot.forEach(this::plan);
+            nextLot.clear();
+        }
+        agenda.defer(this::onLotDone);
+    }
+
+    /** Both questions go in one round. */
+    private void goOnUnlessUndone(Trail trail) {
+        var longer = new ArrayList<Trail>();
+        extend(trail, longer::addAll);
+        Standing.read(
+                agenda,
+                subject,
+                trail.ref,
+                leg -> agenda.add(() -> {
+                    if (!hasJoined && !leg.isUndone() && arrive(trail)) {
+                        longer.forEach(this::plan);
+                    }
+                }));
+    }
+
+    /** Files a trail and tries it against the other heading's. Returns whether it is to be extended. */
+    private boolean arrive(Trail trail) {
+        boolean isForward = trail.heading == Heading.FORWARD;
+        if (isForward && ahead.byLeg.exceeds(maxTrails)) {
+            ahead.clear();
+            hasDroppedAhead = true;
+        }
+        var own = isForward ? ahead : behind;
+        if (!own.byLeg.admit(trail)) {
+            return false;
+        }
+        trail.sameAccount = own.newestAt.put(trail.account, trail);
+        mayHaveMissed |= !isForward && hasDroppedAhead;
+        var opposite = isForward ? behind : ahead;
+        var join = joinAtLeg(trail, opposite).or(() -> joinAtAccount(trail, opposite));
+        join.ifPresent(this::endWith);
+        return join.isEmpty();
+    }
+
+    /** The agenda may still hold moves of this walk while the next one runs. */
+    private void endWith(Join join) {
+        hasJoined = true;
+        ahead.clear();
+        behind.clear();
+        onJoin.accept(join);
+    }
+
+    /** Two trails with one last leg have between them found both its accounts quiet. */
+    private Optional<Join> joinAtLeg(Trail trail, Half opposite) {
+        var join = Optional.<Join>empty();
+        for (var other : trail.legs == 0 ? List.<Trail>of() : opposite.byLeg.endingIn(trail.ref)) {
+            join = join.or(() -> Join.of(trail.shorter(), other, scope));
+        }
+        return join;
+    }
+
+    private Optional<Join> joinAtAccount(Trail trail, Half opposite) {
+        var join = Optional.<Join>empty();
+        int pairs = 0;
+        for (var other = opposite.newestAt.get(trail.account);
+                other != null && join.isEmpty();
+                other = other.sameAccount) {
+            // The two trail times have opposite signs.
+            join = Math.abs(trail.time + other.time) <= BUSY_SPAN_MICROS ? Join.of(trail, other, scope) : join;
+            pairs++;
+        }
+        agenda.charge(pairs / PAIRS_IN_A_MOVE);
+        return join;
+    }
+
+    private void extend(Trail trail, Consumer<List<Trail>> then) {
+        if (trail.legs > Side.INNER_ACCOUNTS || trail.account == scope.goal(trail.heading)) {
+            return;
+        }
+        var pastSeam = trail.stage == Stage.NEAR ? trail.acrossSeam(scope) : trail;
+        aimAtJudged(pastSeam);
+        var bands = new ArrayList<Edges.Band>(2);
+        for (var way : trail.stage == Stage.NEAR ? List.of(trail, pastSeam) : List.of(trail)) {
+            if (way.isOpen() && way.minAmount <= way.maxAmount) {
+                bands.add(way.band(trail.account));
+            }
+        }
+        if (!bands.isEmpty()) {
+            agenda.ask(
+                    keys.shard(trail.account),
+                    questionFor(trail, bands),
+                    found -> then.accept(longerTrails(trail, pastSeam, found.edges())));
+        }
+    }
+
+    private QuietLegs questionFor(Trail trail, List<Edges.Band> bands) {
+        return new QuietLegs(
+                trail.amount,
+                trail.heading.time(trail.time),
+                bands,
+                subject.policy().rules().busyLimit(),
+                scope.forgottenThrough(),
+                scope.position());
+    }
+
+    /** Past the seam, the judged transfer must follow on from the next leg by way of the legs that are left. */
+    private void aimAtJudged(Trail trail) {
+        var back = trail.heading.opposite();
+        long least = scope.amount();
+        long most = scope.amount();
+        for (int legs = trail.legs + 1; legs < Rules.MAX_LEGS; legs++) {
+            least = back.least(least);
+            most = back.most(most);
+        }
+        trail.minAmount = Math.max(trail.minAmount, least);
+        trail.maxAmount = Math.min(trail.maxAmount, most);
+        trail.until = Math.min(trail.until, trail.heading.time(scope.time()) - 1);
+    }
+
+    private List<Trail> longerTrails(Trail trail, Trail pastSeam, List<Edge> edges) {
+        var longer = new ArrayList<Trail>(edges.size());
+        for (var edge : edges) {
+            if (trail.mayEnter(edge.other(), scope)) {
+                var way = trail.heading.time(edge.timeMicros()) > trail.time ? trail : pastSeam;
+                longer.add(way.then(edge.other(), edge.amountMinor(), edge.timeMicros(), edge.ref(), scope));
+            }
+        }
+        return longer;
+    }
+}

@@ -1,0 +1,80 @@
+package ringwatch.pipeline.check.trail;
+
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Subject;
+import ringwatch.cluster.reads.Question.Lane;
+import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Standing;
+
+/**
+ * Looks for a strong ring. Its first {@link QuietWalk} reads only edges, and nearly always finds nothing or a ring that stands. If the
+ * ring has an undone leg, the next walk reads every leg's transfer. If it has an account that no ring may pass, the next keeps off that.
+ */
+final class StrongRingSearch {
+    private final Keys keys;
+    private final Subject subject;
+    private final Agenda agenda;
+    private final long maxTrails;
+    private final Scope scope;
+
+    /** The keys of exempt accounts, and those that two names have turned out to share. */
+    private final LongSet barred = new LongArraySet();
+
+    private boolean hasMetUndone;
+
+    StrongRingSearch(Keys keys, Subject subject, Agenda agenda, long maxTrails) {
+        this.keys = keys;
+        this.subject = subject;
+        this.agenda = agenda;
+        this.maxTrails = maxTrails;
+        this.scope = Scope.of(subject, subject.policy().rules().ringWindowMicros(), barred, keys::key);
+    }
+
+    void walk() {
+        if (!barred.contains(scope.payer()) && !barred.contains(scope.payee())) {
+            new QuietWalk(keys, subject, scope, agenda, maxTrails, hasMetUndone, this::confirm).begin();
+        }
+    }
+
+    /** All its questions go in one round, and their answers come in order. */
+    private void confirm(Join join) {
+        int barredBefore = barred.size();
+        var legs = join.legs();
+        if (subject.policy().rules().ringSkipsExempt()) {
+            barIfExempt(scope.payer());
+            legs.forEach(leg -> barIfExempt(leg.payer()));
+        }
+        var ring = new ArrayList<Standing>();
+        legs.forEach(leg -> Standing.read(agenda, subject, leg.ref(), standing -> {
+            ring.add(standing);
+            if (ring.size() == legs.size()) {
+                ring.add(new Standing(subject.transfer(), false));
+                finishOrWalkAgain(ring, barredBefore);
+            }
+        }));
+    }
+
+    private void finishOrWalkAgain(List<Standing> ring, int barredBefore) {
+        var witness = new Witness(ring.stream().map(Standing::transfer).toList(), subject.position());
+        witness.gapsInRing().forEach(account -> barred.add(keys.key(account)));
+        boolean isUndone = ring.stream().anyMatch(Standing::isUndone);
+        hasMetUndone |= isUndone;
+        if (isUndone || barred.size() > barredBefore) {
+            walk();
+        } else {
+            agenda.finish(witness.asRing());
+        }
+    }
+
+    private void barIfExempt(long account) {
+        agenda.ask(
+                keys.shard(account),
+                new ShardQuestions.ExemptAmong(new long[] {account}, subject.position(), Lane.QUICK),
+                exempt -> LongStream.of(exempt).forEach(barred::add));
+    }
+}

@@ -1,0 +1,46 @@
+package ringwatch.pipeline.check;
+
+import java.util.Currency;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Rules.Field;
+import ringwatch.base.model.Subject;
+
+/** The events that bear on the strength of findings. */
+public final class Graded {
+    public static final Rules DEFAULTS = Rules.ofNewCluster(Currency.getInstance("EUR"));
+
+    private Graded() {}
+
+    public static Event change(Rules rules) {
+        return new Event.RulesChanged(rules, Field.ALL);
+    }
+
+    /** Settings that matter in a world of about this span of time and these amounts. Now and then they are strict. */
+    public static Rules anyRules(RandomGenerator random, long spanMicros, long amount) {
+        return DEFAULTS.with(Field.POLICY, random.nextInt(12) == 0 ? 0 : 1)
+                .with(Field.STRONG_MIN_AMOUNT, random.nextInt(8) == 0 ? amount : Rules.NO_AMOUNT)
+                .with(Field.BUSY_LIMIT, random.nextInt(random.nextInt(4) == 0 ? Rules.MAX_BUSY_LIMIT + 1 : 6))
+                .with(Field.BUSY_WINDOW, random.nextBoolean() ? spanMicros : 1 + random.nextLong(spanMicros))
+                .with(Field.RECENT_WINDOW, random.nextBoolean() ? spanMicros : 1 + random.nextLong(spanMicros))
+                .with(Field.MULE_MONEY, random.nextInt(5) == 0 ? Rules.NO_AMOUNT : amount);
+    }
+
+    public static Event reject(Subject subject) {
+        return act(Action.Verb.REJECT, subject, subject.position());
+    }
+
+    /** Mostly a rejection, which may name no position, as those of earlier releases do. */
+    public static Event anyAction(RandomGenerator random, Subject subject) {
+        var verbs = List.of(Action.Verb.REJECT, Action.Verb.REJECT, Action.Verb.RELEASE, Action.Verb.NOTE);
+        return act(verbs.get(random.nextInt(verbs.size())), subject, random.nextBoolean() ? subject.position() : 0);
+    }
+
+    public static Event act(Action.Verb verb, Subject subject, long namedPosition) {
+        return new Event.Acted(
+                new Action(Action.Target.TRANSFER, subject.transfer().id(), verb, "analyst", 0, "", 0, namedPosition));
+    }
+}
