@@ -2,6 +2,7 @@ package ringwatch.store.edges;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ringwatch.store.Selection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -73,6 +74,23 @@ record EdgeModel(List<Edge> edges) {
         var expected = list(account, direction, position);
         assertThat(scan(store, account, direction, position)).isEqualTo(expected);
         assertThat(store.degree(account, direction)).isGreaterThanOrEqualTo(expected.size());
+    }
+
+    void checkSelections(Edges store, Band band, int most, long forgottenThrough, long position) {
+        var inBand = list(band.account(), band.direction(), position).stream()
+                .filter(edge -> edge.isIn(band) && edge.position() > forgottenThrough)
+                .toList();
+        var times = inBand.stream().map(Edge::time).sorted().toList();
+        for (var order : Selection.Order.values()) {
+            var given = store.select(new Selection(band, order, most, forgottenThrough), position).stream()
+                    .map(edge -> new Edge(band.account(), edge.direction(), edge.other(), edge.amountMinor(), edge.timeMicros(), edge.ref()))
+                    .toList();
+            assertThat(given).doesNotHaveDuplicates().hasSize(Math.min(most, inBand.size())).allMatch(inBand::contains);
+            if (order != Selection.Order.ANY) {
+                assertThat(given.stream().map(Edge::time).toList())
+                        .isEqualTo((order == Selection.Order.EARLIEST ? times : times.reversed()).subList(0, given.size()));
+            }
+        }
     }
 
     Slice checkSlice(Edges store, Band band, int limit, long position) {

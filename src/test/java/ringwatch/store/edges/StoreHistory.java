@@ -164,6 +164,7 @@ final class StoreHistory {
                     pick(Long.MIN_VALUE, 0, time, time / 2),
                     pick(time, timeBound, Long.MAX_VALUE));
             int limit = random.nextInt(1, 40);
+            model.checkSelections(store, band, limit, i % 2 * position / 2, position);
             var slice = model.checkSlice(store, band, limit, position);
             if (slice.remaining() > 0) {
                 assertThat(EdgeModel.edgesOf(band, slice)).hasSize(limit);
