@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ringwatch.pipeline.check.Graded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -53,6 +54,25 @@ class BacktestTest {
             cluster.healAndCheck();
         }
         assertThat(seen).contains(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW);
+    }
+
+    @Test
+    void gradedRulesAreTriedWithTheRejectionsOfEachTransfersOwnTime() {
+        var seen = new ArrayList<String>();
+        for (long seed = 0; seed < 12; seed++) {
+            var cluster = SimulatedCluster.withSeed(seed);
+            var tried = Graded.DEFAULTS.with(Rules.Field.BUSY_LIMIT, seed).with(Rules.Field.MULE_MONEY, 800);
+            GradedPolicyTest.changeAndReject(cluster);
+            Stream.of(1, 2).forEach(_ -> cluster.keepBusyFor(ofMillis(500)));
+            cluster.runFor(ofSeconds(1));
+
+            var change = new Event.RulesChanged(tried, Rules.Field.ALL);
+            var result = found(step(cluster, cluster.leader(), cluster.witness.announcedThrough(), change));
+
+            compareWithOracles(cluster, result, tried);
+            result.judged().forEach(judged -> judged.tried().findings().forEach(one -> seen.add(one.strength() + " " + one.kind())));
+        }
+        assertThat(seen).contains("strong RING", "weak RING", "strong NEAR_MULE", "weak NEAR_MULE");
     }
 
     @Test
@@ -107,10 +127,14 @@ class BacktestTest {
     }
 
     private static Read<Result> step(SimulatedCluster cluster, Host host, long through) {
+return step(cluster, host, through, CHANGE);
+}
+
+private static Read<Result> step(SimulatedCluster cluster, Host host, long through, Event.RulesChanged change) {
         assertThat(through).isBetween(1L, (long) Backtests.MAX_POSITIONS);
         var answers = new ArrayList<Read<Result>>();
         host.call(
-                node -> node.backtests().step(LongStream.rangeClosed(1, through).toArray(), CHANGE),
+                node -> node.backtests().step(LongStream.rangeClosed(1, through).toArray(), change),
                 answer -> answers.add(answer.orElseThrow()));
         cluster.runUntil("the step ends", () -> !answers.isEmpty());
         return answers.getFirst();
@@ -122,8 +146,12 @@ class BacktestTest {
     }
 
     private static void compareWithOracles(SimulatedCluster cluster, Result result) {
+compareWithOracles(cluster, result, CHANGE.values());
+}
+
+private static void compareWithOracles(SimulatedCluster cluster, Result result, Rules triedRules) {
         var inForce = oracleUnder(cluster, result.inForce());
-        var tried = oracleUnder(cluster, CHANGE.values());
+        var tried = oracleUnder(cluster, triedRules);
         for (var judged : result.judged()) {
             compare(inForce, judged.position(), judged.inForce());
             compare(tried, judged.position(), judged.tried());
@@ -137,7 +165,7 @@ class BacktestTest {
         }
         for (var found : outcome.findings()) {
             long highest = found.transfers().isEmpty() ? 0 : found.highestPosition() + 1;
-            var moved = new Evidence(found.kind(), found.transfers(), found.accounts(), found.links(), highest);
+            var moved = new Evidence(found.kind(), found.transfers(), found.accounts(), found.links(), highest, found.weak());
             assertThat(oracle.fault(position + 1, moved)).as("at %d", position).isEmpty();
         }
     }
@@ -149,8 +177,14 @@ class BacktestTest {
         cluster.witness.saved.stream()
                 .filter(saved -> !(saved.event() instanceof Event.RulesChanged))
                 .filter(saved -> !cluster.witness.resends.contains(saved.position()))
-                .forEach(saved -> oracle.add(new Saved(saved.position() + 1, saved.event())));
+                .forEach(saved -> oracle.add(new Saved(saved.position() + 1, moved(saved.event()))));
         return oracle;
+    }
+
+    private static Event moved(Event event) {
+        return event instanceof Event.Acted(var action) && action.transferPosition() > 0
+                ? new Event.Acted(action.forTransferAt(action.transferPosition() + 1))
+                : event;
     }
 
     private static List<Reason> kinds(Backtests.Outcome outcome) {

@@ -52,8 +52,11 @@ class GradedPolicyTest {
         send(source, Graded.change(Graded.DEFAULTS));
         send(source, Graded.reject(subjectOf(rejected)));
         source.runUntil("both are saved", source.clients::areIdle);
+var backup = new SimulatedBackup(source);
+backup.start();
+source.runUntil("the backup is done", backup::isDone);
 
-        var cluster = SimulatedCluster.restoredFrom(BACKUP, 2);
+var cluster = SimulatedCluster.restoredFrom(backup, 2);
         cluster.runUntilCalm();
 
         assertThat(cluster.decide(cluster.leader(), whole.closingLeg()).reasons()).containsExactly(Reason.RING);

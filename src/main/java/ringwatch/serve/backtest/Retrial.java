@@ -43,16 +43,11 @@ final class Retrial {
 
     /** A check whose own settings are the same in both runs only once. */
     void start(Loop loop, Rules inForce, Rules tried) {
-        boolean sameRings = inForce.ringWindowMicros() == tried.ringWindowMicros()
-                && inForce.ringSkipsExempt() == tried.ringSkipsExempt();
-        boolean sameFlows =
-                inForce.flowWindowMicros() == tried.flowWindowMicros() && inForce.flowMinLegs() == tried.flowMinLegs();
-        var ring = begin(bench.ring, inForce);
-        var mule = begin(bench.mule, inForce);
-        var flow = begin(bench.flow, inForce);
-        underInForce.addAll(List.of(ring, mule, flow));
-        underTried.addAll(List.of(
-                sameRings ? ring : begin(bench.ring, tried), mule, sameFlows ? flow : begin(bench.flow, tried)));
+bench.checks.byReason().forEach((reason, check) -> {
+var search = begin(check, inForce);
+underInForce.add(search);
+underTried.add(inForce.agreeOn(reason, tried) ? search : begin(check, tried));
+});
         loop.after(LIMIT_NANOS, this::end);
     }
 

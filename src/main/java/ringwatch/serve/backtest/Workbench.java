@@ -1,5 +1,6 @@
 package ringwatch.serve.backtest;
 
+import ringwatch.pipeline.check.suite.Checks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,7 @@ final class Workbench {
         }
     }
 
-    final Check ring;
-    final Check mule;
-    final Check flow;
-
+    final Checks checks;
     private final Router router;
     private final Notice notice;
     private final Job background;
@@ -49,9 +47,7 @@ final class Workbench {
 
     Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice) {
         var hardSearches = new HardSearches(keys, router.loop());
-        this.ring = new RingCheck(keys, edges, facts, hardSearches);
-        this.mule = new MuleCheck(keys, edges, facts, copies::whole);
-        this.flow = new FlowCheck(keys, edges, facts, hardSearches);
+this.checks = new Checks(keys, edges, facts, hardSearches, new MuleCheck(keys, edges, facts, copies::whole));
         this.router = router;
         this.notice = notice;
         this.background = newJob(() -> {});
@@ -64,7 +60,7 @@ final class Workbench {
                 kinds.putIfAbsent(Mesh.tagOf(kind), new Kind<>(Codec.of(kind), Codec.of(answerKind), handler));
             }
         };
-        checks().forEach(check -> check.serve(answers));
+        checks.all().forEach(check -> check.serve(answers));
         repeatNotice();
     }
 
@@ -117,16 +113,12 @@ final class Workbench {
                 done -> then.accept(kind.answer.decode(done.answer())));
     }
 
-    private List<Check> checks() {
-        return List.of(ring, mule, flow);
-    }
-
     private void repeatNotice() {
         if (!background.isCalledOff()) {
             // Background reads go to the stores alone, so any bench can answer them.
             Consumer<Consumer<Reads>> reads = work -> run(background, 0, work);
-            checks().forEach(check -> check.onNotice(notice.through(), List.of(), reads));
-            checks().forEach(check -> check.onAnnounced(notice.through(), List.of(), reads));
+            checks.all().forEach(check -> check.onNotice(notice.through(), List.of(), reads));
+            checks.all().forEach(check -> check.onAnnounced(notice.through(), List.of(), reads));
             router.loop().after(REPEAT_NOTICE_NANOS, this::repeatNotice);
         }
     }
