@@ -13,6 +13,9 @@ import ringwatch.base.model.Transfer;
 final class World {
     private static final List<String> COUNTRIES = List.of("DE", "FR", "KP");
 
+    /** {@link GradedPolicyTest} changes the others. */
+    private static final List<Rules.Field> STRICT_SETTINGS = Rules.Field.ALL.subList(0, Rules.Field.ALL.indexOf(Rules.Field.POLICY));
+
     /** A ring's legs in time order. */
     record Ring(List<Transfer> legs) {
         List<Transfer> openingLegs() {
@@ -91,7 +94,7 @@ final class World {
 
     private Event rules() {
         var values = new Rules(0, window(), window(), (int) scheduler.between(2, 4), scheduler.chance(0.5));
-        return new Event.RulesChanged(values, List.of(scheduler.pick(List.of(Rules.Field.values()))));
+        return new Event.RulesChanged(values, List.of(scheduler.pick(STRICT_SETTINGS)));
     }
 
     private long window() {

@@ -1,5 +1,7 @@
 package ringwatch.pipeline.check.mule;
 
+import ringwatch.pipeline.check.Graded;
+import ringwatch.base.model.Rules;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -71,6 +73,7 @@ public final class MuleBenchmark {
     private int tick;
     private int open;
     private int found;
+    private int strong;
     private int rowsRead;
 
     private MuleBenchmark(Meridian meridian, OneProcessGraph graph, Oracle oracle) {
@@ -115,6 +118,10 @@ public final class MuleBenchmark {
 
     private void everyday() {
         measure("steady", _ -> {});
+        for (var rules : List.of(Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT)) {
+            save(Graded.change(rules));
+            measure(rules.graded() ? "graded" : "strict again", _ -> {});
+        }
         measure("2 flags a second", t -> churn(t, 200));
         measure("100 flags a second", t -> churn(t, 4));
     }
@@ -191,6 +198,7 @@ public final class MuleBenchmark {
         long factReads = 0;
         long bytes = 0;
         found = 0;
+strong = 0;
         rowsRead = 0;
         for (tick = 0; tick < TICKS + TICKS_TO_NOTICE || open > 0; tick++) {
             if (tick < TICKS) {
@@ -211,11 +219,11 @@ public final class MuleBenchmark {
         }
         double checks = rounds.getTotalCount();
         System.out.printf(
-                "%-24s found %4.1f%%, questions %6.2f, rounds %.2f / p99 %d / p99.9 %d / p99.99 %d / max %d,"
+                "%-24s found %4.1f%%, strong %.3f%%, questions %6.2f, rounds %.2f / p99 %d / p99.9 %d / p99.99 %d / max %d,"
                         + " over 8 %.3f%%, us: check %.1f, notice %.1f, background %.1f; fact reads %.3f,"
                         + " rows for flows %.3f, bytes %.0f; filter %d%n",
                 phase,
-                100 * found / checks,
+                100 * found / checks, 100 * strong / checks,
                 (graph.reads().questions() - questions) / checks,
                 rounds.getMean(),
                 rounds.getValueAtPercentile(99),
@@ -241,6 +249,7 @@ public final class MuleBenchmark {
             check.judge(subject, graph.reads(), verdict -> {
                 open--;
                 found += verdict.isPresent() ? 1 : 0;
+strong += verdict.filter(one -> !one.weak()).isPresent() ? 1 : 0;
                 rounds.recordValue(tick - began + 1);
                 if (subject.position() % SAMPLE_ONE_IN == 0) {
                     sample.add(new Verdict(

@@ -29,6 +29,7 @@ final class Meter implements Reads {
         long allocatedBytes;
         long cpuNanos;
         boolean found;
+boolean isStrong;
         double verdictMillis;
     }
 
