@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ringwatch.pipeline.check.Graded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -16,6 +15,7 @@ import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.serve.backtest.Backtests;
 import ringwatch.serve.backtest.Backtests.Judged;
 import ringwatch.serve.backtest.Backtests.Result;
@@ -70,7 +70,9 @@ class BacktestTest {
             var result = found(step(cluster, cluster.leader(), cluster.witness.announcedThrough(), change));
 
             compareWithOracles(cluster, result, tried);
-            result.judged().forEach(judged -> judged.tried().findings().forEach(one -> seen.add(one.strength() + " " + one.kind())));
+            result.judged()
+                    .forEach(judged ->
+                            judged.tried().findings().forEach(one -> seen.add(one.strength() + " " + one.kind())));
         }
         assertThat(seen).contains("strong RING", "weak RING", "strong NEAR_MULE", "weak NEAR_MULE");
     }
@@ -127,10 +129,10 @@ class BacktestTest {
     }
 
     private static Read<Result> step(SimulatedCluster cluster, Host host, long through) {
-return step(cluster, host, through, CHANGE);
-}
+        return step(cluster, host, through, CHANGE);
+    }
 
-private static Read<Result> step(SimulatedCluster cluster, Host host, long through, Event.RulesChanged change) {
+    private static Read<Result> step(SimulatedCluster cluster, Host host, long through, Event.RulesChanged change) {
         assertThat(through).isBetween(1L, (long) Backtests.MAX_POSITIONS);
         var answers = new ArrayList<Read<Result>>();
         host.call(
@@ -146,10 +148,10 @@ private static Read<Result> step(SimulatedCluster cluster, Host host, long throu
     }
 
     private static void compareWithOracles(SimulatedCluster cluster, Result result) {
-compareWithOracles(cluster, result, CHANGE.values());
-}
+        compareWithOracles(cluster, result, CHANGE.values());
+    }
 
-private static void compareWithOracles(SimulatedCluster cluster, Result result, Rules triedRules) {
+    private static void compareWithOracles(SimulatedCluster cluster, Result result, Rules triedRules) {
         var inForce = oracleUnder(cluster, result.inForce());
         var tried = oracleUnder(cluster, triedRules);
         for (var judged : result.judged()) {
@@ -165,7 +167,8 @@ private static void compareWithOracles(SimulatedCluster cluster, Result result, 
         }
         for (var found : outcome.findings()) {
             long highest = found.transfers().isEmpty() ? 0 : found.highestPosition() + 1;
-            var moved = new Evidence(found.kind(), found.transfers(), found.accounts(), found.links(), highest, found.weak());
+            var moved = new Evidence(
+                    found.kind(), found.transfers(), found.accounts(), found.links(), highest, found.weak());
             assertThat(oracle.fault(position + 1, moved)).as("at %d", position).isEmpty();
         }
     }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.junit.jupiter.api.Test;
-import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
@@ -23,7 +22,8 @@ class GradedPolicyTest {
 
         var failures = Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 60), seed -> {
             boolean resizes = seed % 3 == 0;
-            var cluster = new SimulatedCluster(seed, scheduler -> Shape.draw(scheduler).withLatecomers(resizes ? 1 : 0));
+            var cluster = new SimulatedCluster(
+                    seed, scheduler -> Shape.draw(scheduler).withLatecomers(resizes ? 1 : 0));
             changeAndReject(cluster);
             Seeds.play(seed, cluster, mischief -> {
                 if (seed % 3 == 1) {
@@ -34,7 +34,8 @@ class GradedPolicyTest {
                     mischief.play();
                 }
             });
-            cluster.witness.alerts.forEach(alert -> seen.add(alert.evidence().strength() + " " + alert.evidence().kind()));
+            cluster.witness.alerts.forEach(alert -> seen.add(
+                    alert.evidence().strength() + " " + alert.evidence().kind()));
         });
 
         assertThat(failures).isEmpty();
@@ -52,15 +53,17 @@ class GradedPolicyTest {
         send(source, Graded.change(Graded.DEFAULTS));
         send(source, Graded.reject(subjectOf(rejected)));
         source.runUntil("both are saved", source.clients::areIdle);
-var backup = new SimulatedBackup(source);
-backup.start();
-source.runUntil("the backup is done", backup::isDone);
+        var backup = new SimulatedBackup(source);
+        backup.start();
+        source.runUntil("the backup is done", backup::isDone);
 
-var cluster = SimulatedCluster.restoredFrom(backup, 2);
+        var cluster = SimulatedCluster.restoredFrom(backup, 2);
         cluster.runUntilCalm();
 
-        assertThat(cluster.decide(cluster.leader(), whole.closingLeg()).reasons()).containsExactly(Reason.RING);
-        assertThat(cluster.decide(cluster.leader(), broken.closingLeg()).weakReasons()).containsExactly(Reason.RING);
+        assertThat(cluster.decide(cluster.leader(), whole.closingLeg()).reasons())
+                .containsExactly(Reason.RING);
+        assertThat(cluster.decide(cluster.leader(), broken.closingLeg()).weakReasons())
+                .containsExactly(Reason.RING);
         cluster.healAndCheck();
     }
 
@@ -73,9 +76,12 @@ var cluster = SimulatedCluster.restoredFrom(backup, 2);
             if (saved.event() instanceof Event.Live && scheduler.chance(0.3) && left[0]-- > 0) {
                 scheduler.after(0, () -> {
                     var any = subjectOf(scheduler.pick(List.copyOf(cluster.witness.byPosition.values())));
-                    send(cluster, scheduler.chance(0.3)
-                            ? Graded.change(Graded.anyRules(scheduler.random, 50, scheduler.pick(List.of(800L, 1001L, 1024L))))
-                            : Graded.anyAction(scheduler.random, any));
+                    send(
+                            cluster,
+                            scheduler.chance(0.3)
+                                    ? Graded.change(Graded.anyRules(
+                                            scheduler.random, 50, scheduler.pick(List.of(800L, 1001L, 1024L))))
+                                    : Graded.anyAction(scheduler.random, any));
                 });
             }
         });

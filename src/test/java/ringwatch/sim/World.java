@@ -14,7 +14,8 @@ final class World {
     private static final List<String> COUNTRIES = List.of("DE", "FR", "KP");
 
     /** {@link GradedPolicyTest} changes the others. */
-    private static final List<Rules.Field> STRICT_SETTINGS = Rules.Field.ALL.subList(0, Rules.Field.ALL.indexOf(Rules.Field.POLICY));
+    private static final List<Rules.Field> STRICT_SETTINGS =
+            Rules.Field.ALL.subList(0, Rules.Field.ALL.indexOf(Rules.Field.POLICY));
 
     /** A ring's legs in time order. */
     record Ring(List<Transfer> legs) {

@@ -43,11 +43,11 @@ final class Retrial {
 
     /** A check whose own settings are the same in both runs only once. */
     void start(Loop loop, Rules inForce, Rules tried) {
-bench.checks.byReason().forEach((reason, check) -> {
-var search = begin(check, inForce);
-underInForce.add(search);
-underTried.add(inForce.agreeOn(reason, tried) ? search : begin(check, tried));
-});
+        bench.checks.byReason().forEach((reason, check) -> {
+            var search = begin(check, inForce);
+            underInForce.add(search);
+            underTried.add(inForce.agreeOn(reason, tried) ? search : begin(check, tried));
+        });
         loop.after(LIMIT_NANOS, this::end);
     }
 

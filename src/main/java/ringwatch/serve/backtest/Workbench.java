@@ -1,6 +1,5 @@
 package ringwatch.serve.backtest;
 
-import ringwatch.pipeline.check.suite.Checks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +16,9 @@ import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.cluster.reads.Router;
-import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.mule.MuleCheck;
-import ringwatch.pipeline.check.trail.FlowCheck;
+import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.HardSearches;
-import ringwatch.pipeline.check.trail.RingCheck;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 
@@ -47,7 +44,7 @@ final class Workbench {
 
     Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice) {
         var hardSearches = new HardSearches(keys, router.loop());
-this.checks = new Checks(keys, edges, facts, hardSearches, new MuleCheck(keys, edges, facts, copies::whole));
+        this.checks = new Checks(keys, edges, facts, hardSearches, new MuleCheck(keys, edges, facts, copies::whole));
         this.router = router;
         this.notice = notice;
         this.background = newJob(() -> {});

@@ -2,7 +2,6 @@ package ringwatch.store.edges;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ringwatch.store.Selection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +13,7 @@ import ringwatch.store.Edges;
 import ringwatch.store.Edges.Band;
 import ringwatch.store.Edges.Slice;
 import ringwatch.store.Ref;
+import ringwatch.store.Selection;
 
 /** What a store should answer, worked out from a plain list. */
 record EdgeModel(List<Edge> edges) {
@@ -83,12 +83,22 @@ record EdgeModel(List<Edge> edges) {
         var times = inBand.stream().map(Edge::time).sorted().toList();
         for (var order : Selection.Order.values()) {
             var given = store.select(new Selection(band, order, most, forgottenThrough), position).stream()
-                    .map(edge -> new Edge(band.account(), edge.direction(), edge.other(), edge.amountMinor(), edge.timeMicros(), edge.ref()))
+                    .map(edge -> new Edge(
+                            band.account(),
+                            edge.direction(),
+                            edge.other(),
+                            edge.amountMinor(),
+                            edge.timeMicros(),
+                            edge.ref()))
                     .toList();
-            assertThat(given).doesNotHaveDuplicates().hasSize(Math.min(most, inBand.size())).allMatch(inBand::contains);
+            assertThat(given)
+                    .doesNotHaveDuplicates()
+                    .hasSize(Math.min(most, inBand.size()))
+                    .allMatch(inBand::contains);
             if (order != Selection.Order.ANY) {
                 assertThat(given.stream().map(Edge::time).toList())
-                        .isEqualTo((order == Selection.Order.EARLIEST ? times : times.reversed()).subList(0, given.size()));
+                        .isEqualTo((order == Selection.Order.EARLIEST ? times : times.reversed())
+                                .subList(0, given.size()));
             }
         }
     }

@@ -39,7 +39,8 @@ record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, 
         for (var edge : edges.select(new Selection(alike, nearest, busyLimit + 1, forgottenThrough), position)) {
             if (edge.amountMinor() < minAmount) {
                 continue;
-            } else if (!isBusyUpTo(edges, alike.account(), edge)) {
+            }
+            if (!isBusyUpTo(edges, alike.account(), edge)) {
                 found.add(edge);
             } else if (leastCountedWith(edge.amountMinor()) == alike.minAmount()) {
                 return; // What counts against this one counts against the rest.

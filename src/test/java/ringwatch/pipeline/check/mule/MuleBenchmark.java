@@ -1,7 +1,5 @@
 package ringwatch.pipeline.check.mule;
 
-import ringwatch.pipeline.check.Graded;
-import ringwatch.base.model.Rules;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -19,9 +17,11 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.CountedStores;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
@@ -118,7 +118,8 @@ public final class MuleBenchmark {
 
     private void everyday() {
         measure("steady", _ -> {});
-        for (var rules : List.of(Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT)) {
+        for (var rules : List.of(
+                Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT)) {
             save(Graded.change(rules));
             measure(rules.graded() ? "graded" : "strict again", _ -> {});
         }
@@ -198,7 +199,7 @@ public final class MuleBenchmark {
         long factReads = 0;
         long bytes = 0;
         found = 0;
-strong = 0;
+        strong = 0;
         rowsRead = 0;
         for (tick = 0; tick < TICKS + TICKS_TO_NOTICE || open > 0; tick++) {
             if (tick < TICKS) {
@@ -223,7 +224,8 @@ strong = 0;
                         + " over 8 %.3f%%, us: check %.1f, notice %.1f, background %.1f; fact reads %.3f,"
                         + " rows for flows %.3f, bytes %.0f; filter %d%n",
                 phase,
-                100 * found / checks, 100 * strong / checks,
+                100 * found / checks,
+                100 * strong / checks,
                 (graph.reads().questions() - questions) / checks,
                 rounds.getMean(),
                 rounds.getValueAtPercentile(99),
@@ -249,7 +251,7 @@ strong = 0;
             check.judge(subject, graph.reads(), verdict -> {
                 open--;
                 found += verdict.isPresent() ? 1 : 0;
-strong += verdict.filter(one -> !one.weak()).isPresent() ? 1 : 0;
+                strong += verdict.filter(one -> !one.weak()).isPresent() ? 1 : 0;
                 rounds.recordValue(tick - began + 1);
                 if (subject.position() % SAMPLE_ONE_IN == 0) {
                     sample.add(new Verdict(

@@ -29,7 +29,7 @@ final class Meter implements Reads {
         long allocatedBytes;
         long cpuNanos;
         boolean found;
-boolean isStrong;
+        boolean isStrong;
         double verdictMillis;
     }
 

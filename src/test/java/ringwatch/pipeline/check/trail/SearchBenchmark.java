@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.pipeline.check.Graded;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.check.RecentLegs;
@@ -57,7 +57,8 @@ public final class SearchBenchmark {
     private final List<Meter> meters;
     private final long window = Long.getLong("windowMicros", Rules.NO_WINDOW);
     private final Rules rules = Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS;
-    private final Policy policy = new Policy(rules.with(Rules.Field.RING_WINDOW, window).with(Rules.Field.FLOW_WINDOW, window), List.of(Bank.RISKY));
+    private final Policy policy = new Policy(
+            rules.with(Rules.Field.RING_WINDOW, window).with(Rules.Field.FLOW_WINDOW, window), List.of(Bank.RISKY));
     private final Check rings;
     private final Check flows;
     private final LogTail tail;
@@ -89,8 +90,18 @@ public final class SearchBenchmark {
             var costs = benchmark.run(Integer.parseInt(args[stage]));
             System.out.printf("%d checks. Cells are mean / p50 / p99 / p99.9 / p99.99 / max.%n", costs.size());
             report("ring", costs.stream().map(Costs::ring).toList());
-            report("strong ring", costs.stream().map(Costs::ring).filter(cost -> cost.isStrong).toList());
-            report("strong flow", costs.stream().map(Costs::flow).filter(cost -> cost.isStrong).toList());
+            report(
+                    "strong ring",
+                    costs.stream()
+                            .map(Costs::ring)
+                            .filter(cost -> cost.isStrong)
+                            .toList());
+            report(
+                    "strong flow",
+                    costs.stream()
+                            .map(Costs::flow)
+                            .filter(cost -> cost.isStrong)
+                            .toList());
             report("flow", costs.stream().map(Costs::flow).toList());
         }
     }
@@ -155,7 +166,7 @@ public final class SearchBenchmark {
         return meter.measure(time, cost -> {
             Consumer<Optional<Evidence>> done = verdict -> {
                 cost.found = verdict.isPresent();
-cost.isStrong = cost.found && !verdict.orElseThrow().weak();
+                cost.isStrong = cost.found && !verdict.orElseThrow().weak();
                 cost.rounds = time.rounds();
                 cost.verdictMillis = time.now();
             };
@@ -172,11 +183,14 @@ cost.isStrong = cost.found && !verdict.orElseThrow().weak();
     }
 
     private static void report(String check, List<Cost> costs) {
-if (costs.isEmpty()) { return; }
+        if (costs.isEmpty()) {
+            return;
+        }
         System.out.printf(
                 "%s: %.2f%% found, %.3f%% strong, %.3f%% over six rounds, %.3f%% over seven, %.3f%% over %d ms; busiest node %.2f of mean work%n",
                 check,
-                percent(costs, cost -> cost.found), percent(costs, cost -> cost.isStrong),
+                percent(costs, cost -> cost.found),
+                percent(costs, cost -> cost.isStrong),
                 percent(costs, cost -> cost.rounds > 6),
                 percent(costs, cost -> cost.rounds > 7),
                 percent(costs, cost -> cost.cpuNanos > MOST_CPU_NANOS),

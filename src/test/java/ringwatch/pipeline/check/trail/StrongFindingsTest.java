@@ -106,7 +106,8 @@ final class StrongFindingsTest {
         pad("B", 10, 500, now - 90 * DAY - 1);
         bank.pay("A", "B", 1000, now - 7 * DAY - overtime);
 
-        assertThat(strengthOf(bank.flow(bank.pay("B", "C", 1000, now, Bank.RISKY)))).isEqualTo(strength);
+        assertThat(strengthOf(bank.flow(bank.pay("B", "C", 1000, now, Bank.RISKY))))
+                .isEqualTo(strength);
     }
 
     @Test

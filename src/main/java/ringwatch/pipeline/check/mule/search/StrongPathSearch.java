@@ -170,9 +170,9 @@ final class StrongPathSearch extends PathSearch {
     private void take(Path path, Edge edge, BiConsumer<Path, Name> then) {
         agenda.add(() -> Standing.read(agenda, subject, edge.ref(), standing -> {
             var leg = Leg.of(standing.transfer(), Ref.position(edge.ref()));
-boolean isPaid = edge.direction() == Direction.IN;
-if (path.end().equals(isPaid ? leg.payee() : leg.payer()) && !standing.isUndone()) {
-then.accept(path.by(leg), isPaid ? leg.payer() : leg.payee());
+            boolean isPaid = edge.direction() == Direction.IN;
+            if (path.end().equals(isPaid ? leg.payee() : leg.payer()) && !standing.isUndone()) {
+                then.accept(path.by(leg), isPaid ? leg.payer() : leg.payee());
             }
         }));
     }
