@@ -98,6 +98,7 @@ public final class MuleBenchmark {
     private void run() {
         start();
         load();
+save(Graded.change(Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS));
         measure("right after import", _ -> {});
         graph.settle();
         measure("steady", _ -> {});
@@ -118,11 +119,6 @@ public final class MuleBenchmark {
 
     private void everyday() {
         measure("steady", _ -> {});
-        for (var rules : List.of(
-                Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT, Graded.DEFAULTS, Rules.DEFAULT)) {
-            save(Graded.change(rules));
-            measure(rules.graded() ? "graded" : "strict again", _ -> {});
-        }
         measure("2 flags a second", t -> churn(t, 200));
         measure("100 flags a second", t -> churn(t, 4));
     }
