@@ -65,11 +65,14 @@ final class OneRightRow implements Checker {
         var first = witness.at(row.position(), row.id()).filter(Witness.First::isLive);
         require(first.isPresent(), "A row belongs to a saved live transfer", row);
         var truth = first.orElseThrow().reasons();
-var strong = truth.stream().filter(reason -> witness.oracle.isStrong(row.position(), reason)).toList();
-var weak = truth.stream().filter(reason -> !strong.contains(reason)).toList();
-boolean agrees = row.timedOut()
- ? row.reasons().stream().allMatch(reason -> reason == Reason.TIMEOUT || strong.contains(reason)) && weak.containsAll(row.weakReasons())
- : row.reasons().equals(strong) && row.weakReasons().equals(weak);
+        var strong = truth.stream()
+                .filter(reason -> witness.oracle.isStrong(row.position(), reason))
+                .toList();
+        var weak = truth.stream().filter(reason -> !strong.contains(reason)).toList();
+        boolean agrees = row.timedOut()
+                ? row.reasons().stream().allMatch(reason -> reason == Reason.TIMEOUT || strong.contains(reason))
+                        && weak.containsAll(row.weakReasons())
+                : row.reasons().equals(strong) && row.weakReasons().equals(weak);
         require(agrees, "A decision agrees with the oracle", row, strong, weak);
     }
 }

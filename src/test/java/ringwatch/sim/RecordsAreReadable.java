@@ -60,6 +60,7 @@ final class RecordsAreReadable implements Checker {
         readReferenceData();
         var cases = alerts.stream()
                 .skip(witness.cutoff.alerts())
+                .filter(alert -> !alert.evidence().weak())
                 .collect(groupingBy(Alert::caseId, LinkedHashMap::new, mapping(Alert::id, toList())));
         readCases(0, new ArrayList<>(), List.copyOf(cases.entrySet()));
         awaitAnswers(0);

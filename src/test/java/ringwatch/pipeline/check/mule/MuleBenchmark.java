@@ -98,7 +98,7 @@ public final class MuleBenchmark {
     private void run() {
         start();
         load();
-save(Graded.change(Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS));
+        save(Graded.change(Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS));
         measure("right after import", _ -> {});
         graph.settle();
         measure("steady", _ -> {});
