@@ -49,7 +49,8 @@ final class CalmIsPrompt implements Checker {
             case Outcome.Unknown _ ->
                 witness.usesSince(answered.sentNanos(), answered.transfer().id())
                         .anyMatch(witness::isForgotten);
-            case Outcome.Refused _, Outcome.Undecided _ -> false;
+            case Outcome.Refused refused -> StampsAreTrue.isRefusalOfAStamp(refused); // That checker judges it.
+case Outcome.Undecided _ -> false;
         };
     }
 
