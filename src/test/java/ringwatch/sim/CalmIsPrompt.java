@@ -50,7 +50,7 @@ final class CalmIsPrompt implements Checker {
                 witness.usesSince(answered.sentNanos(), answered.transfer().id())
                         .anyMatch(witness::isForgotten);
             case Outcome.Refused refused -> StampsAreTrue.isRefusalOfAStamp(refused); // That checker judges it.
-case Outcome.Undecided _ -> false;
+            case Outcome.Undecided _ -> false;
         };
     }
 

@@ -1,8 +1,5 @@
 package ringwatch.sim;
 
-import ringwatch.base.model.Transfer;
-import ringwatch.cluster.ledger.Stamps.Refusal;
-import ringwatch.pipeline.ingest.Outcome;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -15,8 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Retention;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Stamps.Refusal;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** Wrong wall clocks move neither the stamps nor the age of what is kept. */
 class ClocksTest {
@@ -139,10 +138,15 @@ class ClocksTest {
         cluster.clients.submitOnce(cluster.leader(), lines, _ -> {});
         cluster.runUntil("it is answered", cluster.clients::areIdle);
 
-        var outcomes = lines.stream().map(line -> cluster.clients.outcomes(line.id()).getLast()).toList();
-        assertThat(outcomes.subList(1, 3)).containsExactly(new Outcome.Refused(Refusal.DISPUTED.cause()), new Outcome.Decided(row));
-        assertThat(List.of(outcomes.getFirst(), outcomes.getLast())).allSatisfy(outcome -> assertThat(((Outcome.Decided) outcome).row().decidedAtMicros())
-                .isCloseTo(cluster.followers().getLast().wallMicros(), within(100_000L)));
+        var outcomes = lines.stream()
+                .map(line -> cluster.clients.outcomes(line.id()).getLast())
+                .toList();
+        assertThat(outcomes.subList(1, 3))
+                .containsExactly(new Outcome.Refused(Refusal.DISPUTED.cause()), new Outcome.Decided(row));
+        assertThat(List.of(outcomes.getFirst(), outcomes.getLast()))
+                .allSatisfy(
+                        outcome -> assertThat(((Outcome.Decided) outcome).row().decidedAtMicros())
+                                .isCloseTo(cluster.followers().getLast().wallMicros(), within(100_000L)));
         cluster.healAndCheck();
     }
 
@@ -162,7 +166,9 @@ class ClocksTest {
         }
         cluster.healAndCheck();
 
-        long stamped = bare.stream().filter(line -> cluster.witness.first(line.id()).isPresent()).count();
+        long stamped = bare.stream()
+                .filter(line -> cluster.witness.first(line.id()).isPresent())
+                .count();
         assertThat(stamped).isBetween(300L, 900L);
         assertThat(cluster.witness.liveTransfers).isEqualTo(1200 + stamped);
     }
@@ -177,14 +183,18 @@ class ClocksTest {
             sent.add(bare());
             cluster.clients.submitOnce(cluster.scheduler.pick(cluster.hosts), List.of(sent.getLast()), _ -> {});
             if (step == 900) {
-                var thaws = cluster.hosts.stream().filter(Host::isReady).map(faults::freeze).toList();
+                var thaws = cluster.hosts.stream()
+                        .filter(Host::isReady)
+                        .map(faults::freeze)
+                        .toList();
                 cluster.runFor(ofMillis(2500));
                 thaws.forEach(Runnable::run);
             }
             cluster.runFor(ofMillis(10));
         }
 
-        assertThat(sent.stream().flatMap(line -> cluster.clients.outcomes(line.id()).stream())).noneMatch(StampsAreTrue::isRefusalOfAStamp);
+        assertThat(sent.stream().flatMap(line -> cluster.clients.outcomes(line.id()).stream()))
+                .noneMatch(StampsAreTrue::isRefusalOfAStamp);
         assertNextStampIsTrue();
     }
 
@@ -200,20 +210,20 @@ class ClocksTest {
     }
 
     @Test
-void anOperatorResetsStampsThatStandAYearAheadAndThatOutlastsARestart() {
- long ahead = stampWhileAllClocksAreAheadBy(365 * 24 * HOUR_MICROS);
- cluster.ask(node -> node.controls().resetStamps(ahead - 1));
- assertRefused(Refusal.AHEAD);
+    void anOperatorResetsStampsThatStandAYearAheadAndThatOutlastsARestart() {
+        long ahead = stampWhileAllClocksAreAheadBy(365 * 24 * HOUR_MICROS);
+        cluster.ask(node -> node.controls().resetStamps(ahead - 1));
+        assertRefused(Refusal.AHEAD);
 
- cluster.ask(node -> node.controls().resetStamps(ahead));
+        cluster.ask(node -> node.controls().resetStamps(ahead));
 
- assertNextStampIsTrue();
- cluster.awaitTrim();
- cluster.hosts.forEach(faults::kill);
- faults.healAll();
- cluster.runUntilCalm();
- assertNextStampIsTrue();
-}
+        assertNextStampIsTrue();
+        cluster.awaitTrim();
+        cluster.hosts.forEach(faults::kill);
+        faults.healAll();
+        cluster.runUntilCalm();
+        assertNextStampIsTrue();
+    }
 
     @Test
     void clocksThatStepBackAndForthAgeNothing() {
@@ -260,19 +270,23 @@ void anOperatorResetsStampsThatStandAYearAheadAndThatOutlastsARestart() {
     }
 
     private long stampWhileAllClocksAreAheadBy(long micros) {
- cluster.hosts.forEach(host -> faults.jumpClock(host, micros));
- cluster.runFor(ofSeconds(1));
- long stamp = nextStamp();
- cluster.hosts.forEach(host -> faults.jumpClock(host, 0));
- cluster.runFor(ofSeconds(1));
- return stamp;
-}
+        cluster.hosts.forEach(host -> faults.jumpClock(host, micros));
+        cluster.runFor(ofSeconds(1));
+        long stamp = nextStamp();
+        cluster.hosts.forEach(host -> faults.jumpClock(host, 0));
+        cluster.runFor(ofSeconds(1));
+        return stamp;
+    }
 
-private void assertRefused(Refusal refusal) { assertThat(cluster.submit(cluster.leader(), bare())).isEqualTo(new Outcome.Refused(refusal.cause())); }
+    private void assertRefused(Refusal refusal) {
+        assertThat(cluster.submit(cluster.leader(), bare())).isEqualTo(new Outcome.Refused(refusal.cause()));
+    }
 
-private Transfer bare() { return cluster.world.harmless().stampedAt(0); }
+    private Transfer bare() {
+        return cluster.world.harmless().stampedAt(0);
+    }
 
-private void assertNextStampIsTrue() {
+    private void assertNextStampIsTrue() {
         assertThat(nextStamp()).isCloseTo(cluster.followers().getLast().wallMicros(), within(100_000L));
     }
 

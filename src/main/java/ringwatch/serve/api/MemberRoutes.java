@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.Sites;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
@@ -25,6 +26,12 @@ final class MemberRoutes {
                 call -> call.read(service.controls().placement(), this::view));
         routes.add("PUT", "/v1/nodes/{id}", Access.ADMIN, call -> resize(call, new Resize.Add(member(call))));
         routes.add("DELETE", "/v1/nodes/{id}", Access.ADMIN, call -> resize(call, new Resize.Remove(id(call))));
+        routes.add(
+                "PUT",
+                "/v1/nodes/{id}/site",
+                Access.ADMIN,
+                call -> resize(
+                        call, new Resize.Locate(id(call), site(Objects.requireNonNullElse(call.query("name"), "")))));
         routes.add("PUT", "/v1/nodes/{id}/lost", Access.ADMIN, this::declareLost);
     }
 
@@ -48,6 +55,7 @@ final class MemberRoutes {
     }
 
     private Reply view(Placement placement) {
+        var lost = service.controls().declaredLost();
         var seated = service.controls().seated();
         if (seated.isEmpty()) {
             throw Problem.unavailable("no member of the log has said yet who holds its seats");
@@ -57,9 +65,11 @@ final class MemberRoutes {
                 item.writeNumberProperty("id", member.id());
                 item.writeStringProperty("host", member.host());
                 item.writeNumberProperty("port", member.port());
+                item.writeStringProperty("site", member.site());
                 item.writeBooleanProperty("holds_graph", member.holdsGraph());
                 item.writeBooleanProperty("seated", seated.contains(member.id()));
                 item.writeBooleanProperty("leaving", placement.retired().contains(member.id()));
+                item.writeBooleanProperty("lost", lost.contains(member.id()));
                 item.writeNumberProperty(
                         "shards", placement.shardsOf(member.id()).cardinality());
             });
@@ -76,7 +86,12 @@ final class MemberRoutes {
         } else if (!port.matches("[1-9][0-9]{0,4}") || Integer.parseInt(port) > Blueprint.LAST_FIRST_PORT) {
             throw new BadInput("port", port, "a number from 1 to " + Blueprint.LAST_FIRST_PORT);
         }
-        return new Member(id(call), host, Integer.parseInt(port), true);
+        var site = call.query("site");
+        return new Member(id(call), host, Integer.parseInt(port), true, site == null ? null : site(site));
+    }
+
+    private static String site(String text) {
+        return Sites.name(text).orElseThrow(() -> new BadInput("site", text, Sites.NAME_RULE));
     }
 
     private static int id(Call call) {

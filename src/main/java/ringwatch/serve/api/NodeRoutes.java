@@ -72,6 +72,9 @@ final class NodeRoutes {
             Arrays.stream(status.wholeShards()).forEach(toFetch::clear);
             json.writeNumberProperty("shards_to_fetch", toFetch.cardinality());
             json.writeBooleanProperty("leaving", service.placement().retired().contains(status.id()));
+            service.placement().members().stream()
+                    .filter(member -> member.id() == status.id())
+                    .forEach(member -> json.writeStringProperty("site", member.site()));
             json.writeNumberProperty("pid", ProcessHandle.current().pid());
             json.writeStringProperty("currency", config.currency().getCurrencyCode());
             json.writeStringProperty("zone", config.zone().getId());
@@ -79,6 +82,9 @@ final class NodeRoutes {
             json.writeNumberProperty("free_memory_bytes", outlook.freeMemoryBytes());
             hours(json, "disk_hours_left", outlook.hoursToFullDisk());
             hours(json, "memory_hours_left", outlook.hoursToFullMemory());
+            if (caller.role() == Grant.Role.ADMIN) {
+                Json.strings(json, "notes", service.notes(), note -> note);
+            }
             Json.objects(json, "peers", service.peers(), peer -> view(peer, caller));
         });
     }

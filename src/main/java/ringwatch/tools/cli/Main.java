@@ -44,6 +44,7 @@ import ringwatch.tools.generate.GenerateCommand;
             NodesCommand.class,
             BackupCommand.class,
             RetentionCommand.class,
+            ClockCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
             AuditCommand.class,
