@@ -25,7 +25,7 @@ final class ImportProgress implements Importer.Listener {
     @Override
     public void started(Path file, long bytes, String dialect) {
         name = String.valueOf(file.getFileName());
-        out.println(name + ": " + dialect);
+        err.println(name + ": " + dialect);
         fileBytes = bytes;
         startNanos = System.nanoTime();
         shownNanos = startNanos;

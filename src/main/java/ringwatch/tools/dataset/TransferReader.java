@@ -95,10 +95,18 @@ final class TransferReader {
         var table = new Table(file, FileKind.LIVE, options, parser);
         Table.requireMapped(options, List.of(table));
         table.notes().forEach(notes);
+        long skipped = 0;
         try (var rows = table.rows()) {
             for (var row = rows.next(); row != null; row = rows.next()) {
-                each.accept(entry(file.at(row.line()), row));
+                if (row.isSkipped()) {
+                    skipped++;
+                } else {
+                    each.accept(entry(file.at(row.line()), row));
+                }
             }
+        }
+        if (skipped > 0) {
+            notes.accept(table.skipNote(skipped));
         }
     }
 
@@ -111,6 +119,7 @@ final class TransferReader {
                     json.put(column, text);
                 }
             }
+            row.qualifiers().all().forEach(column -> json.put(column.name(), row.anyValue(column.name())));
         } catch (BadInput e) {
             return invalid(place, json.path("id").asString(""), String.valueOf(e.getMessage()));
         }

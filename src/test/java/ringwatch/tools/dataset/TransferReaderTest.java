@@ -1,5 +1,7 @@
 package ringwatch.tools.dataset;
 
+import java.util.Set;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,6 +35,19 @@ class TransferReaderTest {
 
         assertThat(entries).hasSize(1);
         assertThat(notes).containsExactly("live.csv: ignoring the columns timestamp, country");
+    }
+
+    @Test
+    void passesOnTheColumnsThatChangeARowsMeaningAndLeavesOutTheStatesItIsToldTo(@TempDir Path dir) throws IOException {
+        var file = Files.writeString(dir.resolve("live.csv"), "id,payer,payee,amount,Ccy,State\nT1,A,B,5,JPY,paid\nT2,A,B,5,EUR,void\n");
+        var entries = new ArrayList<TransferReader.Entry>();
+        var notes = new ArrayList<String>();
+        var options = MeaningsTest.with(new Meanings(Map.of(), Set.of(), Set.of("void"), Set.of(), Optional.empty()));
+
+        new TransferReader(new DataFile(file), PARSER, entries::add, notes::add).read(options);
+
+        assertThat(entries).map(entry -> new String(entry.json(), UTF_8)).singleElement().asString().contains("\"Ccy\":\"JPY\"");
+        assertThat(notes).containsExactly("live.csv: rows left out by --skip-state: 1");
     }
 
     @Test
