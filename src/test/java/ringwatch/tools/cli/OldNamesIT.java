@@ -103,7 +103,38 @@ class OldNamesIT {
         }
     }
 
-    /** In that release's backup the bank {@code north} has sent {@code T1}, and has lost its only token. */
+    /** Its archive also holds the files that made it, with labelled IBANs, a masked account, fillers, and a column of yen. */
+    @Test
+    void soIsOneOfTheThird(@TempDir Path third) throws Exception {
+        var archive = ARCHIVE.resolveSibling("842b30a7-labels.tar.gz");
+        StoredCluster.tar(
+                third, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
+        try (var _ = StoredCluster.takeTurn();
+                var cluster = new LocalCluster(third, 5)) {
+            cluster.restart();
+
+            cluster.run("submit", third.resolve("data-set/live.csv")).succeeded();
+            assertThat(cluster.run("import", third.resolve("data-set")).out().lines())
+                    .map(line -> line.substring(0, line.indexOf(" (")))
+                    .containsExactly(
+                            "accounts.csv: 0 rows saved, 4 saved earlier, 0 refused",
+                            "identifiers.csv: 0 rows saved, 2 saved earlier, 4 refused",
+                            "flags.csv: 0 rows saved, 2 saved earlier, 0 refused",
+                            "history.csv: 1 rows saved, 1 saved earlier, 0 refused");
+            assertThat(reasons(cluster, """
+                            label,P1,DE89370400440532013000,5,
+                            filler,P2,STRANGER,5,
+                            mask,P3,OTHER,5,
+                            kin,P4,KIN,5,
+                            ring,C,A,81,2026-06-13T12:00:00
+                            """))
+                    .containsExactly(
+                            "label [\"mule\"]", "filler []", "mask []", "kin [\"near_mule\"]", "ring [\"ring\"]");
+            cluster.run("audit").succeeded();
+        }
+    }
+
+    /** In the second release's backup the bank {@code north} has sent {@code T1}, and has lost its only token. */
     @Test
     void searchFindsTheTransferOfABankThatTheSecondReleaseRevoked(@TempDir Path second) throws Exception {
         var archive = ARCHIVE.resolveSibling("fd837d6-revoked-bank.tar.gz");

@@ -1,7 +1,5 @@
 package ringwatch.tools.dataset;
 
-import java.util.Set;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,14 +38,19 @@ class TransferReaderTest {
 
     @Test
     void passesOnTheColumnsThatChangeARowsMeaningAndLeavesOutTheStatesItIsToldTo(@TempDir Path dir) throws IOException {
-        var file = Files.writeString(dir.resolve("live.csv"), "id,payer,payee,amount,Ccy,State\nT1,A,B,5,JPY,paid\nT2,A,B,5,EUR,void\n");
+        var file = Files.writeString(
+                dir.resolve("live.csv"), "id,payer,payee,amount,Ccy,State\nT1,A,B,5,JPY,paid\nT2,A,B,5,EUR,void\n");
         var entries = new ArrayList<TransferReader.Entry>();
         var notes = new ArrayList<String>();
         var options = MeaningsTest.with(new Meanings(Map.of(), Set.of(), Set.of("void"), Set.of(), Optional.empty()));
 
         new TransferReader(new DataFile(file), PARSER, entries::add, notes::add).read(options);
 
-        assertThat(entries).map(entry -> new String(entry.json(), UTF_8)).singleElement().asString().contains("\"Ccy\":\"JPY\"");
+        assertThat(entries)
+                .map(entry -> new String(entry.json(), UTF_8))
+                .singleElement()
+                .asString()
+                .contains("\"Ccy\":\"JPY\"");
         assertThat(notes).containsExactly("live.csv: rows left out by --skip-state: 1");
     }
 
