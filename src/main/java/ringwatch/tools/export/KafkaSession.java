@@ -1,5 +1,16 @@
 package ringwatch.tools.export;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,19 +33,28 @@ final class KafkaSession implements Target.Session {
     private static final Duration POLL = Duration.ofMillis(100);
 
     private final Producer<String, String> producer;
+    private final KafkaTopics topics;
     private final KafkaTarget target;
     private final TopicPartition bookmarks;
+
+    /** How far each topic is known to have reached, by its name. */
+    private final Map<String, Extent> extents = new TreeMap<>();
+
     private Bookmark first = Bookmark.START;
 
-    private KafkaSession(Producer<String, String> producer, KafkaTarget target) {
+    /** What a bookmark's record holds beside the bookmark. Those of earlier releases have no extents. */
+    record Stored(@Nullable List<Extent> extents) {}
+
+    private KafkaSession(Producer<String, String> producer, KafkaTopics topics, KafkaTarget target) {
         this.producer = producer;
+        this.topics = topics;
         this.target = target;
         bookmarks = new TopicPartition(target.bookmarkTopic(), 0);
     }
 
-    /** Takes over the producer. */
-    static KafkaSession over(Producer<String, String> producer, KafkaTarget target) {
-        var session = new KafkaSession(producer, target);
+    /** Takes over the producer and the topics, of which the bookmark's must exist. */
+    static KafkaSession over(Producer<String, String> producer, KafkaTopics topics, KafkaTarget target) {
+        var session = new KafkaSession(producer, topics, target);
         try {
             session.begin();
             return session;
@@ -50,11 +70,18 @@ final class KafkaSession implements Target.Session {
         var consumer = target.consumer();
         try {
             var found = lastBookmark(consumer, claim);
-            if (found.isPresent()) {
-                first = Bookmark.parse(found.get());
-            } else {
-                adopt(consumer);
-            }
+            first = found.map(Bookmark::parse).orElse(Bookmark.START);
+            // A topic that has had results is never made again: its readers would miss them.
+            topics.createMissing(KafkaTarget.FEEDS.stream()
+                    .filter(feed -> first.written(feed) == 0)
+                    .map(feed -> KafkaTopics.Topic.ofResults(target.topic(feed)))
+                    .toList());
+            extents.putAll(topics.extents(target.topics()));
+            found.ifPresentOrElse(json -> resume(consumer, json), this::adopt);
+        } catch (Failure failure) {
+            // Fails if a rival has come since, in which case any strange records are its own.
+            var _ = claim();
+            throw failure;
         } finally {
             consumer.close(CloseOptions.timeout(Duration.ZERO));
         }
@@ -62,45 +89,82 @@ final class KafkaSession implements Target.Session {
 
     /** Commits a record that lies after every earlier bookmark. Whoever has read it has missed none, however a broker lags. */
     private long claim() {
-        var offset = new CompletableFuture<Long>();
         producer.beginTransaction();
-        var _ = producer.send(toBookmarks(CLAIM, ""), (sent, _) -> offset.complete(sent.offset()));
+        var sent = send(toBookmarks(CLAIM, ""));
         producer.commitTransaction();
-        return offset.join();
+        return sent.join().offset();
     }
 
     private Optional<String> lastBookmark(Consumer<String, String> consumer, long claim) {
-        consumer.assign(List.of(bookmarks));
-        consumer.seekToBeginning(List.of(bookmarks));
+        return lastValue(consumer, bookmarks, 0, claim + 1, BOOKMARK::equals);
+    }
+
+    /** Of the committed records with such a key, from one offset until at least another. */
+    private static Optional<String> lastValue(
+            Consumer<String, String> consumer, TopicPartition partition, long from, long end, Predicate<String> key) {
+        consumer.assign(List.of(partition));
+        consumer.seek(partition, from);
         Optional<String> last = Optional.empty();
         long startNanos = System.nanoTime();
-        while (consumer.position(bookmarks) <= claim) {
+        while (consumer.position(partition) < end) {
             if (System.nanoTime() - startNanos > KafkaTarget.PATIENCE.toNanos()) {
-                throw new Setback("Kafka: could not read " + bookmarks.topic() + " to its end");
+                throw new Setback("Kafka: could not read " + partition.topic() + " to its end");
             }
             for (var record : consumer.poll(POLL)) {
-                last = BOOKMARK.equals(record.key()) ? Optional.ofNullable(record.value()) : last;
+                last = key.test(record.key()) ? Optional.ofNullable(record.value()) : last;
             }
         }
         return last;
     }
 
     /** A bookmark is committed before any result is sent, so records in topics that have none are someone else's. */
-    private void adopt(Consumer<String, String> consumer) {
-        var partitions = KafkaTarget.FEEDS.stream()
-                .flatMap(feed -> consumer.partitionsFor(target.topic(feed)).stream())
-                .map(info -> new TopicPartition(info.topic(), info.partition()))
-                .toList();
-        var used = consumer.endOffsets(partitions).entrySet().stream()
-                .filter(end -> end.getValue() > 0)
-                .findAny();
-        if (used.isPresent()) {
-            // Fails if a rival has come since, in which case the records are its own.
-            var _ = claim();
-            throw new Failure("Kafka: " + used.get().getKey().topic() + " holds records, but " + bookmarks.topic()
-                    + " has no bookmark for them. Give a new --prefix");
+    private void adopt() {
+        for (var feed : KafkaTarget.FEEDS) {
+            if (extentOf(target.topic(feed)).ends().stream().anyMatch(end -> end > 0)) {
+                throw unaccounted(target.topic(feed));
+            }
         }
         write(List.of(), Bookmark.START);
+    }
+
+    /** The topics must hold what the bookmark says, and no more. */
+    private void resume(Consumer<String, String> consumer, String json) {
+        var stored = Objects.requireNonNullElse(
+                JsonMapper.shared().readValue(json, Stored.class).extents(), List.<Extent>of());
+        for (var feed : KafkaTarget.FEEDS) {
+            var now = extentOf(target.topic(feed));
+            for (var then : stored) {
+                if (then.topic().equals(now.topic())) {
+                    if (first.written(feed) > 0) {
+                        then.requireWithin(now);
+                    }
+                    requireNothingBetween(consumer, then, now);
+                }
+            }
+            now.requireRoomFor(first.written(feed));
+        }
+    }
+
+    /** Aborted transactions take offsets too, so only reading tells whether a newer bookmark was lost. */
+    private void requireNothingBetween(Consumer<String, String> consumer, Extent then, Extent now) {
+        for (var partition : now.partitions()) {
+            long from = then.end(partition.partition());
+            long end = now.end(partition.partition());
+            // The first of those offsets marks the commit.
+            if (end > from + 1
+                    && lastValue(consumer, partition, from, end, _ -> true).isPresent()) {
+                throw unaccounted(now.topic());
+            }
+        }
+    }
+
+    private Failure unaccounted(String topic) {
+        return new Failure("Kafka: " + topic + " holds records, but " + bookmarks.topic()
+                + " has no bookmark for them. Give a new --prefix");
+    }
+
+    private Extent extentOf(String topic) {
+        return Extent.require(extents, topic);
     }
 
     @Override
@@ -108,33 +172,66 @@ final class KafkaSession implements Target.Session {
         return first;
     }
 
-    /** A send that fails makes the commit fail. */
+    /** It looks before it sends, since the producer would have a deleted topic made again. */
     @Override
     public void write(List<Page> pages, Bookmark after) {
+        checkBookmark();
         try {
             producer.beginTransaction();
-            for (var page : pages) {
-                var topic = target.topic(page.feed());
-                for (var item : page.items()) {
-                    var _ = producer.send(
-                            new ProducerRecord<>(topic, item.required("id").asString(), item.toString()));
-                }
-            }
-            var _ = producer.send(toBookmarks(BOOKMARK, after.json()));
+            append(pages.stream().flatMap(this::recordsOf).toList());
+            append(List.of(toBookmarks(BOOKMARK, withExtents(after))));
+            checkBookmark();
             producer.commitTransaction();
-        } catch (KafkaException | IllegalStateException e) {
+        } catch (KafkaException | CompletionException | IllegalStateException e) {
             throw KafkaTarget.explain(e);
         }
     }
 
-    /** Kafka must not lose acknowledged records, since results and bookmark lie in separate partitions. */
+    private Stream<ProducerRecord<String, String>> recordsOf(Page page) {
+        var topic = target.topic(page.feed());
+        return page.items().stream()
+                .map(item -> new ProducerRecord<>(topic, item.required("id").asString(), item.toString()));
+    }
+
+    private void append(List<ProducerRecord<String, String>> records) {
+        var sent = records.stream().map(this::send).toList();
+        producer.flush();
+        sent.stream()
+                .map(CompletableFuture::join)
+                .collect(Collectors.groupingBy(RecordMetadata::topic))
+                .forEach((topic, appended) -> extents.put(topic, extentOf(topic).with(appended)));
+    }
+
+    private CompletableFuture<RecordMetadata> send(ProducerRecord<String, String> record) {
+        var sent = new CompletableFuture<RecordMetadata>();
+        var _ = producer.send(record, (place, failure) -> {
+            var _ = failure == null ? sent.complete(place) : sent.completeExceptionally(failure);
+        });
+        return sent;
+    }
+
+    private String withExtents(Bookmark bookmark) {
+        var ofResults = KafkaTarget.FEEDS.stream().map(target::topic).map(this::extentOf);
+        ObjectNode json = JsonMapper.shared().valueToTree(bookmark);
+        ObjectNode beside = JsonMapper.shared().valueToTree(new Stored(ofResults.toList()));
+        return json.setAll(beside).toString();
+    }
+
     @Override
-    public void checkBookmark() {}
+    public void checkBookmark() {
+        try {
+            var now = topics.extents(target.topics());
+            extents.forEach((topic, known) -> known.requireWithin(Extent.require(now, topic)));
+        } catch (CompletionException e) {
+            throw KafkaTarget.explain(e);
+        }
+    }
 
     /** Leaves an open transaction for the next session to abort, since the broker may be out of reach. */
     @Override
     public void close() {
         producer.close(Duration.ZERO);
+        topics.close();
     }
 
     private ProducerRecord<String, String> toBookmarks(String key, String value) {

@@ -1,5 +1,9 @@
 package ringwatch.tools.export;
 
+import java.nio.file.FileSystemException;
+import java.security.KeyStoreException;
+import java.security.UnrecoverableKeyException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,9 +35,9 @@ final class KafkaTarget implements Target {
 
     private static final Pattern PREFIX = Pattern.compile("[A-Za-z0-9._-]{1,200}");
 
-    /** Only closed segments are compacted, and each start reads the whole topic. */
-    private static final Map<String, String> BOOKMARK_TOPIC =
-            Map.of("cleanup.policy", "compact", "segment.bytes", Integer.toString(4 << 20));
+    /** Lasting errors that have no type of their own. The first is an OAuth provider's refusal. */
+    private static final Pattern LASTING = Pattern.compile(
+            "will not attempt further retries|transaction timeout is larger|Failed to load (PEM )?SSL keystore|No LoginModule found");
 
     private final String prefix;
     private final Optional<Integer> copies;
@@ -88,9 +92,7 @@ final class KafkaTarget implements Target {
     @Override
     public Session open() {
         try {
-            ensureTopics();
-            return KafkaSession.over(
-                    new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()), this);
+            return sessionOn(new KafkaTopics(Admin.create(settings), copies));
         } catch (KafkaException | CompletionException | IllegalStateException e) {
             throw explain(e);
         }
@@ -104,16 +106,31 @@ final class KafkaTarget implements Target {
         return prefix + ".bookmark";
     }
 
+    List<String> topics() {
+        return wanted().stream().map(KafkaTopics.Topic::name).toList();
+    }
+
     KafkaConsumer<String, String> consumer() {
         return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     }
 
-    private void ensureTopics() {
-        var topics = new ArrayList<>(List.of(new KafkaTopics.Topic(bookmarkTopic(), Optional.of(1), BOOKMARK_TOPIC)));
-        FEEDS.forEach(feed -> topics.add(new KafkaTopics.Topic(topic(feed), Optional.empty(), Map.of())));
-        try (var admin = Admin.create(settings)) {
-            new KafkaTopics(admin, copies).ensure(topics);
+    private KafkaSession sessionOn(KafkaTopics topics) {
+        try {
+            topics.requireSafe(wanted());
+            topics.createMissing(List.of(KafkaTopics.Topic.ofBookmarks(bookmarkTopic())));
+            return KafkaSession.over(
+                    new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()), topics, this);
+        } catch (RuntimeException e) {
+            topics.close();
+            throw e;
         }
+    }
+
+    private List<KafkaTopics.Topic> wanted() {
+        return Stream.concat(
+                        Stream.of(KafkaTopics.Topic.ofBookmarks(bookmarkTopic())),
+                        FEEDS.stream().map(this::topic).map(KafkaTopics.Topic::ofResults))
+                .toList();
     }
 
     static RuntimeException explain(RuntimeException e) {
@@ -136,8 +153,10 @@ final class KafkaTarget implements Target {
     private static boolean isLasting(Throwable cause) {
         return switch (cause) {
             case ConfigException e -> !String.valueOf(e.getMessage()).contains("resolvable");
-            case InvalidConfigurationException _, RecordTooLargeException _, IllegalArgumentException _ -> true;
-            default -> false;
+            case InvalidConfigurationException _, RecordTooLargeException _, IllegalArgumentException _, PolicyViolationException _ -> true;
+            // A class, a file or a key store that the settings name is missing or unfit.
+            case ClassNotFoundException _, LinkageError _, FileSystemException _, KeyStoreException _, UnrecoverableKeyException _ -> true;
+            default -> LASTING.matcher(String.valueOf(cause.getMessage())).find();
         };
     }
 }

@@ -1,5 +1,7 @@
 package ringwatch.tools.export;
 
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -87,33 +89,54 @@ final class KafkaStore implements Store {
 
     @Override
     public List<JsonNode> read(String place, Feed feed) {
+        var items = new ArrayList<JsonNode>();
+        for (var record : records(place + "." + feed.label())) {
+            items.add(JsonMapper.shared().readTree(record.value()));
+            assertThat(record.key()).isEqualTo(items.getLast().required("id").asString());
+        }
+        return items;
+    }
+
+    String lastValue(String topic, String key) {
+        return records(topic).reversed().stream()
+                .filter(record -> key.equals(record.key()))
+                .findFirst()
+                .orElseThrow()
+                .value();
+    }
+
+    private List<ConsumerRecord<String, String>> records(String topic) {
         var settings = Map.<String, Object>of(
                 "bootstrap.servers", address, "isolation.level", "read_committed", "fetch.max.wait.ms", 20);
-        var items = new ArrayList<JsonNode>();
+        var records = new ArrayList<ConsumerRecord<String, String>>();
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            var partitions = consumer.partitionsFor(place + "." + feed.label()).stream()
+            var partitions = consumer.partitionsFor(topic).stream()
                     .map(info -> new TopicPartition(info.topic(), info.partition()))
                     .toList();
             var ends = consumer.endOffsets(partitions);
             consumer.assign(partitions);
             consumer.seekToBeginning(partitions);
             while (partitions.stream().anyMatch(partition -> consumer.position(partition) < ends.get(partition))) {
-                for (var record : consumer.poll(Duration.ofMillis(50))) {
-                    items.add(JsonMapper.shared().readTree(record.value()));
-                    assertThat(record.key())
-                            .isEqualTo(items.getLast().required("id").asString());
-                }
+                consumer.poll(Duration.ofMillis(50)).forEach(records::add);
             }
         }
-        return items;
+        return records;
     }
 
     @Override
     public void occupy(String place) throws Exception {
+        put(place + ".decisions", null, "theirs");
+    }
+
+    void put(String topic, String key, String value) throws Exception {
         var settings = Map.<String, Object>of("bootstrap.servers", address);
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            producer.send(new ProducerRecord<>(place + ".decisions", "theirs")).get();
+            producer.send(new ProducerRecord<>(topic, key, value)).get();
         }
+    }
+
+    Admin admin() {
+        return Admin.create(Map.of("bootstrap.servers", address, "default.api.timeout.ms", 240_000));
     }
 
     @Override

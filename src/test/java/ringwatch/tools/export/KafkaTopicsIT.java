@@ -1,5 +1,7 @@
 package ringwatch.tools.export;
 
+import java.util.HashMap;
+import org.apache.kafka.clients.admin.ConfigEntry.ConfigSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,15 +21,17 @@ import ringwatch.tools.command.Failure;
 /** How many copies the topics get, on real brokers. {@link ExportIT} has the cluster that is meant to have one. */
 @Timeout(300)
 class KafkaTopicsIT {
+    private static final String UNCLEAN = "unclean.leader.election.enable";
+
     @TempDir
     Path scratch;
 
     @Test
-    void topicsGetThreeCopiesThoughABrokerIsDownAndOneCopyIsRefused() throws Exception {
-        try (var first = new KafkaStore(scratch.resolve("1"));
+    void topicsGetThreeCopiesThoughABrokerIsDownAndUnsafeOnesAreRefused() throws Exception {
+        try (var first = new KafkaStore(scratch.resolve("1"), UNCLEAN + "=true");
                 var _ = first.furtherBroker(scratch.resolve("2"), 2);
                 var third = first.furtherBroker(scratch.resolve("3"), 3);
-                var admin = adminOf(first)) {
+                var admin = first.admin()) {
             awaitLiveBrokers(admin, 3);
             third.kill();
             awaitLiveBrokers(admin, 2);
@@ -43,6 +47,11 @@ class KafkaTopicsIT {
                     admin.describeConfigs(List.of(topic)).values().get(topic).get();
             assertThat(config.get("min.insync.replicas").value()).isEqualTo("2");
             assertThat(config.get("cleanup.policy").value()).isEqualTo("compact");
+            assertThat(config.get(UNCLEAN).value()).isEqualTo("false");
+            assertThat(config.get(UNCLEAN).source()).isEqualTo(ConfigSource.DYNAMIC_TOPIC_CONFIG);
+            assertRefused(first, admin, "a.decisions", UNCLEAN, "true");
+            assertRefused(first, admin, "b.cases", "min.insync.replicas", "1");
+            assertRefused(first, admin, "c.bookmark", "cleanup.policy", "compact,delete");
 
             admin.createTopics(List.of(new NewTopic("old.alerts", 1, (short) 1)))
                     .all()
@@ -58,7 +67,7 @@ class KafkaTopicsIT {
     @Test
     void noTopicIsMadeWhileBrokersThatTheClusterExpectsHaveNeverStarted() throws Exception {
         try (var first = new KafkaStore(scratch, "transaction.state.log.replication.factor=3");
-                var admin = adminOf(first)) {
+                var admin = first.admin()) {
             awaitLiveBrokers(admin, 1);
 
             assertThatThrownBy(() -> first.target("early").open())
@@ -68,8 +77,17 @@ class KafkaTopicsIT {
         }
     }
 
-    private static Admin adminOf(KafkaStore broker) {
-        return Admin.create(Map.of("bootstrap.servers", broker.address, "default.api.timeout.ms", 240_000));
+    private static void assertRefused(KafkaStore kafka, Admin admin, String topic, String setting, String value)
+            throws Exception {
+        var configs = new HashMap<>(Map.of("min.insync.replicas", "2", UNCLEAN, "false"));
+        configs.put(setting, value);
+        admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3).configs(configs)))
+                .all()
+                .get();
+        assertThatThrownBy(() -> ExportIT.open(kafka.target(topic.substring(0, topic.indexOf('.'))))
+                        .close())
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining(topic + " has " + setting + "=" + value);
     }
 
     private static void awaitLiveBrokers(Admin admin, int count) throws Exception {
