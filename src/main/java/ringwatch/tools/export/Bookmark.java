@@ -14,15 +14,15 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * How far a target has come in each feed. A feed that it has not begun has no mark.
  *
- * @param format 2 for tables with transfers and resolutions, to which an exporter of format 1 must not write
- * @param backfillThrough the cursor of decisions through which rows were written without their transfers
+ * @param format of the tables, to which an earlier exporter must not write: 2 brought transfers and resolutions, 3 strength
+ * @param backfillThrough the cursor of decisions through which rows were written in an earlier format
  */
 record Bookmark(
         int format,
         Map<String, Mark> feeds,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String backfillThrough) {
     private static final int FIRST_FORMAT = 1;
-    private static final int FORMAT = 2;
+    static final int FORMAT = 3;
     static final Bookmark START = new Bookmark(FIRST_FORMAT, Map.of(), null);
 
     /**
@@ -51,7 +51,7 @@ record Bookmark(
         try {
             var tree = JsonMapper.shared().readTree(json);
             int format = tree.path("format").asInt(0);
-            if (format == FIRST_FORMAT || format == FORMAT) {
+            if (format >= FIRST_FORMAT && format <= FORMAT) {
                 return JsonMapper.shared().treeToValue(tree, Bookmark.class);
             }
         } catch (JacksonException _) {
@@ -64,12 +64,11 @@ record Bookmark(
         return JsonMapper.shared().writeValueAsString(this);
     }
 
-    boolean isOfFirstFormat() {
-        return format == FIRST_FORMAT;
-    }
-
+    /** Starts the backfill anew: an earlier exporter dropped each field for which it had no column. */
     Bookmark upgraded() {
-        return new Bookmark(FORMAT, feeds, cursor(Feed.DECISIONS));
+        var marks = new TreeMap<>(feeds);
+        marks.remove(Feed.BACKFILL.label());
+        return new Bookmark(FORMAT, marks, cursor(Feed.DECISIONS));
     }
 
     boolean needsBackfill() {

@@ -1,13 +1,12 @@
 package ringwatch.tools.export;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.List;
-import java.util.ArrayList;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 import ringwatch.tools.command.Failure;
 
 /**

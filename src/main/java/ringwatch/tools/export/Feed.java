@@ -7,7 +7,7 @@ enum Feed {
     DECISIONS("decisions", "decisions", "decided_at", 10_000),
     /** The same items and cursors, with each transfer's payer, payee and amount. */
     DECIDED_TRANSFERS("decisions", "decided-transfers", "decided_at", 10_000),
-    /** Once more from the start, for the rows that a table got before it had columns for the transfers. */
+    /** Once more from the start, for the rows that a table got before it had all its columns. */
     BACKFILL("backfill", "decided-transfers", "decided_at", 10_000),
     ALERTS("alerts", "alerts", "made_at", 2_500),
     CASES("cases", "cases", "opened_at", 1_500),

@@ -3,9 +3,7 @@ package ringwatch.tools.export;
 import java.nio.file.FileSystemException;
 import java.security.KeyStoreException;
 import java.security.UnrecoverableKeyException;
-import org.apache.kafka.common.errors.PolicyViolationException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +20,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -153,9 +152,16 @@ final class KafkaTarget implements Target {
     private static boolean isLasting(Throwable cause) {
         return switch (cause) {
             case ConfigException e -> !String.valueOf(e.getMessage()).contains("resolvable");
-            case InvalidConfigurationException _, RecordTooLargeException _, IllegalArgumentException _, PolicyViolationException _ -> true;
+            case InvalidConfigurationException _,
+                    RecordTooLargeException _,
+                    IllegalArgumentException _,
+                    PolicyViolationException _ -> true;
             // A class, a file or a key store that the settings name is missing or unfit.
-            case ClassNotFoundException _, LinkageError _, FileSystemException _, KeyStoreException _, UnrecoverableKeyException _ -> true;
+            case ClassNotFoundException _,
+                    LinkageError _,
+                    FileSystemException _,
+                    KeyStoreException _,
+                    UnrecoverableKeyException _ -> true;
             default -> LASTING.matcher(String.valueOf(cause.getMessage())).find();
         };
     }

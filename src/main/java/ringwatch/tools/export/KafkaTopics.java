@@ -1,35 +1,36 @@
 package ringwatch.tools.export;
 
 import static java.util.stream.Collectors.toMap;
+
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.jspecify.annotations.Nullable;
 import ringwatch.tools.command.Failure;
 
 /**
@@ -59,7 +60,8 @@ final class KafkaTopics implements AutoCloseable {
 
         /** Only closed segments are compacted, and each start reads the whole topic. */
         static Topic ofBookmarks(String name) {
-            return new Topic(name, Optional.of(1), Map.of(CLEANUP, "compact", "segment.bytes", Integer.toString(4 << 20)));
+            return new Topic(
+                    name, Optional.of(1), Map.of(CLEANUP, "compact", "segment.bytes", Integer.toString(4 << 20)));
         }
     }
 
@@ -86,7 +88,9 @@ final class KafkaTopics implements AutoCloseable {
     void createMissing(List<Topic> topics) {
         var names = topics.stream().map(Topic::name).toList();
         var present = describe(names);
-        var missing = topics.stream().filter(topic -> !present.containsKey(topic.name)).toList();
+        var missing = topics.stream()
+                .filter(topic -> !present.containsKey(topic.name))
+                .toList();
         if (!missing.isEmpty()) {
             create(missing, copies());
             if (describePatiently(names).size() < names.size()) {
@@ -106,7 +110,8 @@ final class KafkaTopics implements AutoCloseable {
                         topic.name(),
                         topic.topicId().toString(),
                         partitionsOf(topic)
-                                .map(partition -> await(ends.partitionResult(partition)).offset())
+                                .map(partition ->
+                                        await(ends.partitionResult(partition)).offset())
                                 .toList()))
                 .collect(toMap(Extent::topic, extent -> extent));
     }
@@ -117,7 +122,8 @@ final class KafkaTopics implements AutoCloseable {
     }
 
     private static Stream<TopicPartition> partitionsOf(TopicDescription topic) {
-        return IntStream.range(0, topic.partitions().size()).mapToObj(number -> new TopicPartition(topic.name(), number));
+        return IntStream.range(0, topic.partitions().size())
+                .mapToObj(number -> new TopicPartition(topic.name(), number));
     }
 
     private Map<String, TopicDescription> describePatiently(List<String> names) {
@@ -193,10 +199,12 @@ final class KafkaTopics implements AutoCloseable {
     private Config configOf(String topic) {
         var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try {
-            return Objects.requireNonNull(await(admin.describeConfigs(List.of(resource)).all()).get(resource));
+            return Objects.requireNonNull(
+                    await(admin.describeConfigs(List.of(resource)).all()).get(resource));
         } catch (CompletionException e) {
             throw e.getCause() instanceof AuthorizationException
-                    ? new Failure("Kafka: cannot tell whether " + topic + " is safe. Grant the exporter DescribeConfigs on it")
+                    ? new Failure("Kafka: cannot tell whether " + topic
+                            + " is safe. Grant the exporter DescribeConfigs on it")
                     : e;
         }
     }

@@ -1,7 +1,11 @@
 package ringwatch.tools.export;
 
+import java.io.FileNotFoundException;
 import java.net.InetAddress;
+import java.security.cert.CertificateException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,7 +27,15 @@ final class PostgresTarget implements Target {
      */
     private static final Pattern PASSING = Pattern.compile("08(?!004)...|25006|25P03|40...|53...|55P03|57...|58...");
 
-    private final String url;
+    /** PgBouncer gives all its errors the state 08P01, those of an outage too. These last. */
+    private static final Pattern POOLS_REFUSAL = Pattern.compile(
+            "authentication failed|no such (database|user)|login rejected|SSL required|statement pooling|unsupported startup");
+
+    private static final Pattern HOSTS = Pattern.compile("(?<=^jdbc:postgresql://)[^/?]+");
+
+    /** One for each host, since of several the driver reports only the last one's error. */
+    private final List<String> urls;
+
     private final String schema;
     private final Properties properties = new Properties();
 
@@ -39,7 +51,7 @@ final class PostgresTarget implements Target {
         if (!SCHEMA.matcher(schema).matches()) {
             throw new Failure("--schema: expected up to 63 lower-case letters, digits and _, with no digit first");
         }
-        this.url = url;
+        urls = forEachHost(url);
         this.schema = schema;
         boolean local =
                 Stream.of(parts.getProperty("PGHOST", "").split(",", -1)).allMatch(PostgresTarget::isLoopback);
@@ -48,6 +60,7 @@ final class PostgresTarget implements Target {
         PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
         PGProperty.APPLICATION_NAME.set(properties, "ringwatch export");
         PGProperty.SOCKET_TIMEOUT.set(properties, 60);
+        PGProperty.PREPARE_THRESHOLD.set(properties, 0);
         PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
         password.ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
     }
@@ -60,7 +73,7 @@ final class PostgresTarget implements Target {
     @Override
     public Session open() {
         try {
-            return PostgresSession.over(Objects.requireNonNull(new Driver().connect(url, properties)), schema);
+            return PostgresSession.over(connect(), schema);
         } catch (SQLException e) {
             throw explain(e);
         }
@@ -68,9 +81,44 @@ final class PostgresTarget implements Target {
 
     static RuntimeException explain(SQLException e) {
         var message = "PostgreSQL: " + e.getMessage();
-        boolean passes =
-                e.getSQLState() == null || PASSING.matcher(e.getSQLState()).matches();
-        return passes ? new Setback(message) : new Failure(message);
+        return isLasting(e) ? new Failure(message) : new Setback(message);
+    }
+
+    private Connection connect() throws SQLException {
+        var errors = new ArrayList<SQLException>();
+        for (var url : urls) {
+            try {
+                return Objects.requireNonNull(new Driver().connect(url, properties));
+            } catch (SQLException e) {
+                errors.add(e);
+            }
+        }
+        throw errors.stream().filter(PostgresTarget::isLasting).findFirst().orElse(errors.getFirst());
+    }
+
+    private static List<String> forEachHost(String url) {
+        var hosts = HOSTS.matcher(url);
+        return hosts.find()
+                ? Stream.of(hosts.group().split(",", -1))
+                        .map(host -> url.substring(0, hosts.start()) + host + url.substring(hosts.end()))
+                        .toList()
+                : List.of(url);
+    }
+
+    private static boolean isLasting(SQLException e) {
+        var state = e.getSQLState();
+        return "08P01".equals(state)
+                ? POOLS_REFUSAL.matcher(String.valueOf(e.getMessage())).find()
+                : (state != null && !PASSING.matcher(state).matches()) || isOfCertificate(e);
+    }
+
+    /** The driver reports these as a lost connection, and a wrong host name with no cause and in the user's language. */
+    private static boolean isOfCertificate(SQLException e) {
+        return Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(cause ->
+                                cause instanceof CertificateException || cause instanceof FileNotFoundException)
+                || Stream.of(e.getStackTrace())
+                        .anyMatch(frame -> frame.getMethodName().equals("verifyPeerName"));
     }
 
     private static boolean isLoopback(String host) {

@@ -55,6 +55,7 @@ class ExportIT {
                 .join()
                 .orThrow();
         Payments.send(cluster.client(), "first", 1);
+        Payments.sendWeakRing(cluster.client());
         awaitAllChecks();
         resolve("release", "fine");
         resolve("reject", "a mule");
@@ -211,6 +212,7 @@ class ExportIT {
     @Test
     void tablesOfTheFirstReleaseGetTheirTransfersAndResolutionsOnce() throws Exception {
         Payments.send(cluster.client(), "upgrade", 320);
+        Payments.send(cluster.client(), "further", 200);
         awaitAllChecks();
         int written = Feed.BACKFILL.pageSize() + 5;
         assertThat(cluster.feed("decisions")).hasSizeGreaterThan(written);
@@ -323,6 +325,7 @@ class ExportIT {
     private void resolve(String action, String why) {
         var done = ids(cluster.feed("resolutions"));
         var id = cluster.feed("alerts").stream()
+                .filter(alert -> alert.has("case"))
                 .map(alert -> alert.required("transfer").asString())
                 .filter(transfer -> !done.contains(transfer))
                 .findFirst()

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** A new PostgreSQL of the system's, on loopback and in a temporary folder. Closing it, or the JVM's end, removes both. */
@@ -25,9 +27,10 @@ public final class LocalPostgres implements AutoCloseable {
     private final Path folder = Files.createTempDirectory("ringwatch-postgres");
     private final Path log = folder.resolve("log");
     private final String password = UUID.randomUUID().toString();
-    private final int port = Ports.free();
+    private final int port;
     private final List<String> settings;
     private final Thread atExit = new Thread(this::remove);
+    private final List<Process> pools = new CopyOnWriteArrayList<>();
     private volatile Process server;
 
     /** Each setting is {@code name=value}. */
@@ -44,6 +47,7 @@ public final class LocalPostgres implements AutoCloseable {
         if (run("initdb", List.of(options.split(" "))).waitFor() != 0) {
             throw new IOException("initdb failed: " + Files.readString(log));
         }
+        port = Ports.free();
         start();
     }
 
@@ -53,6 +57,41 @@ public final class LocalPostgres implements AutoCloseable {
 
     String url() {
         return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=ringwatch";
+    }
+
+    /** Starts a PgBouncer that lends one connection to all its clients in turn, and gives its URL once it listens. */
+    String pooledUrl(String mode) throws IOException, InterruptedException {
+        int itsPort = Ports.free();
+        Files.writeString(folder.resolve("users"), "\"ringwatch\" \"" + password + "\"\n");
+        var settings = Files.writeString(folder.resolve(mode + ".ini"), """
+                [databases]
+                postgres = host=127.0.0.1 port=%d
+                [pgbouncer]
+                listen_addr = 127.0.0.1
+                listen_port = %d
+                unix_socket_dir =
+                auth_type = scram-sha-256
+                auth_file = users
+                pool_mode = %s
+                default_pool_size = 1
+                server_login_retry = 1
+                query_wait_timeout = 10
+                """.formatted(port, itsPort, mode));
+        var pool = run("/usr/sbin/pgbouncer", List.of(settings.toString()));
+        pools.add(pool);
+        while (!Files.readString(log).contains("listening on 127.0.0.1:" + itsPort)) {
+            if (pool.waitFor(Duration.ofMillis(50))) {
+                throw new IOException("PgBouncer did not start: " + Files.readString(log));
+            }
+        }
+        return url().replace(":" + port, ":" + itsPort);
+    }
+
+    /** Writes a file into the server's data folder that only the server can read. */
+    void putSecret(String name, byte[] content) throws IOException {
+        var file = Files.write(folder.resolve("data").resolve(name), content);
+        Files.setOwner(file, Files.getOwner(folder));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     }
 
     Path passwordFile() {
@@ -100,6 +139,7 @@ public final class LocalPostgres implements AutoCloseable {
     }
 
     private void remove() {
+        pools.forEach(pool -> pool.destroyForcibly().onExit().join());
         try {
             if (server != null) {
                 run("pg_ctl", List.of("stop", "-D", "data", "-m", "immediate"))

@@ -47,6 +47,19 @@ final class Payments implements AutoCloseable {
         client.submitLines(lines).join().orThrow();
     }
 
+    /** Sets a floor that the other payments reach, and sends a ring below it, which the transfer {@code weak2} closes. */
+    static void sendWeakRing(RingwatchClient client) {
+        client.post("/v1/rules", "{\"policy\":\"graded\",\"strong_min_amount\":10}")
+                .join()
+                .orThrow();
+        for (int leg = 0; leg < 3; leg++) {
+            client.post("/v1/transfers", """
+                    {"id":"weak%1$d","payer":"W%1$d","payee":"W%2$d","amount":5}""".formatted(leg, (leg + 1) % 3))
+                    .join()
+                    .orThrow();
+        }
+    }
+
     @Override
     public void close() {
         stop.set(true);
