@@ -12,9 +12,11 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE*</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
         <include>scripts/find-java.sh</include>
       </includes>
     </fileSet>

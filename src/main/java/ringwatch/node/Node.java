@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Grant;
@@ -57,6 +58,11 @@ public final class Node implements Service {
     /** From any thread. Replaces the admin token that the cluster's settings named. */
     public void setAdminTokenHash(String hash) {
         parts.keyring.setAdminTokenHash(hash);
+    }
+
+    /** Before the start. The listener hears of each format in force before the node stores anything in it, but for its log. */
+    public void onFormat(IntConsumer listener) {
+        relay.onFormat(listener);
     }
 
     public void start() {

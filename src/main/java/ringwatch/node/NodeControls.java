@@ -12,6 +12,7 @@ import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Releases;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.cluster.uplink.Proposer;
@@ -117,6 +118,23 @@ final class NodeControls implements Controls {
                     return lastStampMicros;
                 })
                 .thenCompose(_ -> clocks());
+    }
+
+    @Override
+    public CompletableFuture<Read<Releases>> releases() {
+        return inquiries.ofLedger(ledger -> Releases.of(ledger, presence));
+    }
+
+    @Override
+    public CompletableFuture<Read<Releases>> raiseFormat() {
+        return releases().thenCompose(read -> {
+            if (read instanceof Read.Found<Releases>(var now)
+                    && now.objectionTo(now.newestFormat()).isEmpty()) {
+                presence.tellLeader(new Releases.Raise(now.newestFormat()));
+                return releases();
+            }
+            return CompletableFuture.completedFuture(read);
+        });
     }
 
     @Override

@@ -3,9 +3,12 @@ package ringwatch.node;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.feed.Follower;
 import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.pipeline.write.Scrubber;
@@ -21,6 +24,8 @@ final class Relay implements Follower.Listener {
     private final Machine machine;
     private final Ledger ledger;
     private final Pipeline pipeline;
+    private IntConsumer formatListener = _ -> {};
+    private int format;
     private boolean begun;
 
     /** The wiring is given this relay, as the listener to the log. */
@@ -35,8 +40,13 @@ final class Relay implements Follower.Listener {
         return parts;
     }
 
+    void onFormat(IntConsumer listener) {
+        formatListener = listener;
+    }
+
     /** From any thread. */
     void start() {
+        reach(ledger.format());
         machine.transport().meet(ledger.placement().members());
         parts.leadership.onChange(() -> parts.front.execute(this::onNewLeader));
         parts.mesh.open();
@@ -63,6 +73,7 @@ final class Relay implements Follower.Listener {
 
     @Override
     public void onLedgerCopy(LedgerState state) {
+        reach(FormatHistory.formatOf(state));
         ledger.load(state);
         machine.transport().meet(state.placement().members());
         machine.closePortsTo(state.placement().left());
@@ -74,7 +85,19 @@ final class Relay implements Follower.Listener {
         if (!begun) {
             begin(parts.storage.restoredFrom.whole());
         }
-        entries.forEach(pipeline::apply);
+        for (var entry : entries) {
+            reach(entry.format());
+            pipeline.apply(entry);
+        }
+    }
+
+    /** Comes before the ledger takes anything of the format. */
+    private void reach(int next) {
+        if (next > format) {
+            format = Formats.requireKnown(next, "The cluster");
+            formatListener.accept(next);
+            parts.mesh.writeIn(next);
+        }
     }
 
     /** An empty node begins only when it knows whether it starts from the log's first entry or from a copy of the ledger. */

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.Stamps;
+import ringwatch.cluster.mesh.Releases;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.serve.backup.Cursor;
@@ -24,6 +25,11 @@ public interface Controls {
 
     /** Tries once to let stamps go on from the agreed time, if this is the last and stands ahead. Trying again is harmless. */
     CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros);
+
+    CompletableFuture<Read<Releases>> releases();
+
+    /** Tries once to bring the newest format into force, if every node reads it. Trying again is harmless. */
+    CompletableFuture<Read<Releases>> raiseFormat();
 
     /** The start of a backup. It has all that was acknowledged before the call. */
     CompletableFuture<Read<Snapshot>> snapshot();

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.Formats;
 
-/** The nodes that have lately called one port with no format in common with this release. Any thread may call. */
+/** The nodes that have lately called one port with no format in common with this one. Any thread may call. */
 public final class UnmetPeers {
     /** A running node calls again many times in this time. */
     private static final long KEPT_NANOS = Nanos.seconds(3);
@@ -28,13 +28,13 @@ public final class UnmetPeers {
     }
 
     /** Whether to go on with a node that has greeted so. The greetings of formats 1 to 3 name none. */
-    public boolean admit(int node, @Nullable Formats theirs) {
-        if (theirs != null && theirs.overlaps(Formats.WRITTEN)) {
+    public boolean admit(int node, @Nullable Formats theirs, Formats own) {
+        if (theirs != null && theirs.overlaps(own)) {
             lastCalls.remove(node);
             return true;
         }
-        var cause = "Node %d runs a release with %s, and cannot meet this one, which has %s"
-                .formatted(node, theirs == null ? "format 3 or older" : theirs, Formats.WRITTEN);
+        var cause = "Node %d needs %s and this node %s, so their releases cannot meet"
+                .formatted(node, theirs == null ? "format 3 or older" : theirs, own);
         var last = lastCalls.put(node, new Call(cause, System.nanoTime()));
         if (last == null || !last.isRecent()) {
             log.warn(cause);

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Encoder;
+import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.WireId;
 
 /** Typed messages between nodes. A message to this node itself is handed over as it is. Any may be lost. */
@@ -26,10 +27,10 @@ public final class Mesh {
             handler.on(from, type.cast(message));
         }
 
-        byte[] frame(Object message) {
+        byte[] frame(Object message, int format) {
             return Encoder.encode(type.cast(message), (out, typed) -> {
                 out.writeInt(tag);
-                codec.write(out, typed);
+                codec.upTo(format).write(out, typed);
             });
         }
     }
@@ -38,6 +39,7 @@ public final class Mesh {
     private final Transport transport;
     private final Map<Class<?>, Kind<?>> byType = new ConcurrentHashMap<>();
     private final Map<Integer, Kind<?>> byTag = new ConcurrentHashMap<>();
+    private volatile int format = Formats.WRITTEN.oldest();
 
     public Mesh(int self, Transport transport) {
         this.self = self;
@@ -68,6 +70,11 @@ public final class Mesh {
         byType.put(type, kind);
     }
 
+    /** Messages leave out their components of any later format, which the receiver may not know. */
+    public void writeIn(int formatInForce) {
+        format = formatInForce;
+    }
+
     /** Call it once all listeners are set. */
     public void open() {
         transport.listen(this::receive);
@@ -89,7 +96,7 @@ public final class Mesh {
 
     /** Encodes a message once, for {@link #sendFrame} to send to several other nodes. */
     public byte[] frame(Object message) {
-        return Objects.requireNonNull(byType.get(message.getClass())).frame(message);
+        return Objects.requireNonNull(byType.get(message.getClass())).frame(message, format);
     }
 
     public void sendFrame(int to, byte[] frame, Transport.Way way) {
@@ -107,7 +114,7 @@ public final class Mesh {
             kind.deliver(self, message);
             return true;
         }
-        var frame = kind.frame(message);
+        var frame = kind.frame(message, format);
         boolean fits = frame.length <= Transport.MAX_FRAME_BYTES - Integer.BYTES;
         if (fits) {
             transport.send(to, frame, way);

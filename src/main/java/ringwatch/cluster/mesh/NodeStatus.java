@@ -1,6 +1,9 @@
 package ringwatch.cluster.mesh;
 
 import java.util.List;
+import ringwatch.base.model.Since;
+import ringwatch.base.wire.Formats;
+import ringwatch.base.wire.Release;
 import ringwatch.base.wire.WireId;
 
 /**
@@ -18,6 +21,7 @@ import ringwatch.base.wire.WireId;
  * @param rehearsing its cores are busy with the warm-up
  * @param reachesEveryShard some copy of each answers it
  * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
+ * @param version of its release, which reads every format through {@code newestFormat}
  */
 @WireId(4)
 public record NodeStatus(
@@ -39,10 +43,57 @@ public record NodeStatus(
         int spareShards,
         boolean rehearsing,
         boolean reachesEveryShard,
-        List<Integer> seats) {
+        List<Integer> seats,
+        @Since(4) String version,
+        @Since(4) int newestFormat) {
     /** The one problem for which the leader gives a node up, as if it were silent. */
     public static final String LOG_STANDS_STILL =
             "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
+
+    /** Of a node that runs this release. */
+    public NodeStatus(
+            int id,
+            String problem,
+            long term,
+            int leader,
+            boolean seated,
+            long edges,
+            long announcedThrough,
+            long writtenIndex,
+            long writerLagNanos,
+            List<HardChecks> hardChecks,
+            long checkpointIndex,
+            int[] wholeShards,
+            int[] durableShards,
+            long freeDiskBytes,
+            String shortage,
+            int spareShards,
+            boolean rehearsing,
+            boolean reachesEveryShard,
+            List<Integer> seats) {
+        this(
+                id,
+                problem,
+                term,
+                leader,
+                seated,
+                edges,
+                announcedThrough,
+                writtenIndex,
+                writerLagNanos,
+                hardChecks,
+                checkpointIndex,
+                wholeShards,
+                durableShards,
+                freeDiskBytes,
+                shortage,
+                spareShards,
+                rehearsing,
+                reachesEveryShard,
+                seats,
+                Release.VERSION,
+                Formats.NEWEST);
+    }
 
     public boolean takesCopies() {
         return spareShards > 0;
@@ -77,6 +128,8 @@ public record NodeStatus(
                 spareShards,
                 rehearsing,
                 reachesEveryShard,
-                seats);
+                seats,
+                version,
+                newestFormat);
     }
 }

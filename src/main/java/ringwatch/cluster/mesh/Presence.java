@@ -113,6 +113,14 @@ public final class Presence {
         members().forEach(member -> mesh.send(member.id(), own, Transport.Way.AT_ONCE));
     }
 
+    /** It may be lost, and is if no leader is known. */
+    public void tellLeader(Object message) {
+        int leader = leadership.current().node();
+        if (leader >= 0) {
+            mesh.send(leader, message, Transport.Way.AT_ONCE);
+        }
+    }
+
     /** Something that the node should have done is overdue. */
     public void doubt(int node) {
         peer(node).doubted = true;

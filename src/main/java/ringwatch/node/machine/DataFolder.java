@@ -34,6 +34,11 @@ final class DataFolder implements Closeable {
         held = take();
     }
 
+    /** 0 before format 4. */
+    int format() {
+        return format;
+    }
+
     /** An empty folder is open to every release too. */
     boolean isOpenToFormat3() {
         return !Files.isDirectory(lock);

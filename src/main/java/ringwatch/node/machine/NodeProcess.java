@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterConfig;
@@ -23,6 +24,7 @@ import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.base.wire.Formats;
+import ringwatch.base.wire.Release;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.log.RestoredLog;
 import ringwatch.cluster.log.ratis.Founding;
@@ -81,13 +83,17 @@ public final class NodeProcess {
                 throw new IOException(
                         "A node listens on " + self.host() + " only with the credentials that `ringwatch init` makes");
             }
+            LOG.info("Node {} starts with Ringwatch {}", self.id(), Release.VERSION);
             var transport = new TcpTransport(config.id(), self, tls);
             var logFolder = data.resolve("log").toAbsolutePath();
-            if (own.isOpenToFormat3() && Files.exists(logFolder)) {
+            if (own.format() < Formats.WRITTEN.oldest() && Files.exists(logFolder)) {
                 refuseBesideOtherReleases(transport);
+            }
+            if (own.isOpenToFormat3()) {
                 MisjudgedLog.putBack(logFolder, config.id());
             }
-            own.raiseTo(Formats.WRITTEN.oldest());
+            IntConsumer onFormat = format -> raise(own, transport, format);
+            onFormat.accept(Formats.WRITTEN.oldest());
             var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
             var ratis = RatisLog.open(
                     config.knowing(added),
@@ -104,7 +110,7 @@ public final class NodeProcess {
             var graph = new GraphFiles(data.resolve(GraphFolder.NAME));
             while (true) {
                 var aside = new AsideWatch(graph.aside, Volume::of, config.shards(), System.nanoTime());
-                var end = serve(aside, onFailure -> {
+                var end = serve(aside, onFormat, onFailure -> {
                     if (config.mayHaveOldNames()) {
                         respell(graph.folder);
                     }
@@ -125,6 +131,15 @@ public final class NodeProcess {
         }
     }
 
+    private static void raise(DataFolder own, TcpTransport transport, int format) {
+        try {
+            own.raiseTo(format);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        transport.require(own.format());
+    }
+
     /** A node that is upgraded by mistake while the others run can then still go back to its release. */
     private void refuseBesideOtherReleases(TcpTransport transport) throws IOException, InterruptedException {
         Thread.sleep(GREETINGS_MILLIS);
@@ -137,7 +152,8 @@ public final class NodeProcess {
     }
 
     /** Returns why this start has ended: damage, or an upgrade's wish to start again. */
-    private Throwable serve(AsideWatch aside, Function<Consumer<Throwable>, RealMachine> newMachine) {
+    private Throwable serve(
+            AsideWatch aside, IntConsumer onFormat, Function<Consumer<Throwable>, RealMachine> newMachine) {
         var end = new CompletableFuture<Throwable>();
         Consumer<Throwable> onFailure = failure -> {
             if (failure instanceof Damaged || failure instanceof Upgrade.RestartWanted) {
@@ -156,6 +172,7 @@ public final class NodeProcess {
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 node.introduce(added);
                 node.recallLost(declaredLost);
+                node.onFormat(onFormat);
                 node.start();
                 settings.execute(TimeSlices::shorten);
                 settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);

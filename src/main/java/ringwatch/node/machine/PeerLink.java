@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 
@@ -21,7 +22,7 @@ final class PeerLink {
 
     private final Bootstrap bootstrap;
     private final Ticker ticker;
-    private final byte[] hello;
+    private final Supplier<byte[]> hello;
     private final SentCounts counts;
     private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean busy = new AtomicBoolean();
@@ -34,7 +35,7 @@ final class PeerLink {
     private long flushes;
     private long attemptNanos = System.nanoTime() - RECONNECT_NANOS;
 
-    PeerLink(Bootstrap bootstrap, Ticker ticker, byte[] hello, SentCounts counts) {
+    PeerLink(Bootstrap bootstrap, Ticker ticker, Supplier<byte[]> hello, SentCounts counts) {
         this.bootstrap = bootstrap.group(ticker.loop());
         this.ticker = ticker;
         this.hello = hello;
@@ -143,7 +144,7 @@ final class PeerLink {
         ChannelFuture connecting = bootstrap.connect();
         var made = connecting.channel();
         channel = made;
-        put(made, List.of(hello));
+        put(made, List.of(hello.get()));
         connecting.addListener(result -> {
             if (result.isSuccess()) {
                 made.flush();

@@ -102,6 +102,7 @@ final class TcpTransport implements Transport, AutoCloseable {
     private final Map<Caller, Channel> inbound = new ConcurrentHashMap<>();
     private final Doorway doorway = Doorway.forNodes();
     private final UnmetPeers unmet = new UnmetPeers(LOG);
+    private volatile Formats formats = Formats.WRITTEN;
     private volatile Receiver receiver = (_, _) -> {};
 
     TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
@@ -177,6 +178,11 @@ final class TcpTransport implements Transport, AutoCloseable {
                 thread -> thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly());
     }
 
+    /** From now on, it meets only nodes that can work in this format or a later one. */
+    void require(int formatInForce) {
+        formats = new Formats(formatInForce, Formats.NEWEST);
+    }
+
     SentCounts counts() {
         return counts;
     }
@@ -208,7 +214,7 @@ final class TcpTransport implements Transport, AutoCloseable {
         return new PeerLink(
                 bootstrap,
                 ticker(line),
-                HELLO.encode(new Hello(cluster, self.id(), peer.id(), line, Formats.WRITTEN)),
+                () -> HELLO.encode(new Hello(cluster, self.id(), peer.id(), line, formats)),
                 counts);
     }
 
@@ -257,7 +263,7 @@ final class TcpTransport implements Transport, AutoCloseable {
             if (!hello.cluster.equals(cluster) || hello.to != self.id()) {
                 throw new IOException("The caller wants node " + hello.to + " of cluster " + hello.cluster);
             }
-            if (!unmet.admit(hello.from, hello.formats)) {
+            if (!unmet.admit(hello.from, hello.formats, formats)) {
                 channel.close();
                 return;
             }

@@ -16,6 +16,7 @@ import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Releases;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.announce.Announcer;
 
@@ -48,6 +49,7 @@ public final class Sequencer {
     private final int self;
     private final int maxUnderWay;
     private final Dating dating;
+    private final EntryFormat format;
     private final Stopwatch stopwatch;
     private final Announcer announcer;
     private final Backstop backstop = new Backstop();
@@ -80,10 +82,12 @@ public final class Sequencer {
         this.ledger = ledger;
         this.self = mesh.self();
         this.dating = new Dating(clock);
+        this.format = new EntryFormat(ledger, presence);
         this.stopwatch = new Stopwatch(ledger, presence, loop.nowNanos());
         this.announcer = new Announcer(ledger.placement().copies().size());
         long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
         this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
+        mesh.listen(Releases.Raise.class, loop, (_, raise) -> format.onWish(raise));
         mesh.listen(Uplink.Message.class, Codec.of(Uplink.Message.class), (from, message) -> {
             arrived.add(new Arrived(from, message));
             appending.request();
@@ -126,7 +130,7 @@ public final class Sequencer {
     }
 
     private void enqueue(byte[] proposal) {
-        if (waitingBytes < MAX_WAITING_BYTES) {
+        if (waitingBytes < MAX_WAITING_BYTES && format.admits(proposal)) {
             waiting.add(proposal);
             waitingBytes += proposal.length;
         }
@@ -146,6 +150,7 @@ public final class Sequencer {
             underWayNanos.clear();
             backstop.restart(now);
             dating.onNewTerm();
+            format.onNewTerm();
         }
         while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
             underWayNanos.dequeueLong();
@@ -165,7 +170,7 @@ public final class Sequencer {
                 long sealedNanos = loop.nowNanos();
                 var time = dating.read(sealedNanos);
                 entry.add(stopwatch.read(sealedNanos, time.agreement()));
-                log.append(entry.seal(ledger.format(), time.micros()));
+                log.append(entry.seal(format.next(), time.micros()));
                 underWayNanos.enqueue(now);
                 appendedNanos = now;
             }

@@ -102,6 +102,7 @@ final class NodeRoutes {
                 .toList();
         return json -> {
             json.writeNumberProperty("id", status.id());
+            json.writeStringProperty("version", status.version());
             json.writeBooleanProperty("ready", status.ready());
             json.writeStringProperty("problem", status.problem());
             json.writeNumberProperty("term", status.term());

@@ -3,6 +3,7 @@ package ringwatch.serve.metrics;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Arrays;
@@ -12,6 +13,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Cutoff;
+import ringwatch.base.wire.Formats;
+import ringwatch.base.wire.Release;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.RecentPast;
@@ -39,6 +42,7 @@ public final class Gauges {
         this.self = self;
         this.ledger = ledger;
         this.presence = presence;
+        addRelease();
         addLog();
         addCopies();
         add("ready", "1 if this node serves", () -> own().ready() ? 1 : 0);
@@ -103,6 +107,17 @@ public final class Gauges {
                 ledger.owed().size(),
                 late,
                 ledger.policy().cutoff());
+    }
+
+    private void addRelease() {
+        Info.builder()
+                .name("ringwatch_build")
+                .help("The release that this node runs")
+                .labelNames("version")
+                .register(registry)
+                .setLabelValues(Release.VERSION);
+        add("format", "The format in force", ledger::format);
+        add("newest_format", "The newest format that this node reads", () -> Formats.NEWEST);
     }
 
     private void addLog() {

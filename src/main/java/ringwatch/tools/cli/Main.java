@@ -15,6 +15,7 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.wire.Release;
 import ringwatch.client.CallFailed;
 import ringwatch.tools.audit.AuditCommand;
 import ringwatch.tools.backtest.BacktestCommand;
@@ -29,7 +30,7 @@ import ringwatch.tools.generate.GenerateCommand;
         name = "ringwatch",
         description = "A streaming fraud checker for a clearing hub.",
         mixinStandardHelpOptions = true,
-        version = "Ringwatch ${ringwatch.version:-(development)}",
+        version = "Ringwatch " + Release.VERSION,
         scope = ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,
@@ -56,10 +57,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        var version = Main.class.getPackage().getImplementationVersion();
-        if (version != null) {
-            System.setProperty("ringwatch.version", version);
-        }
         System.exit(commandLine().execute(args));
     }
 

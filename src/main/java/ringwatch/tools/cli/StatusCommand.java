@@ -40,14 +40,27 @@ final class StatusCommand extends Printing implements Runnable {
     private static void print(List<NodeReport> nodes, PrintWriter out) {
         int width = nodes.stream().mapToInt(node -> node.url().length()).max().orElse(1);
         int siteWidth = nodes.stream().mapToInt(node -> site(node).length()).reduce("SITE".length(), Math::max);
-        var row = "%4s  %-" + width + "s  %-" + siteWidth + "s  %8s  %-8s  %6s  %13s  %9s  %11s  %s%n";
-        out.printf(row, "NODE", "URL", "SITE", "PID", "LOG", "SHARDS", "EDGES", "DISK LEFT", "MEMORY LEFT", "STATE");
+        var row = "%4s  %-" + width + "s  %-" + siteWidth + "s  %-7s  %8s  %-8s  %6s  %13s  %9s  %11s  %s%n";
+        out.printf(
+                row,
+                "NODE",
+                "URL",
+                "SITE",
+                "VERSION",
+                "PID",
+                "LOG",
+                "SHARDS",
+                "EDGES",
+                "DISK LEFT",
+                "MEMORY LEFT",
+                "STATE");
         for (var node : nodes) {
             out.printf(
                     row,
                     node.id(),
                     node.url(),
                     site(node),
+                    Objects.toString(node.version(), "-"),
                     Objects.toString(node.pid(), "-"),
                     Objects.toString(node.log(), "-"),
                     node.shards(),

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One node, as {@code status} shows it.
  *
  * @param site null if it has not been named
+ * @param version of its release; null if it does not answer
  * @param pid null if it is not running
  * @param log {@code leader}, {@code follower}, or null if it has no seat in the log or does not answer
  * @param edges 0 if it does not answer
@@ -19,6 +20,7 @@ public record NodeReport(
         int id,
         String url,
         @Nullable String site,
+        @Nullable String version,
         @Nullable Long pid,
         String data,
         boolean ready,

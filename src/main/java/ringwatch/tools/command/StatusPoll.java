@@ -194,6 +194,7 @@ public final class StatusPoll {
                 member.id(),
                 folder.url(member).toString(),
                 answer.path("site").stringValue(member.site()),
+                answer.path("version").stringValue(null),
                 pid.orElse(null),
                 claim.data().toString(),
                 ready,

@@ -3,7 +3,6 @@ package ringwatch.base.wire;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -35,7 +34,8 @@ final class CodecBenchmark {
 
     public static void main(String[] args) {
         var plain = Stream.generate(() -> row(List.of())).limit(VALUES).toList();
-        var weak = Stream.generate(() -> row(List.of(Reason.RING))).limit(VALUES).toList();
+        var weak =
+                Stream.generate(() -> row(List.of(Reason.RING))).limit(VALUES).toList();
         var transfers = Stream.generate(CodecBenchmark::transfer).limit(VALUES).toList();
         Codec<Row> bareRow = DerivedCodecs.in(Formats.LAST_UNTAGGED).of(Row.class);
         Codec<Transfer> bareTransfer = DerivedCodecs.in(Formats.LAST_UNTAGGED).of(Transfer.class);
@@ -126,7 +126,13 @@ final class CodecBenchmark {
         var names = new Name[2];
         long[] numbers = {0, 0, 0, 0, 0, 0, -1};
         parse(bytes, names, numbers);
-        return new Row(names[1], numbers[2], List.of(), numbers[4], numbers[5], numbers[6] < 0 ? List.of() : List.of(REASONS[(int) numbers[6]]));
+        return new Row(
+                names[1],
+                numbers[2],
+                List.of(),
+                numbers[4],
+                numbers[5],
+                numbers[6] < 0 ? List.of() : List.of(REASONS[(int) numbers[6]]));
     }
 
     private static Transfer numberedTransfer(byte[] bytes) {

@@ -244,7 +244,7 @@ class TcpTransportTest {
 
             assertThat(earlier.getInputStream().read()).isEqualTo(-1);
             assertThat(heard).isFalse();
-            assertThat(transport.unmet(_ -> true)).startsWith("Node 0 runs a release with format 3 or older");
+            assertThat(transport.unmet(_ -> true)).startsWith("Node 0 needs format 3 or older");
         }
     }
 

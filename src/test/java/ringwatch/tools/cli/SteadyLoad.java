@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import ringwatch.client.RingwatchClient;
@@ -18,6 +19,7 @@ public final class SteadyLoad implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(10);
 
     private final Queue<JsonNode> answers = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger refusals = new AtomicInteger();
     private final List<CompletableFuture<Void>> senders;
     private volatile boolean closed;
 
@@ -39,6 +41,11 @@ public final class SteadyLoad implements AutoCloseable {
         return List.copyOf(answers);
     }
 
+    /** How often a node has answered 429, after which the client sent again. */
+    public int refusals() {
+        return refusals.get();
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -48,10 +55,11 @@ public final class SteadyLoad implements AutoCloseable {
     private void send(RingwatchClient client, String prefix) {
         for (int leg = 0; !closed; leg++) {
             int payee = leg % 3 == 2 ? leg - 2 : leg + 1;
-            answers.add(client.submit(transfer(prefix + leg, prefix + leg, prefix + payee))
+            var reply = client.submit(transfer(prefix + leg, prefix + leg, prefix + payee))
                     .join()
-                    .orThrow()
-                    .json());
+                    .orThrow();
+            refusals.addAndGet(reply.refusals());
+            answers.add(reply.json());
             LockSupport.parkNanos(PAUSE.toNanos());
         }
     }

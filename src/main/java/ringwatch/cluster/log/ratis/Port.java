@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.net.Doorway;
 import ringwatch.base.net.UnmetPeers;
+import ringwatch.base.wire.Formats;
 
 /** Where the other members call this one. Their calls are carried out on the loop, in the order of each connection. */
 final class Port implements AutoCloseable {
@@ -123,7 +124,7 @@ final class Port implements AutoCloseable {
                     && greeting.to() == context.node())) {
                 throw new IOException("The caller wants another node: " + first);
             }
-            if (!unmet.admit(greeting.from(), greeting.formats())) {
+            if (!unmet.admit(greeting.from(), greeting.formats(), Formats.WRITTEN)) {
                 throw new IOException("The caller has no format in common with this node");
             }
             return greeting;

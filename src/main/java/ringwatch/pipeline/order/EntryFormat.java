@@ -1,0 +1,45 @@
+package ringwatch.pipeline.order;
+
+import com.esotericsoftware.kryo.io.Input;
+import ringwatch.base.wire.FormatTag;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Releases;
+
+/** The format of the leader's entries. The first entry of a later one brings that into force. Owned by the front loop. */
+final class EntryFormat {
+    private final Ledger ledger;
+    private final Presence presence;
+    private int wanted;
+    private int sealed;
+
+    EntryFormat(Ledger ledger, Presence presence) {
+        this.ledger = ledger;
+        this.presence = presence;
+    }
+
+    void onWish(Releases.Raise raise) {
+        wanted = raise.format();
+    }
+
+    /** A wish that an earlier term did not commit must not come true later, when a node may have gone back. */
+    void onNewTerm() {
+        wanted = 0;
+        sealed = 0;
+    }
+
+    /** For the entry that is being sealed. A wish gets this one chance. */
+    int next() {
+        if (wanted > ledger.format()
+                && Releases.of(ledger, presence).objectionTo(wanted).isEmpty()) {
+            sealed = Math.max(sealed, wanted);
+        }
+        wanted = 0;
+        return Math.max(sealed, ledger.format());
+    }
+
+    /** Whether every node can read it. In the log, any other would stop those that cannot for good. */
+    boolean admits(byte[] proposal) {
+        return FormatTag.pass(new Input(proposal)) <= ledger.format();
+    }
+}
