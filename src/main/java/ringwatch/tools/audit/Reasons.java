@@ -55,8 +55,8 @@ public final class Reasons {
         return row & ~alerted & ~bit(Reason.TIMEOUT);
     }
 
-    /** The alerts that a row rules out. One that timed out rules out none. */
+    /** The alerts that a row rules out. One that timed out rules out only a weak alert for a strong finding that it lists. */
     public static int surplusAlerts(int row, int alerted) {
-        return has(row, Reason.TIMEOUT) ? 0 : alerted & ~row;
+        return alerted & (has(row, Reason.TIMEOUT) ? strong(row) << Byte.SIZE : ~row);
     }
 }

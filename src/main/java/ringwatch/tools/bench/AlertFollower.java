@@ -2,16 +2,16 @@ package ringwatch.tools.bench;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
-import ringwatch.base.model.Reason;
 import ringwatch.client.CallFailed;
 import ringwatch.tools.audit.Faults;
 import ringwatch.tools.audit.Feed;
+import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.audit.Records;
 import ringwatch.tools.audit.Sample;
 import ringwatch.tools.audit.ShownAlert;
@@ -30,7 +30,10 @@ final class AlertFollower {
     private final long startNanos;
     private final Faults wrong;
     private final Histogram delayMillis = new Histogram(3);
-    private final Map<Reason, Sample<ShownAlert>> samples = new EnumMap<>(Reason.class);
+
+    /** By kind and strength, since the few strong alerts would be lost among the weak. */
+    private final Map<Integer, Sample<ShownAlert>> samples = new TreeMap<>();
+
     private long read;
     private volatile long readThrough = Long.MAX_VALUE;
 
@@ -92,7 +95,7 @@ final class AlertFollower {
                     answers.onAlert(turn, alert.kind(), alert.weak()),
                     () -> "alert " + alert.id() + " was raised twice");
             delayMillis.recordValue(Math.max(0, nowNanos - startNanos - answers.schedule.dueNanos(turn)) / 1_000_000);
-            samples.computeIfAbsent(alert.kind(), _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
+            samples.computeIfAbsent(Reasons.of(alert.kind(), alert.weak()), _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
                     .offer(alert);
         }
     }

@@ -1,9 +1,11 @@
 package ringwatch.tools.bench;
 
-import java.util.EnumMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.tools.audit.Faults;
 import ringwatch.tools.audit.Reasons;
@@ -37,20 +39,43 @@ record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong)
     }
 
     /** Goes by alerts, which are owed even where the row says {@code timeout}. */
-    Map<Plant.Kind, Score> scorePlants() {
-        var scores = new EnumMap<Plant.Kind, Score>(Plant.Kind.class);
-        for (int turn = 0; turn < answers.schedule.turns(); turn += Meridian.BLOCK) {
-            for (var plant : answers.meridian.plants(answers.schedule.liveIndex(turn) / Meridian.BLOCK)) {
-                var demands = isWhole(plant) && isWithinRules(plant)
-                        ? plant.demands(index -> answers.position(answers.schedule.turn(index)))
-                        : List.<Plant.Demand>of();
-                if (!demands.isEmpty()) {
-                    boolean right = demands.stream().allMatch(demand -> isMet(demand, plant));
-                    scores.merge(plant.kind(), new Score(1, right ? 1 : 0), Score::plus);
-                }
+    PlantScores scorePlants() {
+        var scores = new PlantScores();
+        plants().filter(plant -> isWhole(plant) && isWithinRules(plant)).forEach(plant -> {
+            var demands = plant.demands(index -> answers.position(answers.schedule.turn(index)));
+            if (!demands.isEmpty()) {
+                scores.add(
+                        plant,
+                        demands.stream().allMatch(demand -> isMet(demand, plant)),
+                        demands.stream().anyMatch(demand -> demand.holds() && isStrong(demand)));
             }
-        }
+        });
         return scores;
+    }
+
+    Innocents countInnocents() {
+        var planted = new BitSet();
+        plants().flatMap(plant -> plant.liveIndexes().stream())
+                .mapToInt(answers.schedule::turn)
+                .filter(turn -> turn >= 0)
+                .forEach(planted::set);
+        var innocents = new Innocents();
+        answers.decided()
+                .filter(turn -> !planted.get(turn))
+                .forEach(turn ->
+                        innocents.add(answers.alerted(turn), Reasons.has(answers.reasons(turn), Reason.TIMEOUT)));
+        return innocents;
+    }
+
+    private Stream<Plant> plants() {
+        return IntStream.range(0, Math.ceilDiv(answers.schedule.turns(), Meridian.BLOCK))
+                .mapToLong(ownBlock -> answers.schedule.liveIndex(ownBlock * Meridian.BLOCK) / Meridian.BLOCK)
+                .mapToObj(answers.meridian::plants)
+                .flatMap(List::stream);
+    }
+
+    private boolean isStrong(Plant.Demand demand) {
+        return Reasons.has(Reasons.strong(answers.alerted(answers.schedule.turn(demand.liveIndex()))), demand.reason());
     }
 
     private boolean isMet(Plant.Demand demand, Plant plant) {

@@ -3,11 +3,9 @@ package ringwatch.tools.bench;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.HdrHistogram.Histogram;
 import ringwatch.base.model.Decision;
 import ringwatch.tools.audit.Faults;
-import ringwatch.tools.generate.Plant;
 
 /**
  * What a run measured, and whether that counts as sustaining its rate.
@@ -27,7 +25,8 @@ public record Report(
         Checks checks,
         Faults errors) {
     /** What was checked of the answers, warm-up included. */
-    public record Checks(Map<Plant.Kind, Score> plants, int evidence, Approvals.Checked approvals, Faults wrong) {}
+    public record Checks(
+            PlantScores plants, Innocents innocents, int evidence, Approvals.Checked approvals, Faults wrong) {}
 
     private static final double MAX_P99_MILLIS = 150;
     private static final double MAX_TIMEOUT_PERCENT = 0.1;
@@ -96,7 +95,8 @@ public record Report(
                 alertDelayMillis.getValueAtPercentile(50),
                 alertDelayMillis.getMaxValue()));
         lines.add(format("backlog      %+,d transfers from the first third to the last", backlogGrowth()));
-        lines.addAll(plantLines());
+        lines.addAll(checks.innocents.lines());
+        lines.addAll(checks.plants.lines());
         lines.add(format(
                 "checked      the evidence of %,d alerts; %,d approvals by a separate search (%,d exhaustively)",
                 checks.evidence, checks.approvals.sampled(), checks.approvals.exhaustive()));
@@ -108,11 +108,12 @@ public record Report(
 
     /** One line of {@code name=value}, for scripts. */
     String summary() {
-        var plants = checks.plants.values().stream().reduce(Score.NONE, Score::plus);
+        var plants = checks.plants.total();
         return format(
                 "result=%s rate=%.0f lines=%d seconds=%d decided=%d p50_ms=%.1f p99_ms=%.1f timeout_percent=%.3f"
                         + " refused=%d retries=%d alert_max_ms=%d backlog_growth=%d hold_percent=%.2f"
-                        + " review_percent=%.2f planted=%d caught=%d wrong=%d missed=%s",
+                        + " review_percent=%.2f planted=%d caught=%d wrong=%d missed=%s stopped=%d"
+                        + " innocent_held_percent=%.4f innocent_stopped_percent=%.4f",
                 passed() ? "pass" : "miss",
                 schedule.rate(),
                 schedule.lines(),
@@ -130,24 +131,10 @@ public record Report(
                 plants.cases(),
                 plants.right(),
                 checks.wrong.count(),
-                passed() ? "none" : String.join(",", misses()));
-    }
-
-    private List<String> plantLines() {
-        var lines = new ArrayList<String>();
-        checks.plants.forEach((kind, score) -> lines.add(format(
-                "%-12s %,d of %,d %s",
-                lines.isEmpty() ? "planted" : "",
-                score.right(),
-                score.cases(),
-                switch (kind) {
-                    case RING -> "rings caught";
-                    case NEAR_MISS -> "near misses rightly let pass";
-                    case MULE -> "payments to mules caught";
-                    case NEAR_MULE -> "payments near mules caught";
-                    case CHAIN -> "chains into high-risk countries caught";
-                })));
-        return lines;
+                passed() ? "none" : String.join(",", misses()),
+                plants.stopped(),
+                checks.innocents.heldPercent(),
+                checks.innocents.stoppedPercent());
     }
 
     private double percent(Decision decision) {

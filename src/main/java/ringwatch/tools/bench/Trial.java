@@ -3,7 +3,6 @@ package ringwatch.tools.bench;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -61,7 +60,7 @@ public final class Trial {
         var following = CompletableFuture.runAsync(follower::run, OWN_THREAD);
         var seconds = watch(sender, sending, startNanos, progress);
         long owedAtEnd = 0;
-        var checks = new Report.Checks(Map.of(), 0, Approvals.Checked.NONE, wrong);
+        var checks = new Report.Checks(new PlantScores(), new Innocents(), 0, Approvals.Checked.NONE, wrong);
         try {
             var totals = records.settledTotals(SETTLE_PATIENCE);
             owedAtEnd = totals.owedChecks();
@@ -99,6 +98,7 @@ public final class Trial {
         Records.checkEach(sample, alert -> evidence.fault(alert).ifPresent(wrong::add));
         return new Report.Checks(
                 marking.scorePlants(),
+                marking.countInnocents(),
                 sample.size() - evidence.unchecked(),
                 new Approvals(answers, forgetsEdges ? 0 : approvals).check(rules, wrong),
                 wrong);

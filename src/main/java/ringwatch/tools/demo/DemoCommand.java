@@ -114,7 +114,7 @@ public final class DemoCommand extends Printing implements Callable<Integer> {
         var showcase = new Showcase(records, meridian, out());
         heading("Some decisions");
         showcase.decisions();
-        heading("One ring that was caught");
+        heading("One ring that was stopped");
         showcase.ring();
     }
 

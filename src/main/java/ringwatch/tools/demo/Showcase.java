@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Event;
@@ -14,38 +13,41 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
 import ringwatch.tools.audit.Feed;
+import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.audit.Records;
 import ringwatch.tools.audit.ShownAlert;
 import ringwatch.tools.generate.Meridian;
-import tools.jackson.databind.JsonNode;
 
 /** Prints examples of what a cluster has recorded, all read back from it. */
 record Showcase(Records records, Meridian meridian, PrintWriter out) {
     private static final int ITEMS_TO_CHOOSE_FROM = 50_000;
-    private static final int MOST_DECISIONS = 6;
     private static final int TIME_TO_THE_MILLISECOND = "2026-10-01T00:00:00.000".length();
 
-    /** The first row with each set of reasons. */
+    /** The first row with no finding, with each strong one alone, and with one that is weak. */
     void decisions() {
-        var seen = new HashSet<JsonNode>();
+        var seen = new HashSet<String>();
         new Feed(records.client(), "decisions").read(ITEMS_TO_CHOOSE_FROM, row -> {
-            var reasons = row.required("reasons");
-            if (seen.size() < MOST_DECISIONS && reasons.size() <= 1 && seen.add(reasons)) {
+            int findings = Reasons.of(row);
+            var reasons = Reasons.list(findings);
+            var label = reasons.isEmpty() ? "" : reasons.getFirst().label();
+            boolean isWeak = Reasons.weak(findings) != 0;
+            if (reasons.size() <= 1 && seen.add(isWeak ? "weak" : label)) {
                 out.printf(
                         "  %s  %-7s  %s%n",
                         describe(transfer(Name.of(row.required("id").asString()))),
                         row.required("decision").asString(),
-                        reasons.valueStream().map(JsonNode::asString).collect(Collectors.joining()));
+                        isWeak ? "with a weak alert for " + label : label);
             }
         });
     }
 
-    /** The ring with the most live legs, which is a planted one. Most others arise by accident, through hubs. */
+    /** The strong ring with the most live legs, which is a planted one. */
     void ring() {
         var rings = new ArrayList<ShownAlert>();
         new Feed(records.client(), "alerts").read(ITEMS_TO_CHOOSE_FROM, item -> rings.add(ShownAlert.of(item)));
         rings.stream()
                 .filter(alert -> alert.kind() == Reason.RING
+                        && !alert.weak()
                         && alert.transfers().getLast().equals(alert.transfer()))
                 .max(Comparator.comparingLong(this::liveLegs))
                 .ifPresentOrElse(this::print, () -> out.println("  There is none."));

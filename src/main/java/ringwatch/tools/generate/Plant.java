@@ -7,10 +7,11 @@ import ringwatch.base.model.Reason;
 /**
  * Something put into the live traffic on purpose, with the answer that it must get.
  *
+ * @param variety the few words under which it is counted among those of its kind
  * @param shape says in words what is special about it
  * @param liveIndexes of its legs, in the order of the money's way, which need not be the order of sending
  */
-public record Plant(Kind kind, String shape, List<Long> liveIndexes) {
+public record Plant(Kind kind, String variety, String shape, List<Long> liveIndexes) {
     /** What was planted, and the reason that it must give or, for a near miss, must not. */
     public enum Kind {
         RING(Reason.RING),

@@ -98,7 +98,8 @@ final class Planter {
         int broken = 1 + dice.below(length - 1);
         legs.set(broken, spoiled(legs.get(broken), legs.get(broken - 1), flaw));
         var plant = sound.plant;
-        return new Planted(new Plant(plant.kind(), plant.shape() + "; " + words(flaw), plant.liveIndexes()), legs);
+        return new Planted(
+                new Plant(plant.kind(), words(flaw), plant.shape() + "; " + words(flaw), plant.liveIndexes()), legs);
     }
 
     private static Leg spoiled(Leg leg, Leg before, Flaw flaw) {
@@ -127,36 +128,34 @@ final class Planter {
         var payers = distinct(2, () -> population.anyPerson(dice));
         payers.remove(Long.valueOf(payee));
         var leg = new Leg(payers.getFirst(), payee, firstAmount(dice), Meridian.liveTimeMicros(corner));
-        var plant = place < MuleNetworks.MULES
-                ? new Plant(Plant.Kind.MULE, "pays a mule", List.of(corner))
-                : new Plant(
-                        Plant.Kind.NEAR_MULE,
-                        words(MuleNetworks.Associate.values()[place - MuleNetworks.MULES]),
-                        List.of(corner));
-        return new Planted(plant, List.of(leg));
+        var kind = place < MuleNetworks.MULES ? Plant.Kind.MULE : Plant.Kind.NEAR_MULE;
+        var tie = kind == Plant.Kind.MULE
+                ? "pays a mule"
+                : words(MuleNetworks.Associate.values()[place - MuleNetworks.MULES]);
+        return new Planted(new Plant(kind, tie, tie, List.of(corner)), List.of(leg));
     }
 
     /** Every length comes through a hub once in three turns, and a ring through both of the largest hubs in another. */
     private static Planted closed(Plant.Kind kind, List<Long> route, long block, long corner, Dice dice) {
         long turn = (block + block / RING_LENGTHS) % 3;
-        var note = "";
+        var hubs = "";
         if (turn == 0) {
             int place = dice.below(route.size());
             long hub = dice.below(Population.HUBS);
             route.set(place, hub);
-            note = hub < Population.LARGEST_HUBS ? "; through a largest hub" : "; through a hub";
+            hubs = hub < Population.LARGEST_HUBS ? "through a largest hub" : "through a hub";
         } else if (turn == 1 && kind == Plant.Kind.RING) {
             int place = dice.below(route.size());
             route.set(place, 0L);
             route.set((place + 1 + dice.below(route.size() - 1)) % route.size(), 1L);
-            note = "; through both largest hubs";
+            hubs = "through both largest hubs";
         }
         route.add(route.getFirst());
         var pace = Pace.values()[dice.below(Pace.values().length)];
-        return along(kind, note, route, pace, corner, dice);
+        return along(kind, hubs, route, pace, corner, dice);
     }
 
-    private static Planted along(Plant.Kind kind, String note, List<Long> route, Pace pace, long corner, Dice dice) {
+    private static Planted along(Plant.Kind kind, String hubs, List<Long> route, Pace pace, long corner, Dice dice) {
         int count = route.size() - 1;
         var indexes = new ArrayList<Long>();
         for (long leg = 0; leg < count; leg++) {
@@ -173,7 +172,9 @@ final class Planter {
             legs.add(new Leg(route.get(leg), route.get(leg + 1), amount, time + gapMicros * leg));
             amount = nextAmount(amount, dice);
         }
-        return new Planted(new Plant(kind, count + " legs; " + words(pace) + note, List.copyOf(indexes)), legs);
+        var shape = count + " legs; " + words(pace) + (hubs.isEmpty() ? "" : "; " + hubs);
+        return new Planted(
+                new Plant(kind, hubs.isEmpty() ? "through no hub" : hubs, shape, List.copyOf(indexes)), legs);
     }
 
     private static long firstAmount(Dice dice) {

@@ -49,7 +49,7 @@ final class BenchCommandTest {
     void approvingEverythingIsAMiss() throws IOException {
         var bench = bench("--scale", "0.00001");
 
-        assertThat(bench.text()).contains("0 of 1 rings caught", "must give ring");
+        assertThat(bench.text()).contains("0 of 1 rings alerted, 0 stopped", "must give ring");
         assertThat(bench.lastLine()).contains("wrong_answers");
         assertThat(bench.status()).isOne();
     }
@@ -89,7 +89,9 @@ final class BenchCommandTest {
         switch (request.path()) {
             case "/healthz", "/readyz" -> response.end();
             case "/v1/totals" -> response.end("{\"live_transfers\":0,\"decisions\":0,\"alerts\":0,\"owed_checks\":0}");
-            case "/v1/rules" -> response.end("{\"flow_min_legs\":2,\"ring_skips_exempt\":false}");
+            case "/v1/rules" -> response.end("""
+{"ring_window":null,"flow_window":null,"flow_min_legs":2,"ring_skips_exempt":false,"policy":"graded",
+"strong_min_amount":null,"busy_limit":5,"busy_window":"P90D","recent_window":"P7D","mule_money":"1000.00"}""");
             case "/v1/retention" -> response.end("""
 {"edges":null,"edges_forgotten_through":0,"records":null,"records_forgotten_through":0,
 "decisions_forgotten":0,"alerts_forgotten":0}""");
@@ -107,7 +109,7 @@ final class BenchCommandTest {
         if (position == TRANSFERS || !holdAnswers) {
             allReceived.complete(null);
         }
-        var _ = allReceived.thenRun(() ->
-                request.response().end("{\"position\":" + position + ",\"decision\":\"approve\",\"reasons\":[]}"));
+        var _ = allReceived.thenRun(() -> request.response()
+                .end("{\"position\":" + position + ",\"decision\":\"approve\",\"reasons\":[],\"weak_reasons\":[]}"));
     }
 }

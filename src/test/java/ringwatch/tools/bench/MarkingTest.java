@@ -4,9 +4,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.tools.audit.Faults;
@@ -19,6 +23,7 @@ import ringwatch.tools.generate.Share;
 /** Has a run's answers given by the oracle, spoils some, and sees that the benchmark notices exactly those. */
 final class MarkingTest {
     private static final int TRANSFERS = 2_000;
+    private static final int RESENDS = 2;
     private static final Meridian MERIDIAN = new Meridian(21, 0.000_02);
     private static final Judged JUDGED = new Judged(MERIDIAN, TRANSFERS);
     private static final int[] TRUTH = IntStream.range(0, TRANSFERS)
@@ -32,7 +37,7 @@ final class MarkingTest {
         var answers = answers(truth -> truth, truth -> truth);
         var marking = mark(answers);
 
-        assertThat(marking.scorePlants()).containsEntry(Plant.Kind.RING, new Score(2, 2));
+        assertThat(marking.scorePlants().of(Plant.Kind.RING)).isEqualTo(new Score(2, 2, 2));
         assertThat(new Approvals(answers, 100).check(Rules.DEFAULT, wrong).sampled())
                 .isEqualTo(100);
         assertThat(wrong.examples()).isEmpty();
@@ -41,20 +46,71 @@ final class MarkingTest {
     @Test
     void aTimeoutIsStillOwedItsAlerts() {
         assertThat(mark(answers(_ -> Reasons.bit(Reason.TIMEOUT), truth -> truth))
-                        .scorePlants())
-                .containsEntry(Plant.Kind.RING, new Score(2, 2));
+                        .scorePlants()
+                        .of(Plant.Kind.RING))
+                .isEqualTo(new Score(2, 2, 2));
         assertThat(wrong.count()).isZero();
 
-        assertThat(mark(answers(_ -> Reasons.bit(Reason.TIMEOUT), _ -> 0)).scorePlants())
-                .containsEntry(Plant.Kind.RING, new Score(2, 0));
+        assertThat(mark(answers(_ -> Reasons.bit(Reason.TIMEOUT), _ -> 0))
+                        .scorePlants()
+                        .of(Plant.Kind.RING))
+                .isEqualTo(new Score(2, 0, 0));
+    }
+
+    @Test
+    void aPlantIsStoppedOnlyByAStrongFindingOfItsOwnKind() {
+        IntUnaryOperator weakRings = truth -> truth
+                | Reasons.bit(Reason.MULE)
+                | (Reasons.has(truth, Reason.RING) ? Reasons.of(Reason.RING, true) : 0);
+
+        var scores = mark(answers(weakRings, weakRings)).scorePlants();
+
+        assertThat(scores.lines())
+                .contains(
+                        "planted      2 of 2 rings alerted, 0 stopped (0.0%)",
+                        "               through both largest hubs: 1 of 1 alerted, 0 stopped (0.0%)",
+                        "             2 of 2 chains into high-risk countries alerted, 2 stopped (100.0%)");
+        assertThat(wrong.examples()).isEmpty();
+    }
+
+    @Test
+    void innocentTransfersAreCountedByTheirStrongAlertsWhetherOrNotTheyTimedOut() {
+        var answers = answers(_ -> 0, _ -> 0);
+        var planted = Stream.concat(MERIDIAN.plants(0).stream(), MERIDIAN.plants(1).stream())
+                .flatMap(plant -> plant.liveIndexes().stream())
+                .toList();
+        planted.forEach(index -> answers.onAlert(index.intValue(), Reason.RING, false));
+        answers.onAlert(91, Reason.RING, false);
+        answers.onAlert(91, Reason.NEAR_MULE, false);
+        answers.onAlert(92, Reason.RING, true);
+        answers.onAlert(92, Reason.NEAR_MULE, false);
+        answers.onAlert(93, Reason.RING, true);
+        answers.onRow(92, JUDGED.position(92), Reasons.bit(Reason.TIMEOUT));
+        answers.onRow(94, JUDGED.position(94), Reasons.bit(Reason.TIMEOUT));
+
+        assertThat(String.join("\n", mark(answers).countInnocents().lines()))
+                .contains(
+                        String.format(Locale.ROOT, " %,d: ", TRANSFERS - RESENDS - planted.size()),
+                        "0.051% held (1), 0.101% held or in review (2), apart from 2 timeouts",
+                        "0.05% had only weak alerts; strong ones: 1 ring, 2 near_mule");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,false", "true,true", "false,true"})
+    void anAlertOfAnotherStrengthThanItsRowIsWrong(boolean weakInRow, boolean timedOut) {
+        int timeout = timedOut ? Reasons.bit(Reason.TIMEOUT) : 0;
+
+        mark(answers(_ -> Reasons.of(Reason.RING, weakInRow) | timeout, _ -> Reasons.of(Reason.RING, !weakInRow)));
+
+        assertThat(wrong.count()).isEqualTo(TRANSFERS - RESENDS);
     }
 
     @Test
     void holdingEverythingFailsTheNearMisses() {
         IntUnaryOperator alwaysRing = truth -> truth | Reasons.bit(Reason.RING);
 
-        assertThat(mark(answers(alwaysRing, alwaysRing)).scorePlants())
-                .containsEntry(Plant.Kind.NEAR_MISS, new Score(2, 0));
+        assertThat(mark(answers(alwaysRing, alwaysRing)).scorePlants().of(Plant.Kind.NEAR_MISS))
+                .isEqualTo(new Score(2, 0, 0));
     }
 
     @Test
@@ -98,8 +154,9 @@ final class MarkingTest {
         var answers = new Answers(MERIDIAN, new Schedule(0, Share.WHOLE, TRANSFERS, 1, ofSeconds(0), ofSeconds(1)));
         for (int turn = 0; turn < TRANSFERS; turn++) {
             answers.onRow(turn, JUDGED.position(turn), row.applyAsInt(TRUTH[turn]));
-            for (var kind : Reasons.list(alerts.applyAsInt(TRUTH[turn]))) {
-                answers.onAlert(turn, kind, false);
+            int alerted = alerts.applyAsInt(TRUTH[turn]);
+            for (var kind : Reasons.list(alerted)) {
+                answers.onAlert(turn, kind, Reasons.has(Reasons.weak(alerted), kind));
             }
         }
         return answers;

@@ -29,7 +29,8 @@ final class DemoIT {
         assertThat(demo.waitFor(5, MINUTES)).isTrue();
 
         assertThat(printed())
-                .containsPattern("(\\d+) of \\1 rings caught")
+                .containsPattern("(\\d+) of \\1 rings alerted, [1-9]\\d* stopped")
+                .containsPattern("innocent .*% held or in review")
                 .contains("timeouts", "p99", "wrong        0 answers", "<- closed it");
         assertThat(demo.exitValue()).isZero();
         assertNothingIsLeft();

@@ -50,7 +50,7 @@ final class PlantsTest {
 
     @Test
     void aRingIsOwedToWhicheverLegIsSavedLast() {
-        var ring = new Plant(Plant.Kind.RING, "", List.of(1L, 2L, 3L));
+        var ring = new Plant(Plant.Kind.RING, "", "", List.of(1L, 2L, 3L));
 
         assertThat(ring.demands(Map.of(1L, 20L, 2L, 30L, 3L, 10L)::get))
                 .containsExactly(new Plant.Demand(2, Reason.RING, true));
@@ -58,7 +58,7 @@ final class PlantsTest {
 
     @Test
     void aChainWhoseLastLegOvertookIsOwedNothing() {
-        var chain = new Plant(Plant.Kind.CHAIN, "", List.of(1L, 2L));
+        var chain = new Plant(Plant.Kind.CHAIN, "", "", List.of(1L, 2L));
 
         assertThat(chain.demands(Map.of(1L, 20L, 2L, 10L)::get)).isEmpty();
     }

@@ -1,0 +1,79 @@
+package ringwatch.tools.bench;
+
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Reason;
+import ringwatch.tools.audit.Reasons;
+
+/**
+ * What the rules made of the transfers that belong to no plant. It goes by their alerts, so a timeout neither counts as a stop nor
+ * hides one, and the figures do not depend on the cluster's speed.
+ */
+final class Innocents {
+    private final long[] decisions = new long[Decision.values().length];
+    private final Map<Reason, Long> strongFindings = new EnumMap<>(Reason.class);
+    private long transfers;
+    private long onlyWeak;
+    private long timeouts;
+
+    void add(int alerted, boolean timedOut) {
+        var strong = Reasons.list(Reasons.strong(alerted));
+        var decision = strong.stream().map(Reason::leadsTo).max(Comparator.naturalOrder());
+        transfers++;
+        decisions[decision.orElse(Decision.APPROVE).ordinal()]++;
+        strong.forEach(reason -> strongFindings.merge(reason, 1L, Long::sum));
+        onlyWeak += strong.isEmpty() && alerted != 0 ? 1 : 0;
+        timeouts += timedOut ? 1 : 0;
+    }
+
+    double heldPercent() {
+        return percent(held());
+    }
+
+    double stoppedPercent() {
+        return percent(stopped());
+    }
+
+    List<String> lines() {
+        return List.of(
+                String.format(
+                        Locale.ROOT,
+                        "innocent     %,d: %.3f%% held (%,d), %.3f%% held or in review (%,d), apart from %,d timeouts",
+                        transfers,
+                        heldPercent(),
+                        held(),
+                        stoppedPercent(),
+                        stopped(),
+                        timeouts),
+                String.format(
+                        Locale.ROOT,
+                        "%12s %.2f%% had only weak alerts; strong ones: %s",
+                        "",
+                        percent(onlyWeak),
+                        strongFindings.isEmpty() ? "none" : strongCounts()));
+    }
+
+    private String strongCounts() {
+        return strongFindings.entrySet().stream()
+                .map(found -> String.format(
+                        Locale.ROOT, "%,d %s", found.getValue(), found.getKey().label()))
+                .collect(Collectors.joining(", "));
+    }
+
+    private long held() {
+        return decisions[Decision.HOLD.ordinal()];
+    }
+
+    private long stopped() {
+        return transfers - decisions[Decision.APPROVE.ordinal()];
+    }
+
+    private double percent(long count) {
+        return 100.0 * count / Math.max(1, transfers);
+    }
+}
