@@ -83,21 +83,30 @@ class Cluster:
         token = (folder / "admin.token").read_text().strip()
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
-    def post(self, path: str, body: Json) -> Json:
+    def post(self, path: str, body: Json, after: str | None = None) -> Json:
         """Empty if it was refused."""
-        request = urllib.request.Request(random.choice(self.urls) + path, json.dumps(body).encode(), self.headers)
+        headers = self.headers | ({"Ringwatch-Position": after} if after else {})
+        request = urllib.request.Request(random.choice(self.urls) + path, json.dumps(body).encode(), headers)
         try:
             with urllib.request.urlopen(request, timeout=30) as reply:
                 return dict(json.load(reply))
         except urllib.error.HTTPError:
             return {}
 
+    def position(self) -> str | None:
+        request = urllib.request.Request(random.choice(self.urls) + "/v1/committed", headers=self.headers)
+        try:
+            with urllib.request.urlopen(request, timeout=30) as reply:
+                return str(reply.headers["Ringwatch-Position"])
+        except urllib.error.HTTPError:
+            return None
+
     def flag(self, account: str | None, remove: bool) -> tuple[int, float]:
         if not account:
             return 0, 0
         began = time.time()
         for _ in range(300):
-            if saved := self.post("/v1/flags", {"subject": account, "flag": "mule", "remove": remove}):
+            if saved := self.post("/v1/flags", {"subject": account, "flag": "mule", "remove": remove}, self.position()):
                 return int(saved["position"]), time.time() - began
             time.sleep(0.1)
         sys.exit(f"The flag of {account} was refused for 30 s")

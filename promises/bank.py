@@ -27,6 +27,7 @@ class Bank:
         self.accounts: set[str] = set()
         self._wire = wire
         self._rng = rng
+        self._told = 0
 
     async def pay(self, *transfers: Json, persist: bool = True, hang_up: bool = False) -> None:
         """Sends one transfer as JSON and more as NDJSON, until each is settled."""
@@ -45,11 +46,13 @@ class Bank:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def refer(self, path: str, row: Json) -> bool:
-        """Saves a row of reference data. False means that a stray copy may still land, so it must not be undone."""
+        """Saves a row of reference data. False means that a stray copy may be saved at an unknown position."""
         body, sure = json.dumps(row | {"nonce": self._rng.getrandbits(48)}), True
-        while (call := await self._wire.call(self._node(), path, body)).status != 200:
+        after = self._told if row.get("remove") else None
+        while (call := await self._wire.call(self._node(), path, body, after=after)).status != 200:
             sure &= call.status in (NOT_SENT, 429)
             await asyncio.sleep(RETRY_SECONDS)
+        self._told = max(self._told, call.told)
         if path == "/v1/accounts":
             self.accounts.add(row["account"])
         return sure

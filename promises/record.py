@@ -34,6 +34,8 @@ class Call(NamedTuple):
     # The name of the token, or none for the cluster's first.
     sender: str = ""
     retry_after: str = ""
+    # The answer's Ringwatch-Position.
+    told: int = 0
 
 
 class Fault(NamedTuple):

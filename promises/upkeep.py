@@ -80,10 +80,13 @@ def a_late_retention_undoes_no_correction(machines: Machines, keeper: Keeper) ->
     (victim,) = pick(machines, "follower", random.Random(0))
     other, answers, frozen = (victim + 1) % 5, Counter[int](), False
 
+    def retain(node: int, retention: Json) -> int:
+        position = machines.ask(other, "/v1/committed").get("announced_through")
+        return machines.call(node, "/v1/retention", retention, position)[0]
+
     def shorten() -> None:
         while not frozen:
-            position = machines.ask(other, "/v1/committed").get("announced_through")
-            answers[machines.call(victim, "/v1/retention", {"records": "PT600S"}, position)[0]] += 1
+            answers[retain(victim, {"records": "PT600S"})] += 1
 
     with ThreadPoolExecutor(16) as pool:
         for _ in range(16):
@@ -95,7 +98,7 @@ def a_late_retention_undoes_no_correction(machines: Machines, keeper: Keeper) ->
         finally:
             frozen = True
     forever: Json = {"records": None, "edges": None}
-    machines.wait("the correction", 60, lambda: machines.ask(other, "/v1/retention", forever))
+    machines.wait("the correction", 60, lambda: retain(other, forever) == 200)
     machines.signal(signal.SIGCONT, victim)
     machines.wait_until_ready()
     _pass(machines, 10)

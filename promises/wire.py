@@ -42,20 +42,28 @@ class Wire:
         return wire
 
     async def call(
-        self, node: int, path: str, body: str = "", patience: float = REPLY_SECONDS, method: str = ""
+        self,
+        node: int,
+        path: str,
+        body: str = "",
+        patience: float = REPLY_SECONDS,
+        method: str = "",
+        after: int | None = None,
     ) -> Call:
         """A body makes it a POST, and a final newline NDJSON. The connection is dropped when patience runs out."""
-        began, status, reply, retry_after, connection = time.monotonic(), NOT_SENT, "", "", None
+        began, status, reply, connection = time.monotonic(), NOT_SENT, "", None
+        headers: dict[str, str] = {}
         try:
             connection = self._reuse(node) or await self.connect(node)
             began, status = time.monotonic(), NO_REPLY
-            connection[1].write(self.request(node, path, body, method))
+            connection[1].write(self.request(node, path, body, method, after))
             async with asyncio.timeout(patience):
-                status, reply, retry_after = await _read_reply(connection[0])
+                status, reply, headers = await _read_reply(connection[0])
         except (OSError, EOFError) as error:
             reply = repr(error)
         finally:
-            call = Call(node, path, body, began, time.monotonic(), status, reply, self._sender, retry_after)
+            retry_after, told = headers.get("retry-after", ""), int(headers.get("ringwatch-position", 0))
+            call = Call(node, path, body, began, time.monotonic(), status, reply, self._sender, retry_after, told)
             self._record(call)
             if connection and status > 0 and len(self._idle[node]) < IDLE_CONNECTIONS:
                 self._idle[node].append(connection)
@@ -67,10 +75,12 @@ class Wire:
         async with asyncio.timeout(CONNECT_SECONDS):
             return await asyncio.open_connection(*self._target.addresses[node], ssl=self._target.tls)
 
-    def request(self, node: int, path: str, body: str = "", method: str = "") -> bytes:
+    def request(self, node: int, path: str, body: str = "", method: str = "", after: int | None = None) -> bytes:
         host, port = self._target.addresses[node]
         head = f"{method or ('POST' if body else 'GET')} {path} HTTP/1.1\r\nHost: {host}:{port}\r\n"
         head += f"Authorization: Bearer {self._token}\r\n"
+        if after is not None:
+            head += f"Ringwatch-Position: {after}\r\n"
         if body:
             form = "x-ndjson" if body.endswith("\n") else "json"
             head += f"Content-Type: application/{form}\r\nContent-Length: {len(body.encode())}\r\n"
@@ -90,7 +100,7 @@ class Wire:
         return None
 
 
-async def _read_reply(reader: asyncio.StreamReader) -> tuple[int, str, str]:
+async def _read_reply(reader: asyncio.StreamReader) -> tuple[int, str, dict[str, str]]:
     first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
     headers = dict(line.split(": ", 1) for line in lines)
     if headers.get("transfer-encoding") == "chunked":
@@ -100,4 +110,4 @@ async def _read_reply(reader: asyncio.StreamReader) -> tuple[int, str, str]:
         await reader.readexactly(2)
     else:
         body = await reader.readexactly(int(headers.get("content-length", 0)))
-    return int(first.split()[1]), body.decode(), headers.get("retry-after", "")
+    return int(first.split()[1]), body.decode(), headers

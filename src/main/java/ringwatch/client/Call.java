@@ -6,6 +6,7 @@ import io.vertx.core.http.HttpMethod;
 import java.net.URLEncoder;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param path with its query, already encoded
  * @param repeatable whether it is harmless to send it again when it may already have taken effect
  * @param token null for the client's own
+ * @param position its {@link #POSITION_HEADER}, or null to leave that to the client
  */
 public record Call(
         HttpMethod method,
@@ -21,17 +23,20 @@ public record Call(
         @Nullable String contentType,
         byte[] body,
         boolean repeatable,
-        @Nullable String token) {
+        @Nullable String token,
+        @Nullable Long position) {
     public static final String JSON = "application/json";
     public static final String NDJSON = "application/x-ndjson";
     public static final String XML = "application/xml";
 
-    /** In an answer, the last position that its node knows. A change that has it undoes nothing above that position. */
+    /** In an answer, the position that it is as of. A change that has it undoes nothing above that position. */
     public static final String POSITION_HEADER = "Ringwatch-Position";
 
     private static final byte[] NO_BODY = {};
     private static final int SMALL_BYTES = 512;
     private static final String TRANSFERS = "/v1/transfers";
+    private static final Pattern OVERWRITING = Pattern.compile(
+            "/v1/(accounts|identifiers|flags|high-risk|rules|retention|(accounts|cases)/[^/]+/actions)(\\?.*)?");
 
     /** A node takes 16 KiB of headers, and the client adds some of its own. */
     private static final int MAX_HEADER_CHARS = 15_000;
@@ -41,12 +46,21 @@ public record Call(
     }
 
     public Call(HttpMethod method, String path, @Nullable String contentType, byte[] body, boolean repeatable) {
-        this(method, path, contentType, body, repeatable, null);
+        this(method, path, contentType, body, repeatable, null, null);
     }
 
     /** The same call with another token, for a gateway that sends for many banks over the same connections. */
     public Call as(String otherToken) {
-        return new Call(method, path, contentType, body, repeatable, otherToken);
+        return new Call(method, path, contentType, body, repeatable, otherToken, position);
+    }
+
+    /** The same change, worked out from what an answer showed. It gets 412 if it would undo anything that came after that answer. */
+    public Call after(Reply shown) {
+        return at(shown.position().orElseThrow(() -> new IllegalArgumentException("That answer has no position")));
+    }
+
+    Call at(long seenThrough) {
+        return new Call(method, path, contentType, body, repeatable, token, seenThrough);
     }
 
     /** Why no node would take it, if so. The words never quote a token. */
@@ -77,6 +91,11 @@ public record Call(
 
     boolean isChange() {
         return !method.equals(HttpMethod.GET) && !isTransfers();
+    }
+
+    /** Whether it can replace what someone else has set, and does not say what its sender has seen. */
+    boolean lacksPosition() {
+        return position == null && isChange() && OVERWRITING.matcher(path).matches();
     }
 
     boolean isSmallTransfer() {
@@ -112,7 +131,7 @@ public record Call(
 
     /** The same call, for a route that answers a second copy as it did the first. */
     public Call asRepeatable() {
-        return new Call(method, path, contentType, body, true, token);
+        return new Call(method, path, contentType, body, true, token, position);
     }
 
     /** Percent-encodes an id or a cursor, for a path or a query. */

@@ -13,12 +13,12 @@ import io.vertx.core.net.PemTrustOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
@@ -34,12 +34,6 @@ final class Lane extends VerticleBase {
     /** More would make a queue of checks at the node that takes them. */
     private static final int MOST_TOGETHER = 8;
 
-    /** A node offers a change within this time or never. So a slower refusal may be of a change that was held up, and given up. */
-    private static final long PROMPT_NANOS = Duration.ofSeconds(5).toNanos();
-
-    /** A client's position is old or unknown before its first change in a while, so this many 412s take none of the time for retries. */
-    private static final int FREE_OVERTAKINGS = 4;
-
     private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
     private static final int UNKNOWN = 504;
@@ -53,9 +47,6 @@ final class Lane extends VerticleBase {
     private final List<Link> links = new ArrayList<>();
     private final NodeWeights shares;
 
-    /** The latest that any lane has been told. It is not the highest, since a restore sets positions back. */
-    private final AtomicLong position;
-
     private final Queue<Exchange> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waitingCount = new AtomicInteger();
     /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
@@ -63,8 +54,7 @@ final class Lane extends VerticleBase {
 
     private int turn;
 
-    private Lane(ClientSettings settings, NodeWeights shares, AtomicLong position, boolean stays, HttpVersion version) {
-        this.position = position;
+    private Lane(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
         this.shares = shares;
         credit = new double[settings.nodes().size()];
         this.version = version;
@@ -74,15 +64,14 @@ final class Lane extends VerticleBase {
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(
-            ClientSettings settings, NodeWeights shares, AtomicLong position, boolean stays, HttpVersion version) {
+    static Lane started(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        var lane = new Lane(settings, shares, position, stays, version);
+        var lane = new Lane(settings, shares, stays, version);
         vertx.deployVerticle(lane).await();
         return lane;
     }
@@ -205,13 +194,11 @@ final class Lane extends VerticleBase {
         private final Call call;
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private final long startNanos;
-        private long bound = position.get();
         private long attemptNanos;
         private int node;
         private int refusals;
         private int retries;
         private int moves;
-        private int overtakings;
         private boolean maybeSaved;
 
         Exchange(Call call, long startNanos) {
@@ -242,17 +229,13 @@ final class Lane extends VerticleBase {
             if (call.isTransfers()) {
                 long now = System.nanoTime();
                 shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
-            } else if (headers.contains(Call.POSITION_HEADER)) {
-                long told = Long.parseLong(headers.get(Call.POSITION_HEADER));
-                position.set(told);
-                bound = status == OVERTAKEN ? told : bound;
             }
             boolean isUnserved = Link.isAway(status);
             maybeSaved |= status == UNKNOWN || Link.isAwayByProxy(status, headers);
             refusals += status == REFUSED ? 1 : 0;
             boolean again = status == REFUSED || (call.repeatable() && (isUnserved || status == UNKNOWN));
-            again |= status == OVERTAKEN && (call.isChunk() || System.nanoTime() - attemptNanos < PROMPT_NANOS);
-            if (again && (inTime() || (status == OVERTAKEN && ++overtakings <= FREE_OVERTAKINGS))) {
+            again |= status == OVERTAKEN && call.isChunk();
+            if (again && inTime()) {
                 var retryAfter = headers.get("retry-after");
                 boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
                 retryIn(stated ? spreadMillis(1000 * Long.parseLong(retryAfter), refusals) : pauseMillis(retries));
@@ -263,13 +246,13 @@ final class Lane extends VerticleBase {
                 endInDoubt(link, "A proxy answered " + status);
             } else {
                 var told = maybeSaved && status == 200 && call.isTransfers() ? AnswerLines.allInDoubt(body) : body;
-                reply.complete(new Reply(status, told, link.url(), refusals, retries));
+                reply.complete(new Reply(status, told, link.url(), refusals, retries, positionOf(headers)));
             }
         }
 
-        @Override
-        public long bound() {
-            return bound;
+        private OptionalLong positionOf(MultiMap headers) {
+            var text = call.isTransfers() ? null : headers.get(Call.POSITION_HEADER);
+            return text == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(text));
         }
 
         @Override

@@ -53,9 +53,6 @@ final class Link {
     interface Listener {
         void answered(Link link, int status, MultiMap headers, byte[] body);
 
-        /** What a change is sent with as its {@link Call#POSITION_HEADER}. */
-        long bound();
-
         /** No answer came. Unless {@code sent}, the node has certainly not seen the call. */
         void lost(Link link, boolean sent, String cause);
 
@@ -327,8 +324,8 @@ final class Link {
                     HttpHeaders.AUTHORIZATION, call.token() == null ? authorization : "Bearer " + call.token());
             request = stream;
             sentOn = line;
-            if (call.isChange()) {
-                stream.putHeader(Call.POSITION_HEADER, Long.toString(listener.bound()));
+            if (call.position() != null) {
+                stream.putHeader(Call.POSITION_HEADER, call.position().toString());
             }
             if (call.contentType() != null) {
                 stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());

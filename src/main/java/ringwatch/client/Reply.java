@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.util.List;
+import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -12,8 +13,13 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param refusals how many times the call was answered 429 on the way
  * @param retries how many times it was sent again, for that or any other cause
+ * @param position its {@link Call#POSITION_HEADER}, which the answer to a transfer does not have
  */
-public record Reply(int status, byte[] body, URI node, int refusals, int retries) {
+public record Reply(int status, byte[] body, URI node, int refusals, int retries, OptionalLong position) {
+    public Reply(int status, byte[] body, URI node, int refusals, int retries) {
+        this(status, body, node, refusals, retries, OptionalLong.empty());
+    }
+
     public String text() {
         return new String(body, UTF_8);
     }

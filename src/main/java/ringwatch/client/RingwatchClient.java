@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,8 @@ import ringwatch.base.config.ClusterFolder;
  * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}. But transfers that an attempt may have
  * saved end with 504. A change that an attempt may have saved never ends with 412, 429, 502, 503 or a proxy's 504, but with {@link CallFailed}.
  *
- * <p>A change carries the last position that the client knew when it was called, so a copy that is held up undoes nothing newer.
- * If a node says promptly that it was overtaken (412), it is sent again. To give a call up, cancel its future.
+ * <p>A change undoes nothing that is saved after it was called, or after the answer that it names with {@link Call#after}. It then
+ * ends with 412. To give a call up, cancel its future.
  */
 public final class RingwatchClient implements AutoCloseable {
     private static final long FIRST_LANE_NANOS = MILLISECONDS.toNanos(500);
@@ -35,6 +34,7 @@ public final class RingwatchClient implements AutoCloseable {
     private final ClientSettings settings;
     private final List<Lane> lanes;
     private final OpenCalls openCalls = new OpenCalls();
+    private final ChangePositions positions = new ChangePositions(this::call);
     private final AtomicInteger turn = new AtomicInteger();
 
     /** All nodes of the cluster, as its admin. */
@@ -54,8 +54,7 @@ public final class RingwatchClient implements AutoCloseable {
     private RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version) {
         this.settings = settings;
         var shares = new NodeWeights(settings.nodes().size(), System.nanoTime());
-        var position = new AtomicLong();
-        lanes = Stream.generate(() -> Lane.started(settings, shares, position, stays, version))
+        lanes = Stream.generate(() -> Lane.started(settings, shares, stays, version))
                 .limit(settings.threads())
                 .toList();
     }
@@ -70,7 +69,7 @@ public final class RingwatchClient implements AutoCloseable {
 
     /** Any call of the API. */
     public CompletableFuture<Reply> call(Call call) {
-        return call(call, System.nanoTime());
+        return call.lacksPosition() ? openCalls.start(() -> positions.send(call)) : call(call, System.nanoTime());
     }
 
     private CompletableFuture<Reply> call(Call call, long startNanos) {

@@ -53,7 +53,6 @@ import ringwatch.pipeline.ingest.Headroom;
 import ringwatch.pipeline.ingest.Ingest;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.QueueDelay;
-import ringwatch.pipeline.ingest.Turns;
 import ringwatch.pipeline.order.Sequencer;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.pipeline.retention.Kept;
@@ -76,6 +75,7 @@ import ringwatch.serve.metrics.ReadMetrics;
 import ringwatch.serve.metrics.Stages;
 import ringwatch.serve.metrics.Traffic;
 import ringwatch.serve.query.AccountLookup;
+import ringwatch.serve.query.ConflictQueries;
 import ringwatch.serve.query.ImportQueries;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.serve.query.Queries;
@@ -104,7 +104,6 @@ final class Parts {
     final Checkpointer checkpointer;
     final Upgrade upgrade;
     final ClusterClock clock;
-    final Turns turns;
     final Sequencer sequencer;
     final HandOver handOver;
     final PlacementController placementController;
@@ -189,7 +188,6 @@ final class Parts {
         outbox.setOwner(dispatcher);
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
-        turns = new Turns(front, outbox);
         clock = new ClusterClock(machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
                 front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(), pace.entriesUnderWay());
@@ -232,7 +230,7 @@ final class Parts {
                 front,
                 ledger,
                 outbox,
-                new Amendments(front, ledger, outbox, turns, comingFlags, keyring::adminTokenHash),
+                new Amendments(front, ledger, outbox, comingFlags, keyring::adminTokenHash),
                 new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
                 new Admission(
                         front,
@@ -251,8 +249,7 @@ final class Parts {
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
-        queries = new Queries(
-                keys, inquiries, lookup, accounts, new ImportQueries(new RowHistory(keys, kept), inquiries));
+        queries = new Queries(keys, inquiries, lookup, accounts, new RowHistory(keys, kept));
         backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, stages);
@@ -321,7 +318,9 @@ final class Parts {
         }
         checks.forEach(check -> check.serve(questions));
         accounts.serve(questions);
-        ImportQueries.serve(new RowHistory(stores.keys(), kept), questions);
+        var rowHistory = new RowHistory(stores.keys(), kept);
+        ImportQueries.serve(rowHistory, questions);
+        ConflictQueries.serve(rowHistory, questions);
         new RowSink(kept).serve(questions);
         new AlertSink(kept).serve(questions);
         readers.serve(questions);

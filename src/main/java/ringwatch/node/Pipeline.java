@@ -69,7 +69,6 @@ final class Pipeline {
                 case Alerted _ -> {} // Only the writer has work to do.
                 case Change.OutOfTurn(var batch) -> parts.outbox.onOutOfTurn(batch);
                 case Change.Lapsed(var batch) -> parts.outbox.onLapsed(batch);
-                case Change.Turn turn -> parts.turns.onLogged(turn);
                 case Change.Placed placed -> onPlaced(placed);
                 case Change.Trimmed(long throughIndex) -> machine.log().trim(throughIndex);
             }

@@ -146,79 +146,12 @@ class DoubtTest {
         }
     }
 
-    /** A new client knows no position. */
-    @Test
-    void aClientThatRetriesNothingStillLearnsThePositionForItsChange() {
-        try (var node = new FakeNode(call -> {
-                    call.request().response().putHeader(Call.POSITION_HEADER, "7");
-                    call.answer("7".equals(call.request().getHeader(Call.POSITION_HEADER)) ? 200 : 412, "{}");
-                });
-                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ZERO))) {
-            client.get("/healthz").join(); // A cold start would make the answer late.
-
-            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(200);
-        }
-    }
-
-    @Test
-    void aChangeThatIsAlwaysOvertakenEnds() {
-        try (var node = new FakeNode(call -> call.answer(412, "{}"));
-                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ZERO))) {
-            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(412);
-        }
-    }
-
     @Test
     void aRevocationThatMayHaveBeenSavedIsNotSentAgain() {
         var calls = new AtomicInteger();
         try (var node = new FakeNode(call -> call.problem(calls.getAndIncrement() == 0 ? 504 : 404));
                 var client = new RingwatchClient(FakeNode.settings(node))) {
             assertThat(client.call(Call.delete("/v1/tokens/1")).join().status()).isEqualTo(504);
-        }
-    }
-
-    @Test
-    void aChangeCarriesTheLastPositionKnownAndIsSentAgainIfItWasPromptlyOvertaken() {
-        var calls = new AtomicInteger();
-        try (var node = new FakeNode(call -> {
-                    call.request().response().putHeader(Call.POSITION_HEADER, "" + 10 * calls.incrementAndGet());
-                    call.answer(calls.get() == 2 ? 412 : 200, "{}");
-                });
-                var client = new RingwatchClient(FakeNode.settings(node))) {
-            client.get("/v1/rules").join();
-
-            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(200);
-            assertThat(node.seen)
-                    .extracting(call -> call.request().getHeader(Call.POSITION_HEADER))
-                    .containsExactly(null, "10", "20");
-        }
-    }
-
-    @Test
-    void thePositionGoesBackWithARestoredCluster() {
-        var position = new AtomicInteger(1000);
-        try (var node = new FakeNode(call -> {
-                    call.request().response().putHeader(Call.POSITION_HEADER, "" + position.getAndSet(5));
-                    call.answer(200, "{}");
-                });
-                var client = new RingwatchClient(FakeNode.settings(node))) {
-            client.get("/v1/rules").join();
-            client.get("/v1/rules").join();
-            client.post("/v1/rules", "{}").join();
-
-            assertThat(node.seen)
-                    .extracting(call -> call.request().getHeader(Call.POSITION_HEADER))
-                    .containsExactly(null, null, "5");
-        }
-    }
-
-    @Test
-    void aChangeThatWasHeldUpAndOvertakenIsNotSentAgain() {
-        try (var node = new FakeNode(
-                        call -> Vertx.currentContext().owner().setTimer(5100, _ -> call.answer(412, "{}")));
-                var client = new RingwatchClient(FakeNode.settings(node))) {
-            assertThat(client.post("/v1/rules", "{}").join().status()).isEqualTo(412);
-            assertThat(node.seen).hasSize(1);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP server on loopback whose answers a test scripts. It answers health probes itself. */
 public final class FakeNode implements AutoCloseable {
@@ -37,6 +38,10 @@ public final class FakeNode implements AutoCloseable {
     public volatile boolean frozen;
     public volatile boolean isReady = true;
     public volatile int probeStatus = 200;
+
+    /** Answers the question for the position that goes before a change, which is then a probe. If null, the script does. */
+    public volatile @Nullable Handler<Seen> position = call -> call.answer(200, "{}");
+
     private final URI url;
 
     public FakeNode(Handler<Seen> script) {
@@ -45,23 +50,26 @@ public final class FakeNode implements AutoCloseable {
         int port = vertx.createHttpServer(options)
                 .requestHandler(request -> request.body().onSuccess(body -> {
                     var call = new Seen(request, body);
-                    boolean probe = !request.path().startsWith("/v1");
-                    if (!probe) {
+                    var probe = probeAt(request.path());
+                    if (probe == null) {
                         seen.add(call);
                     }
                     met.add(request.connection());
                     if (!frozen && !dead.contains(request.connection())) {
-                        (probe
-                                        ? (Handler<Seen>) it -> it.answer(
-                                                isReady || !request.path().equals("/readyz") ? probeStatus : 503, "{}")
-                                        : script)
-                                .handle(call);
+                        (probe == null ? script : probe).handle(call);
                     }
                 }))
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
         url = URI.create("http://127.0.0.1:" + port);
+    }
+
+    private @Nullable Handler<Seen> probeAt(String path) {
+        if (path.startsWith("/v1")) {
+            return path.equals("/v1/committed") ? position : null;
+        }
+        return call -> call.answer(isReady || !path.equals("/readyz") ? probeStatus : 503, "{}");
     }
 
     /** Nothing on the connections that are open now is ever answered. New ones work. */

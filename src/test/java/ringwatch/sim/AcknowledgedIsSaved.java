@@ -92,12 +92,7 @@ final class AcknowledgedIsSaved implements Checker {
                                 events.get(i),
                                 conflicts.contains(i),
                                 Objects.requireNonNull(firstSentNanos.get(receipted.chunk()))));
-            case Receipt.Refused _,
-                    Receipt.NoRoom _,
-                    Receipt.Revoked _,
-                    Receipt.Outdated _,
-                    Receipt.Overtaken _,
-                    Receipt.Unknown _ -> {}
+            case Receipt.Refused _, Receipt.NoRoom _, Receipt.Revoked _, Receipt.Outdated _, Receipt.Unknown _ -> {}
         }
     }
 

@@ -12,10 +12,12 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.ChangeRequest;
 
 /** The banks and operators. They send again, to any node, whatever was refused or has an unknown fate. */
 final class Clients {
@@ -113,9 +115,22 @@ final class Clients {
                     var receipt = answer.orElseGet(Receipt.Unknown::new);
                     checkers.accept(new Seen.Receipted(host.id, events, chunk, receipt));
                     busy--;
-                    if (receipt instanceof Receipt.Refused || receipt instanceof Receipt.Unknown) {
+                    if (receipt instanceof Receipt.Refused
+                            || receipt instanceof Receipt.Outdated
+                            || receipt instanceof Receipt.Unknown) {
                         soon(() -> save(scheduler.pick(hosts), chunk, events));
                     }
+                });
+    }
+
+    /** Sends a change once, as the API does. {@code then} is not run if the connection breaks. */
+    void change(Host host, List<Event> events, SenderView view, Consumer<ChangeRequest.Result> then) {
+        begin(events, null);
+        host.call(
+                node -> ChangeRequest.save(node, events, host.amendment(events).author(), view, Runnable::run),
+                answer -> {
+                    busy--;
+                    answer.ifPresent(then);
                 });
     }
 

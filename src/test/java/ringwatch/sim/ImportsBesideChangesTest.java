@@ -13,6 +13,7 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
@@ -93,7 +94,7 @@ class ImportsBesideChangesTest {
         var sifted = sift(FILE, thing.one);
         save(thing.other);
 
-        assertThat(offer(FILE, 0, sifted)).isEqualTo(new Receipt.Overtaken());
+        assertThat(offer(FILE, 0, sifted)).isEqualTo(new Receipt.Outdated());
         assertThat(load(FILE, 0, thing.one)).containsExactly(0);
         assertThat(saved()).containsExactly(thing.other);
     }
@@ -159,8 +160,11 @@ class ImportsBesideChangesTest {
     }
 
     private Receipt offer(String file, int number, Imports.Sifted sifted) {
-        var author = node.amendment(List.of()).author().boundAt(sifted.position());
-        return await(service -> service.intake().load(new Chunk(file, number), new Amendment(sifted.rows(), author)));
+        var author = node.amendment(List.of()).author();
+        return await(service -> service.intake()
+                .load(
+                        new Chunk(file, number),
+                        new Amendment(sifted.rows(), author, Precondition.at(sifted.position()))));
     }
 
     private List<Integer> stale(Event... rows) {

@@ -4,9 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,13 +18,15 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
-import ringwatch.cluster.ledger.Premise;
+import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.ChangeRequest.Fate;
 
 /** A change whose sender was told no success never lands above one that is sent afterwards. */
 class LateChangesTest {
@@ -126,139 +128,51 @@ class LateChangesTest {
         await(send(other, NEWER));
         faults.healAll();
 
-        assertThat(await(older)).isInstanceOf(Receipt.Refused.class);
+        assertThat(await(older)).isEqualTo(new Receipt.Outdated());
         assertThat(saved()).containsExactly(NEWER);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 10, 100})
-    void whenTheNetworkHeldItUpAndItHasABound(int seconds) {
-        long bound = ((Receipt.Stored) await(send(other, NEWER))).firstPosition();
+    void whenTheNetworkHeldItUp(int seconds) {
+        long seen = ((Receipt.Stored) await(send(other, NEWER))).firstPosition();
         await(send(other, NEWER));
         cluster.runFor(ofSeconds(seconds));
 
-        assertThat(await(sendAfter(bound, OLDER))).isEqualTo(new Receipt.Overtaken());
+        assertThat(change(SenderView.at(seen), OLDER)).isInstanceOf(Fate.InConflict.class);
+        assertThat(change(SenderView.NONE, OLDER)).isInstanceOf(Fate.InConflict.class);
         assertThat(saved()).doesNotContain(OLDER);
-        assertThat(await(sendAfter(bound + 1, OLDER))).isInstanceOf(Receipt.Stored.class);
+        assertThat(change(SenderView.at(seen + 1), OLDER)).isInstanceOf(Fate.Saved.class);
     }
 
     @Test
-    void aBoundFromBeforeARestoreIsRefusedIfItLiesBeyondTheLog() {
-        long last = ((Receipt.Stored) await(send(other, NEWER))).firstPosition();
-
-        assertThat(await(sendAfter(last + 1, OLDER))).isEqualTo(new Receipt.Overtaken());
-    }
-
-    @Test
-    void aBoundIsNotHeldAgainstOtherThingsOrTheSameWish() {
+    void aViewOfAnyAgeIsNotHeldAgainstOtherThingsOrTheSameValue() {
         await(send(other, new Event.HighRisk("KP", false)));
         await(send(other, OLDER));
+        cluster.runFor(ofSeconds(100));
 
-        assertThat(await(sendAfter(0, OLDER))).isInstanceOf(Receipt.Stored.class);
+        assertThat(change(SenderView.at(0), OLDER)).isInstanceOf(Fate.Saved.class);
     }
 
     @Test
-    void aChangeThatFollowsItsOppositeIsSavedByANodeThatHadNotSeenThat() {
-        cutOff(node);
-        await(send(other, OLDER));
-        var newer = sendUnbound(NEWER, () -> true);
-        faults.healAll();
-
-        assertThat(await(newer)).isInstanceOf(Receipt.Stored.class);
-    }
-
-    @Test
-    void whenItsSenderGivesUpJustAfterASignOfLife() {
-        cutOff(node);
-        await(send(other, NEWER));
-        int[] asked = {0};
-        var older = sendUnbound(OLDER, () -> {
-            if (asked[0]++ == 0) {
-                cutOff(node);
-            }
-            return asked[0] == 1;
-        });
-        faults.healAll();
-        cluster.runUntil("it is asked for a sign of life", () -> asked[0] > 0);
-        await(send(other, NEWER));
-        faults.healAll();
-        await(older);
-
-        assertThat(saved()).endsWith(NEWER);
-    }
-
-    /** An action reads its subject first, and a large request is saved in parts. */
-    @Test
-    void whenItsSenderGivesUpBeforeItIsHandedOver() {
-        long whenLastThere = ((Receipt.Stored) await(send(other, NEWER))).firstPosition();
-        await(send(node, NEWER));
-
-        var older = sendGuarded(
-                node, OLDER, new Author.Watch(whenLastThere, () -> CompletableFuture.completedFuture(false)));
-
-        assertThat(await(older)).isInstanceOf(Receipt.Refused.class);
-        assertThat(saved()).doesNotContain(OLDER);
-    }
-
-    /** HTTP/1 can be asked only a few times, and a delayed acknowledgement makes each take 40 ms. */
-    @Test
-    void manyWhoChangeOneThingAtOnceAreAllSavedWithFewSignsOfLife() {
-        keepChanging(0);
-        var asked = new int[30];
-        var answers = IntStream.range(0, asked.length)
-                .mapToObj(i -> sendGuarded(
-                        cluster.hosts.get(i % cluster.hosts.size()), accountOf("C" + i), new Author.Watch(0, () -> {
-                            asked[i]++;
-                            var isThere = new CompletableFuture<Boolean>();
-                            cluster.scheduler.after(Nanos.millis(40), () -> isThere.complete(true));
-                            return isThere;
-                        })))
-                .toList();
-
-        assertThat(answers.stream().map(this::await)).hasOnlyElementsOfType(Receipt.Stored.class);
-        assertThat(IntStream.of(asked)).allMatch(times -> times <= 3);
-    }
-
-    @Test
-    void thePlacesOfADeadNodeKeepNobodyFromChangingTheSameThing() {
-        assertThat(await(send(other, accountOf("first")))).isInstanceOf(Receipt.Stored.class);
+    void ofManyWhoGiveANewThingDifferentValuesAtOnceOneIsSaved() {
+        var fates = new ArrayList<Fate>();
         for (int i = 0; i < 30; i++) {
-            var change = guarded(node, accountOf("C" + i), new Author.Watch(0, CompletableFuture::new));
-            node.call(service -> service.intake().save(change), _ -> {});
+            var row = new Event.Account(Name.of("A"), Name.of("C" + i), null, null);
+            cluster.clients.change(
+                    cluster.hosts.get(i % 5), List.of(row), SenderView.NONE, result -> fates.addAll(result.fates()));
         }
-        cluster.runFor(ofMillis(100));
-        faults.kill(node);
+        cluster.runUntil("all are answered", () -> fates.size() == 30);
 
-        assertThat(await(send(other, accountOf("last")))).isInstanceOf(Receipt.Stored.class);
+        assertThat(saved()).hasSize(1);
+        assertThat(fates).filteredOn(Fate.InConflict.class::isInstance).hasSize(29);
     }
 
-    private void keepChanging(int round) {
-        var _ = send(other, accountOf("R" + round)).thenRun(() -> keepChanging(round + 1));
-    }
-
-    private static Event accountOf(String customer) {
-        return new Event.Account(Name.of("A"), Name.of(customer), null, null);
-    }
-
-    private CompletableFuture<Receipt> sendUnbound(Event event, BooleanSupplier isThere) {
-        return sendGuarded(
-                node,
-                event,
-                new Author.Watch(Long.MAX_VALUE, () -> CompletableFuture.completedFuture(isThere.getAsBoolean())));
-    }
-
-    private CompletableFuture<Receipt> sendAfter(long position, Event event) {
-        return sendGuarded(node, event, new Author.Bound(position));
-    }
-
-    private static CompletableFuture<Receipt> sendGuarded(Host host, Event event, Author.Guard guard) {
-        var change = guarded(host, event, guard);
-        return call(host, intake -> intake.save(change));
-    }
-
-    private static Amendment guarded(Host host, Event event, Author.Guard guard) {
-        var author = new Author(host.config.adminTokenHash(), host.machine().monotonicNanos(), () -> true, guard);
-        return new Amendment(List.of(event), author);
+    private Fate change(SenderView view, Event event) {
+        var fates = new ArrayList<Fate>();
+        cluster.clients.change(node, List.of(event), view, result -> fates.addAll(result.fates()));
+        cluster.runUntil("it is answered", () -> !fates.isEmpty());
+        return fates.getFirst();
     }
 
     @Test
@@ -295,8 +209,7 @@ class LateChangesTest {
 
     private CompletableFuture<Receipt> replaceKeepAll(Host host, long micros) {
         var change = host.amendment(List.of(new Event.RetentionChanged(new Retention(micros, micros))));
-        var premise = new Premise.RetentionIs(Retention.KEEP_ALL);
-        return call(host, intake -> intake.save(new Amendment(change.events(), change.author(), premise)));
+        return call(host, intake -> intake.save(new Amendment(change.events(), change.author(), Precondition.at(0))));
     }
 
     private void assertNewerStandsAfter(CompletableFuture<Receipt> older) {

@@ -115,7 +115,7 @@ final class Witness {
                         announcedAsVoid.add(position);
                     }
                 }
-                case Change.OutOfTurn _, Change.Lapsed _, Change.Turn _ -> {}
+                case Change.OutOfTurn _, Change.Lapsed _ -> {}
                 case Rows decided -> rows.addAll(decided.unpack());
                 case Alerted alerted -> {
                     var alert = alerted.alert();

@@ -45,22 +45,10 @@ public sealed interface Event {
     /** The ledger itself saves this, whenever more has outlived the retention. */
     record Forgot(Cutoff cutoff) implements Event {}
 
-    /**
-     * The next {@code events} events of its batch are saved only if none of these cases was acted on, and none of these
-     * accounts flagged, after the position {@code readAt}. Otherwise copies of this, which change nothing, take their places.
-     */
-    record Condition(long readAt, List<Name> unchanged, int events) implements Event {
-        /** Among the names, it stands for every case. No account or case has a space in its name. */
-        public static final Name ANY_CASE = Name.of("any case");
+    /** Only in logs of format 3, where it guards the next events of its batch. It changes nothing. */
+    record Condition(long readAt, List<Name> unchanged, int events) implements Event {}
 
-        /** Likewise, but only a confirmation of fraud changes it. */
-        public static final Name ANY_CONFIRMATION = Name.of("any confirmation");
-
-        /** Among the names, it asks that no transfer which the events act on is forgotten by then. */
-        public static final Name KEPT_TRANSFER = Name.of("kept transfer");
-    }
-
-    /** Never saved. Only the ledger's state holds it, for what a recent batch set. The state's format has no other room for that. */
+    /** Only in checkpoints of format 3, for the write set of a recent batch. It was never saved. */
     record Traced(int lane, long source, long through, long[] traces) implements Event {}
 
     /** A file's rows are to undo no change above this position. Of a file's several, the lowest counts. */
@@ -81,5 +69,14 @@ public sealed interface Event {
                 || this instanceof Identifier
                 || this instanceof Flagged
                 || this instanceof HighRisk;
+    }
+
+    default boolean isRemoval() {
+        return switch (this) {
+            case Identifier link -> link.remove;
+            case Flagged flagged -> flagged.remove;
+            case HighRisk change -> change.remove;
+            default -> false;
+        };
     }
 }

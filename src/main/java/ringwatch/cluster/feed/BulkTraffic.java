@@ -25,7 +25,7 @@ final class BulkTraffic {
 
     void onEntry(Envelope.Opened entry) {
         for (var proposal : entry.proposals()) {
-            if (proposal instanceof Proposal.Provided(var batch, var _) && batch.chunk() != null) {
+            if (proposal instanceof Proposal.Amended amended && amended.batch().chunk() != null) {
                 bytes += entry.bytes();
                 return;
             }

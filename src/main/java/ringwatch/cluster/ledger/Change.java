@@ -10,7 +10,6 @@ public sealed interface Change
         permits Change.Accepted,
                 Change.OutOfTurn,
                 Change.Lapsed,
-                Change.Turn,
                 Change.Announced,
                 Rows,
                 Alerted,
@@ -33,11 +32,8 @@ public sealed interface Change
     /** A batch came before one that its sender had sent earlier, which is therefore lost. Neither is saved. */
     record OutOfTurn(BatchId id) implements Change {}
 
-    /** A batch came in its turn, but its {@link Proviso} no longer held. It is not saved, now or ever. */
+    /** A batch came in its turn, but its permit or its precondition no longer held. It is not saved, now or ever. */
     record Lapsed(BatchId id) implements Change {}
-
-    /** A sender wants a turn at changing some things, or, with no wishes, has had the turn with this ticket. */
-    record Turn(BatchId id, long ticket, Wishes wishes) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones. */
     record Announced(long through, long[] voids, List<Saved> events) implements Change {}

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +21,11 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Policy;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.OwedChecks.Moment;
+import ringwatch.cluster.legacy.Proviso;
 
 /** A pure function of the log's entries. Owned by the front loop; the placement and the tokens may be read anywhere. */
 public final class Ledger {
@@ -36,8 +40,7 @@ public final class Ledger {
     private OwedChecks owed;
     private Repeats repeats;
     private FormatHistory formats;
-    private Conditions conditions;
-    private RecentChanges recent;
+    private Preconditions preconditions;
     private Policy policy;
     private Aging aging;
     private Cutoff announcedCutoff;
@@ -64,8 +67,7 @@ public final class Ledger {
         repeats = new Repeats(state.seen());
         formats = new FormatHistory(state);
         format = formats.inForce();
-        conditions = new Conditions(state.kept());
-        recent = new RecentChanges(state.kept());
+        preconditions = new Preconditions(state);
         appliedThrough = lastPosition;
         policy = state.policy();
         aging = new Aging(state.aging());
@@ -81,7 +83,7 @@ public final class Ledger {
                 lastPosition,
                 stamps.lastMicros(),
                 announcedThrough,
-                kept(),
+                unannounced.all(),
                 owed.state(),
                 repeats.state(),
                 policy,
@@ -90,16 +92,8 @@ public final class Ledger {
                 placementIndex,
                 aging.state(),
                 announcedCutoff,
-                formats.state());
-    }
-
-    private SavedEvents kept() {
-        var stretches = new ArrayList<SavedEvents.Stretch>();
-        Stream.concat(recent.state(), conditions.through(announcedThrough))
-                .forEach(
-                        saved -> stretches.addAll(SavedEvents.of(List.of(saved)).stretches()));
-        stretches.addAll(unannounced.all().stretches());
-        return new SavedEvents(stretches);
+                formats.state(),
+                preconditions.state());
     }
 
     public List<Change> apply(Envelope.Opened entry) {
@@ -121,11 +115,17 @@ public final class Ledger {
             var moment = new Moment(wallMicros, announcedThrough, changes);
             switch (proposal) {
                 case Proposal.Transfers(var packed) -> save(packed, changes);
-                case Proposal.Batch batch -> save(batch, changes);
-                case Proposal.Provided(var batch, var proviso) when holds(proviso, batch) -> save(batch, changes);
-                case Proposal.Provided(var batch, var _) -> pass(batch.id(), new Change.Lapsed(batch.id()), changes);
-                case Proposal.Turn(var id, long ticket, var wishes) ->
-                    pass(id, new Change.Turn(id, ticket, wishes), changes);
+                case Proposal.Amended(var batch, var permit, var precondition)
+                when holds(permit) && holds(precondition, batch.events(), batch.chunk()) -> {
+                    preconditions.endConditions();
+                    save(batch, UnaryOperator.identity(), events -> WriteSet.of(events, precondition), changes);
+                }
+                case Proposal.Amended amended -> lapse(amended.batch().id(), changes);
+                case Proposal.Batch batch -> save(batch, this::asOnceSaved, WriteSet::of, changes);
+                case Proposal.Provided(var batch, var proviso)
+                when holds(proviso, batch) -> save(batch, this::asOnceSaved, WriteSet::of, changes);
+                case Proposal.Provided provided -> lapse(provided.batch().id(), changes);
+                case Proposal.Turn turn -> lapse(turn.id(), changes);
                 case Proposal.Notice notice -> announce(notice, wallMicros, changes);
                 case Proposal.Judged judged -> owed.onJudged(new Outcomes(judged), moment);
                 case Proposal.Overdue(long through) -> owed.onOverdue(through, moment);
@@ -171,8 +171,8 @@ public final class Ledger {
         return formats.savedBefore(laterFormat, lastPosition);
     }
 
-    public RecentChanges recent() {
-        return recent;
+    public SettingHistory settings() {
+        return preconditions.settings();
     }
 
     public long announcedThrough() {
@@ -236,39 +236,38 @@ public final class Ledger {
     }
 
     /** One that ends this long after the last entry was made, and so no later than this long from now. */
-    public Proviso proviso(long lifeMicros, @Nullable String tokenHash, @Nullable Premise premise) {
-        return new Proviso(term, aging.leaderMicros() + lifeMicros, lastPosition, tokenHash, premise);
+    public Permit permit(long lifeMicros, @Nullable String tokenHash) {
+        return new Permit(term, aging.leaderMicros() + lifeMicros, tokenHash);
     }
 
-    public boolean holds(@Nullable Premise premise) {
-        return switch (premise) {
-            case null -> true;
-            case Premise.RetentionIs(var retention) -> retention.equals(aging.retention());
-            case Premise.Untouched(var subject, long readAt) -> recent.isUntouched(subject, readAt);
-        };
+    public boolean holds(Precondition precondition, Events events, @Nullable Chunk chunk) {
+        return preconditions.holds(precondition, events, chunk, policy.cutoff());
     }
 
-    private boolean holds(Proviso proviso, Proposal.Batch batch) {
-        return proviso.term() == term
-                && aging.leaderMicros() <= proviso.untilMicros()
-                && (proviso.tokenHash() == null || grants.containsKey(proviso.tokenHash()))
-                && holds(proviso.premise())
-                && recent.against(batch.events(), batch.chunk(), proviso.since(), Set.of())
-                        == RecentChanges.Finding.CLEAR;
+    private boolean holds(Permit permit) {
+        return permit.term() == term
+                && aging.leaderMicros() <= permit.untilMicros()
+                && (permit.tokenHash() == null || grant(permit.tokenHash()).isPresent());
     }
 
-    /** For what has its place in a sender's order, and saves nothing. */
-    private void pass(BatchId id, Change change, List<Change> changes) {
+    private boolean holds(Proviso old, Proposal.Batch batch) {
+        return holds(new Permit(old.term(), old.untilMicros(), old.tokenHash()))
+                && holds(Precondition.at(old.since()), batch.events(), batch.chunk())
+                && old.premiseHolds(aging.retention(), premise -> holds(premise, new Events.Plain(List.of()), null));
+    }
+
+    /** It keeps its place in its sender's order, and saves nothing. */
+    private void lapse(BatchId id, List<Change> changes) {
         if (isInTurn(id.sender(), id.sequence(), changes)) {
-            changes.add(change);
+            changes.add(new Change.Lapsed(id));
         }
     }
 
     private void age(Envelope.Opened entry, List<Change> changes) {
         aging.onEntry(
                 entry, entry.term() > term, () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
-        recent.forgetThrough(
-                () -> aging.progressAtAge(RecentChanges.KEPT_MICROS).position());
+        preconditions.forgetThrough(
+                () -> aging.progressAtAge(RecentWrites.KEPT_MICROS).position());
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1).ifPresent(cutoff -> {
             var saved = new Saved(++lastPosition, new Event.Forgot(cutoff));
             policy = policy.after(saved);
@@ -325,29 +324,31 @@ public final class Ledger {
         return repeats.take(sender, sequence);
     }
 
-    private void save(Proposal.Batch batch, List<Change> changes) {
+    private void save(
+            Proposal.Batch batch,
+            UnaryOperator<Events> asSaved,
+            Function<Events, WriteSet> writes,
+            List<Change> changes) {
         if (!isInTurn(batch.id().sender(), batch.id().sequence(), changes)) {
             return;
         }
         boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
-        var stamped = isNew ? stamp(batch.events()) : new Events.Plain(List.of());
-        var events = SavedEvents.of(lastPosition + 1, stamped);
-        repeats.trails().note(stamped, batch.chunk(), lastPosition);
+        var taken = isNew ? asSaved.apply(batch.events()) : new Events.Plain(List.of());
+        var events = SavedEvents.of(lastPosition + 1, taken);
+        repeats.trails().note(taken, batch.chunk(), lastPosition);
         lastPosition += events.size();
-        recent.note(stamped, batch.chunk(), lastPosition);
+        preconditions.note(writes.apply(taken), batch.chunk(), events, lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));
         unannounced.add(events);
         changes.add(new Change.Accepted(batch.id(), events));
     }
 
-    private Events stamp(Events events) {
-        if (!(events instanceof Events.Plain(var plain))) {
-            return events;
-        }
-        var stamped = new ArrayList<Event>(plain.size());
-        plain.forEach(event -> stamped.add(stamp(event)));
-        conditions.rule(lastPosition + 1, stamped, policy.cutoff());
-        return new Events.Plain(stamped);
+    /** The events of a batch from before format 4. */
+    private Events asOnceSaved(Events events) {
+        return events instanceof Events.Plain(var plain)
+                ? preconditions.underConditions(
+                        plain.stream().map(this::stamp).toList(), lastPosition + 1, policy.cutoff())
+                : events;
     }
 
     /** Only 0.1.0 sent live transfers among other events. */

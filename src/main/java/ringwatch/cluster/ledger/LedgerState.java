@@ -3,6 +3,7 @@ package ringwatch.cluster.ledger;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
@@ -20,8 +21,9 @@ import ringwatch.cluster.log.RestoredLog;
 /**
  * The whole ledger after the entry at an index: what a checkpoint stores, and what an empty node starts from.
  *
- * @param kept the {@link RecentChanges}, the announced events that {@link Conditions} still needs, and then all that are not announced
+ * @param kept the events that are not announced. Before format 4, others precede them: see {@link Preconditions}
  * @param savedBeforeFormats see {@link FormatHistory}
+ * @param preconditions null before format 4, and before the first entry
  */
 public record LedgerState(
         long index,
@@ -38,7 +40,8 @@ public record LedgerState(
         long placementIndex,
         Aging.State aging,
         Cutoff announcedCutoff,
-        @Since(4) long[] savedBeforeFormats) {
+        @Since(4) long[] savedBeforeFormats,
+        @Since(4) Preconditions.@Nullable State preconditions) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
@@ -91,7 +94,8 @@ public record LedgerState(
                 0,
                 Aging.State.FIRST,
                 Cutoff.NONE,
-                FormatHistory.beginningIn(config.firstFormat()));
+                FormatHistory.beginningIn(config.firstFormat()),
+                null);
     }
 
     public List<Saved> unannounced() {
@@ -108,13 +112,9 @@ public record LedgerState(
                         decisions.owed.getFirst().subject.policy().cutoff());
     }
 
-    /** A backup needs none, and earlier releases could not read them. */
-    public LedgerState withoutTraces() {
-        return with(
-                kept.stream()
-                        .filter(saved -> !(saved.event() instanceof Event.Traced))
-                        .toList(),
-                decisions);
+    /** A backup needs none, since no batch that was read before it reaches the restored log. */
+    public LedgerState withoutRecentWrites() {
+        return with(kept, decisions, preconditions == null ? null : preconditions.withoutRecentWrites());
     }
 
     /** With a change made to each event that it holds. A live transfer must stay one. */
@@ -128,10 +128,12 @@ public record LedgerState(
                 kept.stream()
                         .map(saved -> new Saved(saved.position(), change.apply(saved.event())))
                         .toList(),
-                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed.toList()));
+                new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed.toList()),
+                preconditions);
     }
 
-    private LedgerState with(List<Saved> newKept, Decisions newDecisions) {
+    private LedgerState with(
+            List<Saved> newKept, Decisions newDecisions, Preconditions.@Nullable State newPreconditions) {
         return new LedgerState(
                 index,
                 term,
@@ -147,7 +149,8 @@ public record LedgerState(
                 placementIndex,
                 aging,
                 announcedCutoff,
-                savedBeforeFormats);
+                savedBeforeFormats,
+                newPreconditions);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */
@@ -170,6 +173,7 @@ public record LedgerState(
                 0,
                 aging,
                 announcedCutoff,
-                savedBeforeFormats);
+                savedBeforeFormats,
+                preconditions);
     }
 }

@@ -4,9 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Codec;
+import ringwatch.cluster.legacy.Proviso;
+import ringwatch.cluster.legacy.Wishes;
 
 /** What a node can ask the log to record. Recording one twice changes nothing. Add new kinds at the end. */
 public sealed interface Proposal {
@@ -66,13 +69,17 @@ public sealed interface Proposal {
         }
     }
 
-    /** A batch that counts only while its proviso holds. Older releases wrote the batch alone. */
+    /** Written only in format 3, in place of {@link Amended}. Earlier ones have the batch alone. */
     record Provided(Batch batch, Proviso proviso) implements Proposal {}
 
-    /** Saves nothing, and only tells every node. It takes a batch's place in its sender's order. */
+    /** Written only in format 3. It takes a batch's place in its sender's order, and saves nothing. */
     record Turn(BatchId id, long ticket, Wishes wishes) implements Proposal {}
 
     /** An operator lets stamps that stand ahead go on from the agreed time. It counts only while this is the last stamp. */
     @Since(4)
     record ResetStamps(long lastStampMicros) implements Proposal {}
+
+    /** A batch that counts only while its permit and its precondition hold. */
+    @Since(4)
+    record Amended(Batch batch, Permit permit, Precondition precondition) implements Proposal {}
 }

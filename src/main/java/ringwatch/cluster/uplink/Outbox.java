@@ -10,15 +10,15 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Permit;
 import ringwatch.cluster.ledger.Proposal;
-import ringwatch.cluster.ledger.Proviso;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.ledger.Stamps;
-import ringwatch.cluster.ledger.Wishes;
 
 /**
  * Gets this node's batches into the log exactly once and in order.
@@ -128,26 +128,22 @@ public final class Outbox {
 
     /** For any events but live transfers. {@code then} gets them as they were saved. */
     public void send(
-            @Nullable Chunk chunk, List<Event> events, Proviso proviso, Consumer<List<Saved>> then, Runnable onLapsed) {
+            @Nullable Chunk chunk,
+            List<Event> events,
+            Permit permit,
+            Precondition precondition,
+            Consumer<List<Saved>> then,
+            Runnable onLapsed) {
         var id = new BatchId(sender, ++sequence);
-        var batch = new Proposal.Provided(new Proposal.Batch(id, chunk, events), proviso);
+        var batch = new Proposal.Amended(new Proposal.Batch(id, chunk, events), permit, precondition);
         send(id, batch, null, fate -> then.accept(fate.events), onLapsed);
-    }
-
-    /** It comes back as a {@link Change.Turn}, which must be passed to {@link #onLapsed}. */
-    public void sendTurn(long ticket, Wishes wishes) {
-        var id = new BatchId(sender, ++sequence);
-        send(id, new Proposal.Turn(id, ticket, wishes), null, _ -> {}, () -> {});
-    }
-
-    public boolean isOwn(long batchSender) {
-        return batchSender == sender;
     }
 
     private void send(
             BatchId id, Proposal batch, @Nullable Long deadlineNanos, Consumer<Fate> then, Runnable onLapsed) {
         var bytes = Proposal.CODEC.encode(batch);
-        boolean isChunk = batch instanceof Proposal.Provided(var events, var _) && events.chunk() != null;
+        boolean isChunk =
+                batch instanceof Proposal.Amended amended && amended.batch().chunk() != null;
         var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), deadlineNanos, then, onLapsed);
         if (unsaved.isEmpty()) {
             resend.restart(sent.sentNanos, uplink.route());

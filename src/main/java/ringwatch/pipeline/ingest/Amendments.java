@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
-import ringwatch.cluster.ledger.RecentChanges.Finding;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.cluster.uplink.Waking;
 import ringwatch.pipeline.check.mule.ComingFlags;
@@ -27,8 +27,7 @@ import ringwatch.pipeline.check.mule.ComingFlags;
  * Its fate is called unknown only when that life is over. So whatever anyone sends after that answer lies above it in the log,
  * or it has lapsed.
  *
- * <p>A sender who does not wait for that answer is covered by position. No offer is saved above a change that contradicts it and
- * lies above her {@link Author.Guard}. Owned by the front loop.
+ * <p>A sender who does not wait for that answer is covered by her {@link Precondition}. Owned by the front loop.
  */
 public final class Amendments {
     /** No offer is made later than this, not counting the wait for {@link ComingFlags}. */
@@ -47,19 +46,16 @@ public final class Amendments {
     private final Loop loop;
     private final Ledger ledger;
     private final Outbox outbox;
-    private final Turns turns;
     private final ComingFlags flags;
     private final Supplier<String> folderTokenHash;
     private final Set<Pending> open = new LinkedHashSet<>();
     private final Waking waking;
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
-    public Amendments(
-            Loop loop, Ledger ledger, Outbox outbox, Turns turns, ComingFlags flags, Supplier<String> folderTokenHash) {
+    public Amendments(Loop loop, Ledger ledger, Outbox outbox, ComingFlags flags, Supplier<String> folderTokenHash) {
         this.loop = loop;
         this.ledger = ledger;
         this.outbox = outbox;
-        this.turns = turns;
         this.flags = flags;
         this.folderTokenHash = folderTokenHash;
         waking = new Waking(loop.nowNanos());
@@ -90,7 +86,6 @@ public final class Amendments {
     }
 
     void tick() {
-        turns.tick();
         long now = nowNanos();
         open.stream()
                 .filter(pending -> now - pending.dueNanos >= 0)
@@ -107,6 +102,7 @@ public final class Amendments {
 
     private final class Pending {
         private final Amendment amendment;
+        private final Precondition precondition;
         private final @Nullable Chunk chunk;
         private final Consumer<List<Saved>> onSaved;
         private final Consumer<Receipt> onFailed;
@@ -116,21 +112,13 @@ public final class Amendments {
         /** An offer is on its way, and may yet be saved. */
         private boolean isOffered;
 
-        /** No change through this position is held against it. */
-        private long clearThrough;
-
-        /** Null unless it has its turn, or waits for it. */
-        private @Nullable Runnable endTurn;
-
         Pending(Amendment amendment, @Nullable Chunk chunk, Consumer<List<Saved>> onSaved, Consumer<Receipt> onFailed) {
             this.amendment = amendment;
             this.chunk = chunk;
             this.onSaved = onSaved;
             this.onFailed = onFailed;
-            clearThrough = switch (amendment.author().guard()) {
-                case Author.Bound(long position) -> position;
-                case Author.Watch watch -> Math.min(watch.position(), ledger.lastPosition());
-            };
+            var given = amendment.precondition();
+            precondition = new Precondition(Math.min(given.readAt(), ledger.lastPosition()), given.reads());
         }
 
         void prepare() {
@@ -154,21 +142,7 @@ public final class Amendments {
             long now = nowNanos();
             var tokenHash = amendment.author().tokenHash();
             var loggedToken = tokenHash.equals(folderTokenHash.get()) ? null : tokenHash;
-            var obstacle = obstacle(loggedToken, now);
-            if (obstacle.isPresent()) {
-                fail(obstacle.get());
-                return;
-            }
-            boolean isClear = isClear();
-            if (!isClear && amendment.author().guard() instanceof Author.Bound) {
-                fail(new Receipt.Overtaken());
-            } else if (chunk == null && endTurn == null && (!isClear || turns.isContested(amendment.events()))) {
-                endTurn = turns.await(amendment.events(), this::offer);
-            } else if (!isClear && amendment.author().guard() instanceof Author.Watch watch) {
-                askForSignOfLife(watch);
-            } else {
-                send(loggedToken, now);
-            }
+            obstacle(loggedToken, now).ifPresentOrElse(this::fail, () -> send(loggedToken, now));
         }
 
         private Optional<Receipt> obstacle(@Nullable String loggedToken, long now) {
@@ -180,56 +154,18 @@ public final class Amendments {
                 return Optional.of(new Receipt.Refused("This node was paused, so the request may be out of date"));
             } else if (!amendment.author().isWaiting().getAsBoolean()) {
                 return Optional.of(new Receipt.Refused("Its sender has hung up"));
-            } else if (!ledger.holds(amendment.premise())) {
+            } else if (!ledger.holds(precondition, new Events.Plain(amendment.events()), chunk)) {
                 return Optional.of(new Receipt.Outdated());
             }
             return Optional.empty();
         }
 
-        /** After a barrier, which a chunk does not have, a position beyond the log is from before a restore, and guards nothing. */
-        private boolean isClear() {
-            var events = new Events.Plain(amendment.events());
-            return (chunk != null || clearThrough <= ledger.lastPosition())
-                    && ledger.recent()
-                                    .against(
-                                            events,
-                                            chunk,
-                                            clearThrough,
-                                            amendment.author().ownParts())
-                            == Finding.CLEAR;
-        }
-
-        /** It vouches only for what was saved before she was asked: she may give up the moment after. */
-        private void askForSignOfLife(Author.Watch watch) {
-            long saved = ledger.lastPosition();
-            var _ = watch.moveTo(saved)
-                    .thenAcceptAsync(
-                            isThere -> {
-                                if (isThere) {
-                                    clearThrough = saved;
-                                    offer();
-                                } else {
-                                    fail(new Receipt.Refused("Another request changed the same thing meanwhile"));
-                                }
-                            },
-                            loop);
-        }
-
         private void send(@Nullable String loggedToken, long now) {
             long lifeNanos = chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS;
             isOffered = true;
-            clearThrough = ledger.lastPosition();
             dueNanos = now + lifeNanos + MARGIN_NANOS;
-            var proviso = ledger.proviso(NANOSECONDS.toMicros(lifeNanos), loggedToken, amendment.premise());
-            outbox.send(chunk, amendment.events(), proviso, this::succeed, this::offer);
-            leaveLine();
-        }
-
-        private void leaveLine() {
-            if (endTurn != null) {
-                endTurn.run();
-                endTurn = null;
-            }
+            var permit = ledger.permit(NANOSECONDS.toMicros(lifeNanos), loggedToken);
+            outbox.send(chunk, amendment.events(), permit, precondition, this::succeed, this::offer);
         }
 
         private void succeed(List<Saved> saved) {
@@ -240,7 +176,6 @@ public final class Amendments {
 
         void fail(Receipt receipt) {
             if (open.remove(this)) {
-                leaveLine();
                 onFailed.accept(receipt);
             }
         }

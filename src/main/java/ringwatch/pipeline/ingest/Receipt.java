@@ -19,11 +19,8 @@ public sealed interface Receipt {
     /** Not saved, because their author's token is no longer in force. */
     record Revoked() implements Receipt {}
 
-    /** Not saved, because their premise no longer holds. */
+    /** Not saved, because their precondition no longer holds. */
     record Outdated() implements Receipt {}
-
-    /** Not saved, because they could undo a change above their author's bound. */
-    record Overtaken() implements Receipt {}
 
     /** They may or may not be saved, but never above anything that is sent after this answer. */
     record Unknown() implements Receipt {}

@@ -125,7 +125,7 @@ public final class GraphWriter {
                     writeFacts();
                     holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
                 }
-                case Change.Trimmed _, Change.OutOfTurn _, Change.Lapsed _, Change.Turn _ -> {}
+                case Change.Trimmed _, Change.OutOfTurn _, Change.Lapsed _ -> {}
             }
         }
         finish(index);

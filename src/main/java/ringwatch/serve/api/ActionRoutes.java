@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -9,8 +10,12 @@ import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Conflict;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
-import ringwatch.cluster.ledger.Premise;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Precondition.Thing;
+import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.AccountChanges;
@@ -46,29 +51,26 @@ final class ActionRoutes {
     private CompletionStage<Reply> onCase(Call call, JsonRow row) {
         var id = call.parameter("id");
         var action = actions.parse(call, row, Action.Target.CASE, id);
-        long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
-        long seen = seenBy(action, row);
-        return untilSaved(() -> tryOnCase(call, id, action, seen, readAt), MAX_TRIES)
+        return untilSaved(() -> tryOnCase(call, row, id, action), MAX_TRIES)
                 .thenCompose(entry -> answerOnCase(call, entry, row));
     }
 
-    private CompletionStage<Optional<History.Entry>> tryOnCase(
-            Call call, String id, Action action, long seen, long readAt) {
+    private CompletionStage<Optional<History.Entry>> tryOnCase(Call call, JsonRow row, String id, Action action) {
+        long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
+        long seen = seenBy(call, action, row);
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
-                    long through = alertsThrough(action, seen, file);
-                    var attempt = new Actions.Attempt(action.withAlertsThrough(through), null);
+                    var attempt = new Actions.Attempt(
+                            action.withAlertsThrough(alertsThrough(action, Actions.seenIfGiven(row), file)),
+                            preconditionOf(action, file.readAt(), new Thing.CaseWork(action.subject())));
                     var history = file.state().history();
-                    var premise = action.verb() == Action.Verb.NOTE
-                            ? null
-                            : new Premise.Untouched(action.subject(), file.readAt());
                     boolean isNew = history.originalOf(attempt.action()).isEmpty();
                     if (isNew) {
                         Actions.refuse(history.unseenChange(action, seen));
                     }
                     boolean isNewClosing = isNew && action.verb().closesCase();
                     return actions.refuseIfColleagueResolved(call, id, isNewClosing ? readAt : Long.MAX_VALUE)
-                            .thenCompose(_ -> actions.act(call, attempt, premise, history));
+                            .thenCompose(_ -> actions.act(call, attempt, history));
                 });
     }
 
@@ -118,7 +120,7 @@ final class ActionRoutes {
         if (action.verb() == Action.Verb.FLAG_MULE) {
             var _ = Names.account("id", call.parameter("id"));
         }
-        long seen = seenBy(action, row);
+        long seen = seenBy(call, action, row);
         long given = Actions.seenIfGiven(row);
         return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES)
                 .thenApply(entry -> Reply.ok(view(entry, given, wasChecked(entry, given))));
@@ -136,14 +138,41 @@ final class ActionRoutes {
                 return CompletableFuture.completedFuture(unseen);
             }
             Actions.refuse(unseen);
-            var premise = seen == Long.MAX_VALUE ? null : new Premise.Untouched(action.subject(), changes.readAt());
-            return actions.act(call, new Actions.Attempt(action, null), premise, changes.history());
+            var attempt = new Actions.Attempt(
+                    action, preconditionOf(action, changes.readAt(), new Thing.Flags(action.subject())));
+            return Actions.flagOf(action)
+                    .filter(_ -> seen == Long.MAX_VALUE)
+                    .map(flag -> refuseIfUndone(call, flag, changes))
+                    .orElse(CompletableFuture.completedFuture(true))
+                    .thenCompose(_ -> actions.act(call, attempt, changes.history()));
         });
     }
 
-    /** A note undoes nothing, so no view is too old for it. */
-    private static long seenBy(Action action, JsonRow row) {
-        return action.verb() == Action.Verb.NOTE ? Long.MAX_VALUE : Actions.seenIfGiven(row);
+    /** With no view, an action that brings back a value which the flag has lost cannot be told from a late copy. */
+    private CompletionStage<Boolean> refuseIfUndone(Call call, Event.Flagged wanted, AccountChanges changes) {
+        var opposite = new Event.Flagged(wanted.subject(), wanted.flag(), !wanted.remove());
+        return call.read(service.results().conflicts(List.of(wanted, opposite), SenderView.at(0)), conflicts -> {
+            long given = conflicts.of(opposite).map(Conflict::position).orElse(Long.MAX_VALUE);
+            if (conflicts.of(wanted).filter(lost -> lost.position() > given).isPresent()) {
+                throw Actions.refusal(
+                        "this was done before and has been undone since. If you mean it, send it again with seen "
+                                + changes.seen());
+            }
+            return true;
+        });
+    }
+
+    /** The header stands in for {@code seen}. A note undoes nothing, so no view is too old for it. */
+    private static long seenBy(Call call, Action action, JsonRow row) {
+        if (action.verb() == Action.Verb.NOTE) {
+            return Long.MAX_VALUE;
+        }
+        long seen = Actions.seenIfGiven(row);
+        return seen == Long.MAX_VALUE && call.view().isStated() ? call.view().through() : seen;
+    }
+
+    private static Precondition preconditionOf(Action action, long readAt, Thing subject) {
+        return action.verb() == Action.Verb.NOTE ? Precondition.NONE : Precondition.at(readAt, subject);
     }
 
     /**

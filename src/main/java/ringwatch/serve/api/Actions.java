@@ -9,13 +9,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
-import ringwatch.cluster.ledger.Premise;
+import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -38,7 +37,7 @@ final class Actions {
     private static final int MAX_ACTIONS = 1000;
 
     /** An action, and what must be unchanged for it to be saved. */
-    record Attempt(Action action, Event.@Nullable Condition condition) {}
+    record Attempt(Action action, Precondition precondition) {}
 
     private final Service service;
 
@@ -46,14 +45,8 @@ final class Actions {
         this.service = service;
     }
 
-    /** Gives the entry of the action, or of the one that it is a resend of. Gives nothing if its condition failed. */
+    /** Gives the entry of the action, or of the one that it is a resend of. Gives nothing if its precondition failed. */
     CompletionStage<Optional<History.Entry>> act(Call call, Attempt attempt, History before) {
-        return act(call, attempt, null, before);
-    }
-
-    /** The same for an action on a case or an account, which may rest on a premise instead. */
-    CompletionStage<Optional<History.Entry>> act(
-            Call call, Attempt attempt, @Nullable Premise premise, History before) {
         var action = attempt.action;
         var original = before.originalOf(action);
         if (original.isPresent()) {
@@ -65,7 +58,7 @@ final class Actions {
         if (before.entries().size() >= most) {
             throw new Problem(409, "action: there are " + most + " actions on this already, which is the limit");
         }
-        return save(call, List.of(attempt), premise).thenApply(entries -> {
+        return save(call, List.of(attempt)).thenApply(entries -> {
             if (entries.stream().anyMatch(entry -> !entry.counts())) {
                 throw refusal("a colleague acted on this at the same moment");
             }
@@ -73,15 +66,17 @@ final class Actions {
         });
     }
 
-    /** Saves actions on subjects of one kind, and gives the entries of those whose condition held: none if the premise failed. */
-    CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts, @Nullable Premise premise) {
+    /** Saves actions on subjects of one kind, and gives their entries: none if a precondition failed. */
+    CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts) {
         if (attempts.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
         var events = new ArrayList<Event>();
         int[] offsets =
                 attempts.stream().mapToInt(attempt -> append(attempt, events)).toArray();
-        return call.after(service.intake().save(new Amendment(events, call.author(), premise)), receipt -> receipt)
+        var precondition =
+                Precondition.allOf(attempts.stream().map(Attempt::precondition).toList());
+        return call.after(service.intake().save(new Amendment(events, call.author(), precondition)), receipt -> receipt)
                 .thenCompose(receipt -> receipt instanceof Receipt.Outdated
                         ? CompletableFuture.completedFuture(List.of())
                         : readBack(call, attempts, OutcomeViews.firstPosition(receipt), offsets));
@@ -172,22 +167,20 @@ final class Actions {
         return why;
     }
 
-    /** Adds the condition, the action and the flag that it sets, and gives the action's place. */
+    /** Adds the action and the flag that it sets, and gives the action's place. */
     private static int append(Attempt attempt, List<Event> events) {
-        if (attempt.condition != null) {
-            events.add(attempt.condition);
-        }
         int offset = events.size();
-        var action = attempt.action;
-        events.add(new Event.Acted(action));
-        switch (action.verb()) {
-            case FLAG_MULE, UNFLAG_MULE ->
-                events.add(new Event.Flagged(action.subject(), Flag.MULE, action.verb() == Action.Verb.UNFLAG_MULE));
-            case EXEMPT, UNEXEMPT ->
-                events.add(new Event.Flagged(
-                        action.subject(), Flag.EXEMPT_ACCOUNT, action.verb() == Action.Verb.UNEXEMPT));
-            default -> {}
-        }
+        events.add(new Event.Acted(attempt.action));
+        flagOf(attempt.action).ifPresent(events::add);
         return offset;
+    }
+
+    static Optional<Event.Flagged> flagOf(Action action) {
+        boolean remove = action.verb() == Action.Verb.UNFLAG_MULE || action.verb() == Action.Verb.UNEXEMPT;
+        return switch (action.verb()) {
+            case FLAG_MULE, UNFLAG_MULE -> Optional.of(new Event.Flagged(action.subject(), Flag.MULE, remove));
+            case EXEMPT, UNEXEMPT -> Optional.of(new Event.Flagged(action.subject(), Flag.EXEMPT_ACCOUNT, remove));
+            default -> Optional.empty();
+        };
     }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Listing;
@@ -71,7 +72,7 @@ final class AlertRoutes {
                             .findFirst()
                             .orElseThrow(() -> CaseRoutes.missing("alert", id + "/" + kind.label()));
                     var action = Action.opening(alert, call.caller().name(), service.nowMicros(), why);
-                    return actions.save(call, List.of(new Actions.Attempt(action, null)), null)
+                    return actions.save(call, List.of(new Actions.Attempt(action, Precondition.NONE)))
                             .thenApply(_ -> reply(OpenedCases.idOf(alert)));
                 });
     }

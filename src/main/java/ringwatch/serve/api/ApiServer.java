@@ -84,6 +84,7 @@ public final class ApiServer implements AutoCloseable {
                 server.doorway,
                 server.workers,
                 new HttpMetrics(metrics, budget),
+                new PositionHeader(config.lineage().forks()),
                 service::lastPosition);
         try {
             server.listen(shared, options);

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
-import ringwatch.cluster.ledger.Premise;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Precondition.Thing;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Ruling;
@@ -26,6 +27,8 @@ final class BulkResolution {
 
     private static final int MAX_WHY_CHARS = 200;
 
+    private record CaseView(Name id, long readAt) {}
+
     private final Service service;
     private final Actions actions;
     private final Call call;
@@ -35,7 +38,7 @@ final class BulkResolution {
     private final Map<String, Integer> spared = new TreeMap<>();
 
     /** Null unless its author sent her view of a case. No colleague had resolved any of its transfers by this position. */
-    private Premise.@Nullable Untouched untouchedCase;
+    private @Nullable CaseView untouchedCase;
 
     private int resolved;
 
@@ -51,7 +54,7 @@ final class BulkResolution {
 
     /** Ends the call if a colleague resolves one of the case's transfers after the position. */
     void whileUntouched(String caseId, long readAt) {
-        untouchedCase = new Premise.Untouched(Name.of(caseId), readAt);
+        untouchedCase = new CaseView(Name.of(caseId), readAt);
     }
 
     int resolved() {
@@ -105,11 +108,18 @@ final class BulkResolution {
         var id = standing.file().transfer().id();
         var wish = new Action(Action.Target.TRANSFER, id, verb, call.caller().name(), service.nowMicros(), why, 0, 0);
         return switch (rule.apply(wish, standing)) {
-            case Ruling.Allowed(var action) -> Stream.of(new Actions.Attempt(action, standing.condition(verb)));
+            case Ruling.Allowed(var action) -> Stream.of(new Actions.Attempt(action, preconditionOf(standing)));
             case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
             case Ruling.Objected(var objections) -> spare(objections.getFirst().ground());
             case Ruling.Spared(var cause) -> cause == Ruling.Cause.NOT_WAITING ? Stream.of() : spare(cause);
         };
+    }
+
+    private Precondition preconditionOf(Standing standing) {
+        var own = standing.precondition(verb);
+        return untouchedCase == null
+                ? own
+                : Precondition.allOf(List.of(own, Precondition.at(own.readAt(), new Thing.CaseWork(untouchedCase.id))));
     }
 
     private Stream<Actions.Attempt> spare(Enum<?> cause) {
@@ -120,12 +130,10 @@ final class BulkResolution {
     private CompletionStage<List<History.Entry>> save(List<Actions.Attempt> attempts, List<Standing> standings) {
         var earlier = untouchedCase;
         if (earlier == null || attempts.isEmpty()) {
-            return actions.save(call, attempts, null);
+            return actions.save(call, attempts);
         }
-        var premise = new Premise.Untouched(
-                earlier.subject(), standings.getFirst().read().position());
-        untouchedCase = premise;
-        return actions.refuseIfColleagueResolved(call, earlier.subject().toString(), earlier.readAt())
-                .thenCompose(_ -> actions.save(call, attempts, premise));
+        untouchedCase = new CaseView(earlier.id, standings.getFirst().read().position());
+        return actions.refuseIfColleagueResolved(call, earlier.id.toString(), earlier.readAt())
+                .thenCompose(_ -> actions.save(call, attempts));
     }
 }

@@ -7,12 +7,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.serve.query.Read;
 
@@ -22,8 +22,6 @@ import ringwatch.serve.query.Read;
  * @param token null on a route for anyone
  * @param executor where the reply is made: the connection's own thread for a small write, and a worker for all else
  * @param workers the caller's share of them
- * @param isWaiting false once the caller has hung up. Any thread may ask
- * @param watch null unless it is a change that names no position
  */
 record Call(
         HttpServerRequest request,
@@ -34,17 +32,18 @@ record Call(
         Budget.Lease memory,
         Executor executor,
         Workers.Share workers,
-        BooleanSupplier isWaiting,
-        Author.@Nullable Watch watch) {
+        RequestSender sender) {
     Grant caller() {
         return Objects.requireNonNull(token, "A route for anyone has no caller");
     }
 
     Author author() {
-        var guard = watch != null
-                ? watch
-                : new Author.Bound(CaseRoutes.number(POSITION_HEADER, request.getHeader(POSITION_HEADER), 0));
-        return new Author(caller().tokenHash(), arrivedNanos, isWaiting, guard);
+        return new Author(caller().tokenHash(), arrivedNanos, sender::isWaiting);
+    }
+
+    /** What the caller has seen, by her {@code Ringwatch-Position}. */
+    SenderView view() {
+        return sender.viewOf(request.getHeader(POSITION_HEADER));
     }
 
     /** What stands before the caller's transfer ids inside the hub. */

@@ -10,6 +10,7 @@ import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
+import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
@@ -121,9 +122,10 @@ final class ImportRoutes {
 
     /** The ledger saves what is left only if nothing has contradicted it since the shards were read. */
     private CompletionStage<Reply> sift(Call call, Chunk chunk, List<Event> events) {
-        var whole = new Amendment(events, call.author());
-        if (!events.stream().allMatch(Event::isReferenceData)) {
-            return save(call, chunk, whole, List.of());
+        if (events.stream().noneMatch(Event::isReferenceData)) {
+            return save(call, chunk, new Amendment(events, call.author()), List.of());
+        } else if (!events.stream().allMatch(Event::isReferenceData)) {
+            throw new Problem(400, "body: got history and reference data in one chunk, expected one or the other");
         }
         return imports()
                 .sift(chunk.fileDigest(), events)
@@ -133,9 +135,11 @@ final class ImportRoutes {
                                 save(
                                         call,
                                         chunk,
-                                        new Amendment(rows, whole.author().boundAt(position)),
+                                        new Amendment(rows, call.author(), Precondition.at(position)),
                                         overtaken);
-                            case Read.Missing<?> _ -> save(call, chunk, whole, List.of());
+                            case Read.Missing<?> _ ->
+                                throw new Problem(
+                                        400, "digest: got reference data before the import of its file was begun");
                             case Read.Unavailable<?>(String cause) -> throw Problem.unavailable(cause);
                         },
                         call.executor());
@@ -160,6 +164,8 @@ final class ImportRoutes {
                     write(json, "conflicts", conflicts);
                     write(json, "overtaken", overtaken);
                 });
+            } else if (receipt instanceof Receipt.Outdated) {
+                throw new Problem(412, "Not saved: one of its rows may have been changed meanwhile. Send it again");
             } else if (receipt instanceof Receipt.NoRoom) {
                 throw noRoom();
             } else if (receipt instanceof Receipt.Refused) {

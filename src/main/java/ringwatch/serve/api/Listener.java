@@ -42,6 +42,7 @@ final class Listener extends VerticleBase implements Executor {
             Doorway doorway,
             Workers workers,
             HttpMetrics metrics,
+            PositionHeader positions,
             LongSupplier lastPosition) {}
 
     final Overflow overflow;

@@ -1,7 +1,5 @@
 package ringwatch.serve.api;
 
-import static ringwatch.client.Call.POSITION_HEADER;
-
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.model.Decision;
@@ -65,11 +63,6 @@ final class OutcomeViews {
             case Receipt.Refused(String cause) -> Problem.refused(cause);
             case Receipt.Revoked _ -> Authenticator.unknownToken();
             case Receipt.Outdated _ -> Problem.refused("others keep changing the same thing");
-            case Receipt.Overtaken _ ->
-                new Problem(
-                        412,
-                        POSITION_HEADER
-                                + ": not saved, because it could undo a change that was made after this position. If you still want it, send it again with this answer's");
             default -> Problem.unknown();
         };
     }

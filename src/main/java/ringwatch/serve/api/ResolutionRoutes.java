@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Precondition;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
@@ -85,12 +86,12 @@ final class ResolutionRoutes {
                                     .map(entry -> request.action.forTransferAt(
                                             entry.action().transferPosition()))
                                     .orElse(request.action),
-                            null);
+                            Precondition.NONE);
                     if (request.action.verb().resolvesTransfer()
                             && history.resolution().isEmpty()) {
                         switch (ResolutionRules.forOne(request.action, request.view, request.despite, standing)) {
                             case Ruling.Allowed(var action) ->
-                                attempt = new Actions.Attempt(action, standing.condition(action.verb()));
+                                attempt = new Actions.Attempt(action, standing.precondition(action.verb()));
                             case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
                             case Ruling.Objected objected -> {
                                 return reply(objected).now();

@@ -1,24 +1,19 @@
 package ringwatch.serve.api;
 
-import static ringwatch.client.Call.POSITION_HEADER;
-
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
 import java.util.function.UnaryOperator;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Retention;
-import ringwatch.cluster.ledger.Premise;
-import ringwatch.pipeline.ingest.Amendment;
-import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.serve.Service;
 
 /** Shows and changes how long edges and records are kept. */
 final class RetentionRoutes {
     private static final long SHORTEST_MICROS = 1_000_000;
-    private static final int MAX_TRIES = 10;
 
     /** A time that is absent stays as it is. */
     private record Wish(OptionalLong edges, OptionalLong records, boolean dryRun, boolean confirmed) {
@@ -28,14 +23,16 @@ final class RetentionRoutes {
     }
 
     private final Service service;
+    private final Changes changes;
 
     RetentionRoutes(Service service) {
         this.service = service;
+        this.changes = new Changes(service);
     }
 
     void addTo(Routes routes) {
-        routes.add("GET", "/v1/retention", Access.ANALYST, this::show);
-        routes.add("POST", "/v1/retention", Access.ADMIN, this::change);
+        routes.add("GET", "/v1/retention", Access.ANALYST, changes.showing(this::show));
+        routes.add("POST", "/v1/retention", Access.ADMIN, changes.showing(this::change));
     }
 
     private CompletionStage<Reply> show(Call call) {
@@ -53,27 +50,18 @@ final class RetentionRoutes {
         if (wish.edges.isEmpty() && wish.records.isEmpty()) {
             throw new Problem(400, "edges, records: got neither, expected one or both");
         }
-        return plan(call, row, wish, MAX_TRIES);
-    }
-
-    /** The plan is saved only if the retention is still the one that it was made from. Otherwise it is made again. */
-    private CompletionStage<Reply> plan(Call call, JsonRow row, Wish wish, int triesLeft) {
+        // If the retention changes after this read, that change is one that the caller has not seen.
         return call.read(service.controls().retention(wish::applyTo), planned -> planned)
                 .thenCompose(planned -> {
                     if (wish.edges.orElse(0) > planned.retention().recordsMicros()) {
                         throw new BadInput("edges", String.valueOf(row.get("edges")), "no longer than records");
-                    } else if (wish.dryRun) {
-                        return Reply.ok(view(planned)).now();
                     }
-                    return save(call, planned, wish.confirmed)
-                            .thenCompose(receipt -> receipt instanceof Receipt.Outdated && triesLeft > 1
-                                    ? plan(call, row, wish, triesLeft - 1)
-                                    : saved(planned, receipt).now());
+                    return wish.dryRun ? Reply.ok(view(planned)).now() : save(call, planned, wish.confirmed);
                 });
     }
 
     /** Nothing brings back what is forgotten, and PT6M is easily written for six months. */
-    private CompletionStage<Receipt> save(Call call, Forgetting planned, boolean confirmed) {
+    private CompletionStage<Reply> save(Call call, Forgetting planned, boolean confirmed) {
         if (!confirmed && !planned.after().equals(planned.before())) {
             throw new Problem(
                     409,
@@ -83,25 +71,16 @@ final class RetentionRoutes {
                                     planned.after().edges(),
                                     planned.after().rows() - planned.before().rows(),
                                     planned.after().alerts() - planned.before().alerts()));
-        } else if (planned.retention().isShorterThan(planned.replaces()) && call.watch() != null) {
-            throw new Problem(
-                    428,
-                    POSITION_HEADER
-                            + ": got none, but a shorter retention needs this header, so that a late copy cannot undo a correction. Send it again with this answer's");
+        } else if (planned.retention().isShorterThan(planned.replaces())
+                && !call.view().isStated()) {
+            throw Changes.headerNeeded(
+                    "a shorter retention always needs it, since nothing brings back what is forgotten");
         }
-        var change = new Amendment(
-                List.of(new Event.RetentionChanged(planned.retention())),
-                call.author(),
-                new Premise.RetentionIs(planned.replaces()));
-        return call.after(service.intake().save(change), receipt -> receipt);
-    }
-
-    private static Reply saved(Forgetting planned, Receipt receipt) {
-        var position = Views.position(OutcomeViews.firstPosition(receipt));
-        return Reply.ok(json -> {
-            position.write(json);
-            view(planned).write(json);
-        });
+        return changes.save(call, new Event.RetentionChanged(planned.retention()))
+                .thenApply(position -> Reply.ok(json -> {
+                    Views.position(position).write(json);
+                    view(planned).write(json);
+                }));
     }
 
     /** Empty if the field is absent. Null is a value: for ever. */
@@ -109,7 +88,7 @@ final class RetentionRoutes {
         if (!row.has(field)) {
             return OptionalLong.empty();
         }
-        long micros = RuleRoutes.windowMicros(row, field);
+        long micros = RuleValues.windowMicros(field, row.get(field));
         if (micros < SHORTEST_MICROS) {
             throw new BadInput(field, String.valueOf(row.get(field)), "a second or more");
         }
@@ -120,9 +99,9 @@ final class RetentionRoutes {
         var cutoff = forgetting.after();
         return json -> {
             json.writeStringProperty(
-                    "edges", RuleRoutes.window(forgetting.retention().edgesMicros()));
+                    "edges", RuleValues.window(forgetting.retention().edgesMicros()));
             json.writeStringProperty(
-                    "records", RuleRoutes.window(forgetting.retention().recordsMicros()));
+                    "records", RuleValues.window(forgetting.retention().recordsMicros()));
             json.writeNumberProperty("edges_forgotten_through", cutoff.edges());
             json.writeNumberProperty("records_forgotten_through", cutoff.records());
             json.writeNumberProperty("decisions_forgotten", cutoff.rows());

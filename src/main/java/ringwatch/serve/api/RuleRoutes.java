@@ -1,7 +1,6 @@
 package ringwatch.serve.api;
 
 import java.util.Currency;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
@@ -10,22 +9,23 @@ import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
-import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
 
 /** Shows and changes the settings of the checks. */
 final class RuleRoutes {
     private final Service service;
+    private final Changes changes;
     private final Currency currency;
 
     RuleRoutes(Service service, Currency currency) {
         this.service = service;
+        this.changes = new Changes(service);
         this.currency = currency;
     }
 
     void addTo(Routes routes) {
-        routes.add("GET", "/v1/rules", Access.ANALYST, this::show);
+        routes.add("GET", "/v1/rules", Access.ANALYST, changes.showing(this::show));
         routes.add("POST", "/v1/rules", Access.ADMIN, this::change);
     }
 
@@ -35,8 +35,7 @@ final class RuleRoutes {
 
     /** The change is saved even if the rules cannot be read back, and then its position is the whole answer. */
     private CompletionStage<Reply> change(Call call) {
-        var change = new Amendment(List.of(parse(call.json(), currency)), call.author());
-        return call.after(service.intake().save(change), OutcomeViews::firstPosition)
+        return changes.save(call, parse(call.json(), currency))
                 .thenCompose(position -> call.after(
                         service.results().policy(),
                         read -> Reply.ok(json -> {
@@ -76,14 +75,6 @@ final class RuleRoutes {
             case AMOUNT -> row.decimal(field.label());
             case WINDOW, DURATION, LEGS, TRANSFERS, POLICY -> row.get(field.label());
         };
-    }
-
-    static long windowMicros(JsonRow row, String field) {
-        return RuleValues.windowMicros(field, row.get(field));
-    }
-
-    static @Nullable String window(long micros) {
-        return RuleValues.window(micros);
     }
 
     private Json.Members view(Policy policy) {

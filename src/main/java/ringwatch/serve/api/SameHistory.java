@@ -17,8 +17,7 @@ record SameHistory(Service service, UUID cluster) {
             }
             long last = Stream.of("seen", "read_at", "despite", "checked_through")
                     .mapToLong(field -> CaseRoutes.number(field, row.get(field), 0))
-                    .max()
-                    .orElseThrow();
+                    .reduce(call.view().through(), Math::max);
             if (last <= service.lastPosition()) {
                 return action.apply(call, row);
             }

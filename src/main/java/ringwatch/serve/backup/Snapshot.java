@@ -17,7 +17,7 @@ public record Snapshot(
                 config.currency().getCurrencyCode(),
                 config.zone().getId(),
                 config.adminTokenHash(),
-                ledger.withoutTraces());
+                ledger.withoutRecentWrites());
     }
 
     /** The token of the cluster's folder, as a restored cluster knows it. */

@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Precondition.Thing;
 import ringwatch.store.reference.FlagState;
 
 /**
@@ -44,20 +45,24 @@ public record Standing(
     public record Flags(Name account, FlagState mule, FlagState exempt, long lastClearing) {}
 
     /**
-     * Goes before an action in the log, so that the action is saved only while this still stands. Any case may come to cite the
+     * With it, an action is saved only while this still stands. Any case may come to cite the
      * transfer, and while its check runs, any may yet become its own.
      */
-    public Event.Condition condition(Action.Verb verb) {
-        var names = new ArrayList<>(List.of(Event.Condition.KEPT_TRANSFER));
-        cases.forEach(inCase -> names.add(Name.of(inCase.status.id())));
+    public Precondition precondition(Action.Verb verb) {
+        var reads = new ArrayList<Thing>(List.of(new Thing.TransferRecord(file.position())));
+        reads.add(new Thing.Actions(Action.Target.TRANSFER, file.transfer().id()));
+        for (var inCase : cases) {
+            var id = Name.of(inCase.status.id());
+            reads.addAll(List.of(new Thing.CaseState(id), new Thing.Actions(Action.Target.CASE, id)));
+        }
         if (has(Ground.STILL_CHECKING)) {
-            names.add(Event.Condition.ANY_CASE);
+            reads.add(new Thing.AnyCase());
         }
-        flags.forEach(each -> names.add(each.account));
+        flags.forEach(each -> reads.add(new Thing.Flags(each.account)));
         if (verb == Action.Verb.RELEASE) {
-            names.add(Event.Condition.ANY_CONFIRMATION);
+            reads.add(new Thing.AnyConfirmation());
         }
-        return new Event.Condition(read.position(), names, 1);
+        return new Precondition(read.position(), reads);
     }
 
     /** For each of its cases, the last thing but a note that was done to it, and the last note. */

@@ -11,6 +11,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.SenderView;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.sink.AlertSink;
@@ -18,6 +19,7 @@ import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.pipeline.sink.TransferLookup;
 import ringwatch.store.AccountView;
+import ringwatch.store.reference.RowHistory;
 
 /** Answers the API's reads. */
 public final class Queries implements Results {
@@ -27,9 +29,12 @@ public final class Queries implements Results {
     private final TransferLookup transfers;
     private final AccountLookup accounts;
     private final Imports imports;
+    private final ConflictQueries conflicts;
 
-    public Queries(Keys keys, Inquiries inquiries, TransferLookup transfers, AccountLookup accounts, Imports imports) {
-        this.imports = imports;
+    public Queries(
+            Keys keys, Inquiries inquiries, TransferLookup transfers, AccountLookup accounts, RowHistory history) {
+        this.imports = new ImportQueries(history, inquiries);
+        this.conflicts = new ConflictQueries(history, inquiries);
         this.keys = keys;
         this.inquiries = inquiries;
         this.feeds = new Feeds(keys, inquiries);
@@ -124,6 +129,16 @@ public final class Queries implements Results {
     @Override
     public CompletableFuture<Read<List<Grant>>> grants() {
         return inquiries.ofLedger(Ledger::grants);
+    }
+
+    @Override
+    public CompletableFuture<Read<Long>> endOfLog() {
+        return inquiries.ofLedger(Ledger::lastPosition);
+    }
+
+    @Override
+    public CompletableFuture<Read<Conflicts>> conflicts(List<Event> events, SenderView view) {
+        return conflicts.find(events, view);
     }
 
     @Override

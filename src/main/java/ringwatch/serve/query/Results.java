@@ -3,10 +3,12 @@ package ringwatch.serve.query;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.store.AccountView;
@@ -59,6 +61,12 @@ public interface Results {
 
     /** The tokens in force, oldest first, without the one that the cluster was created with. */
     CompletableFuture<Read<List<Grant>>> grants();
+
+    /** The last position that is saved. */
+    CompletableFuture<Read<Long>> endOfLog();
+
+    /** For reference data, rules and retentions. */
+    CompletableFuture<Read<Conflicts>> conflicts(List<Event> events, SenderView view);
 
     Imports imports();
 }

@@ -4,6 +4,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.SenderView;
 import ringwatch.store.Countries;
 import ringwatch.store.Facts;
 
@@ -54,6 +55,19 @@ public final class RowHistory {
             position = newest(row, trail.lastOtherThrough(position), (_, _) -> true);
         }
         return position > trail.began();
+    }
+
+    /**
+     * The position of the last version that the row would undo, of those that its sender has not seen. It is 0 for none. Someone
+     * who names no position may not touch a thing that was ever removed, even to remove it again.
+     */
+    public long lastConflict(Event row, SenderView view, long through) {
+        boolean anyCounts = !view.isStated() && row.isRemoval();
+        long found = newest(
+                row,
+                through,
+                (position, isSame) -> position <= view.through() || (!view.covers(position) && (anyCounts || !isSame)));
+        return found > view.through() ? found : 0;
     }
 
     /** The position of the newest version, through a position, that matches. It is 0 for none. */

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.client.Call;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 import tools.jackson.databind.JsonNode;
@@ -41,16 +42,15 @@ final class RetentionCommand extends Printing implements Runnable {
         put(change, "edges", edges);
         put(change, "records", records);
         try (var client = dir.connect()) {
-            // This also gives the client the position that a change is sent with.
-            var shown = client.get(PATH).join().orThrow().json();
+            var shown = client.get(PATH).join().orThrow();
             if (!change.isEmpty()) {
-                shown = client.post(PATH, change.put("confirm", confirm).toString())
+                var body = JsonMapper.shared().writeValueAsBytes(change.put("confirm", confirm));
+                shown = client.call(Call.post(PATH, Call.JSON, body).after(shown))
                         .join()
-                        .orThrow()
-                        .json();
+                        .orThrow();
             }
-            print(shown, "edges");
-            print(shown, "records");
+            print(shown.json(), "edges");
+            print(shown.json(), "records");
         }
     }
 

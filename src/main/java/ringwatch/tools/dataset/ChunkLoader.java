@@ -127,6 +127,13 @@ public final class ChunkLoader {
         finish();
     }
 
+    /** The same for reference data, which then undoes nothing that others have changed since the first run began. */
+    public void loadReferenceData(int chunks, IntFunction<List<Event>> chunk, Consumer<Loaded> listener) {
+        var _ = begin(position(client), "");
+        load(chunks, chunk, listener);
+        end();
+    }
+
     /** Takes the next chunk, which is made on another thread. Waits while too many are unfinished. */
     void add(Supplier<Part> part) {
         int number = nextNumber++;

@@ -45,8 +45,13 @@ public final class Loading {
         var name = "meridian %d %d %s %s %s in chunks of %d"
                 .formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, share, CHUNK_EVENTS);
         var loading = new Loading(meridian, part, share, progress);
-        new ChunkLoader(client, HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))))
-                .load(loading.chunks, loading::chunk, loading::onLoaded);
+        var loader = new ChunkLoader(
+                client, HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))));
+        if (meridian.size(part) > 0 && meridian.event(part, 0).isReferenceData()) {
+            loader.loadReferenceData(loading.chunks, loading::chunk, loading::onLoaded);
+        } else {
+            loader.load(loading.chunks, loading::chunk, loading::onLoaded);
+        }
         loading.show("done");
     }
 

@@ -336,7 +336,8 @@ class RespellingTest {
                 0,
                 first.aging(),
                 first.announcedCutoff(),
-                first.savedBeforeFormats());
+                first.savedBeforeFormats(),
+                first.preconditions());
     }
 
     /** Counts the calls that change something. The store in memory refuses a key's second value, which RocksDB takes. */

@@ -129,7 +129,7 @@ class ApiIT {
         assertThat(nodes.get(3).get("/v1/accounts/ne%20ar").ok()).isEqualTo(tree("""
                 {'account':'NEAR','customer':'c1','bank':'North','country':'DE','flags':[],
                  'identifiers':[{'kind':'phone','value':'+49301'}]}"""));
-        admin.post("/v1/flags", "{'subject':'mule','flag':'mule','remove':true}")
+        admin.overwrite("/v1/flags", "{'subject':'mule','flag':'mule','remove':true}")
                 .ok();
         assertThat(nodes.get(4).get("/v1/accounts/mule").ok().get("flags")).isEmpty();
         admin.get("/v1/accounts/someone").ok();
@@ -150,7 +150,9 @@ class ApiIT {
         for (var node : nodes) {
             assertThat(node.get("/v1/rules").ok()).isEqualTo(tree("""
                     {'version':%s,'ring_window':null,'flow_window':'PT36H','flow_min_legs':2,
-                     'ring_skips_exempt':false,'high_risk_countries':['KP']}""".formatted(version)));
+                     'ring_skips_exempt':false,'policy':'strict','strong_min_amount':null,'busy_limit':5,
+                     'busy_window':'PT2160H','recent_window':'PT168H','mule_money':'1000.00',
+                     'high_risk_countries':['KP']}""".formatted(version)));
         }
         assertThat(admin.submit(transfer("under-new-rules")).ok().get("rules_version"))
                 .isEqualTo(version);

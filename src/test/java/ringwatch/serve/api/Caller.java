@@ -117,6 +117,21 @@ record Caller(HttpClient client, URI node, String token) {
         return send("POST", path, body.getBytes(UTF_8), request -> request.header("Content-Type", type));
     }
 
+    /** With the position of an earlier answer. Several lines go as NDJSON. */
+    Got postAfter(Got seen, String path, String singleQuotedJson) {
+        return send(
+                "POST",
+                path,
+                quoted(singleQuotedJson).getBytes(UTF_8),
+                request -> request.header("Content-Type", singleQuotedJson.contains("\n") ? Reply.NDJSON : Reply.JSON)
+                        .header("Ringwatch-Position", seen.header("Ringwatch-Position")));
+    }
+
+    /** As someone who has seen all that is saved. */
+    Got overwrite(String path, String singleQuotedJson) {
+        return postAfter(get("/v1/committed"), path, singleQuotedJson);
+    }
+
     Got submit(String json) {
         return post("/v1/transfers", Reply.JSON, json);
     }

@@ -85,14 +85,16 @@ class ConsoleFaultsIT extends ConsoleStory {
         picture("timeoutsOnAPhone");
         assertThat(browser.scrollsSideways()).isFalse();
         browser.asPhone(false);
-        admin.post("/v1/flags", "{'subject':'TB','flag':'mule','remove':true}").ok();
+        admin.overwrite("/v1/flags", "{'subject':'TB','flag':'mule','remove':true}")
+                .ok();
         admin.post("/v1/flags", "{'subject':'TA','flag':'mule'}").ok();
         browser.press("Refresh");
         browser.sees("Payer flagged");
         assertThat(timeouts("flagged")).isEqualTo(toTheNewMule);
         browser.press("Release all clean");
         browser.sees("0 clean timeouts");
-        admin.post("/v1/flags", "{'subject':'TA','flag':'mule','remove':true}").ok();
+        admin.overwrite("/v1/flags", "{'subject':'TA','flag':'mule','remove':true}")
+                .ok();
         browser.answer("Release all clean", "cleared since the question");
         browser.until("an end", () -> !browser.text().contains("This cannot be undone"));
         assertThat(timeouts("clean")).isEqualTo(toTheNewMule);

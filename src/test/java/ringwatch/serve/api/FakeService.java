@@ -22,6 +22,7 @@ import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.HardChecks;
@@ -37,6 +38,7 @@ import ringwatch.serve.Service;
 import ringwatch.serve.backtest.Backtests;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.metrics.Outlook;
+import ringwatch.serve.query.Conflicts;
 import ringwatch.serve.query.Imports;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
@@ -247,6 +249,16 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public CompletableFuture<Read<AccountView>> formerAccount(Name account) {
         return account(account);
+    }
+
+    @Override
+    public CompletableFuture<Read<Long>> endOfLog() {
+        return found(lastPosition());
+    }
+
+    @Override
+    public CompletableFuture<Read<Conflicts>> conflicts(List<Event> events, SenderView view) {
+        return found(new Conflicts(lastPosition(), Map.of()));
     }
 
     @Override

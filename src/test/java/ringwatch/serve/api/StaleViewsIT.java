@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.tree;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +63,9 @@ class StaleViewsIT extends CaseworkStory {
 
         ana.post("/v1/accounts/ANEW/actions", "{'action':'unflag_mule','why':'a mix-up'}")
                 .ok();
-        ben.post("/v1/accounts/ANEW/actions", "{'action':'flag_mule','why':'new evidence'}")
+        ben.post(
+                        "/v1/accounts/ANEW/actions",
+                        action("flag_mule", neighbours("account", "ANEW").get("seen")))
                 .ok();
 
         ana.post("/v1/transfers/anew1/actions", release).isProblem(409, "ANEW has been flagged as a mule since");
@@ -211,19 +211,27 @@ class StaleViewsIT extends CaseworkStory {
     }
 
     @Test
-    void changesThatContradictEachOtherAreAllSavedWhileTheirSendersWait() {
-        try (var senders = Executors.newFixedThreadPool(8)) {
-            var answers = IntStream.range(0, 80)
-                    .mapToObj(i -> CompletableFuture.supplyAsync(
-                            () -> (i % 3 == 0 ? ben.with(admin.token()) : admin)
-                                    .post(
-                                            "/v1/flags",
-                                            "{'subject':'CONTESTED','flag':'mule','remove':%s}".formatted(i % 2 == 0)),
-                            senders))
-                    .toList();
+    void aCopyOfAnActionWithNoViewBringsBackNothingThatWasUndone() {
+        var path = "/v1/accounts/NO-VIEW/actions";
+        var flag = "{'action':'flag_mule','why':'a report'}";
+        var clear = "{'action':'unflag_mule','why':'a mix-up'}";
+        ana.post(path, flag).ok();
+        var seen = ben.post(path, clear).ok().get("position");
 
-            answers.forEach(answer -> answer.join().ok());
-        }
+        ana.post(path, flag).isProblem(409, "with seen " + seen);
+        ana.post(path, action("flag_mule", seen)).ok();
+        ben.post(path, clear).isProblem(409, "undone since");
+    }
+
+    @Test
+    void theHeaderStandsInForSeen() {
+        var path = "/v1/accounts/BY-HEADER/actions";
+        var clear = "{'action':'unflag_mule','why':'a mix-up'}";
+        var before = ana.get("/v1/rules");
+        var flagged = ben.post(path, "{'action':'flag_mule','why':'a report'}");
+
+        ana.postAfter(before, path, clear).isProblem(409, "ben chose flag_mule");
+        ana.postAfter(flagged, path, clear).ok();
     }
 
     @Test

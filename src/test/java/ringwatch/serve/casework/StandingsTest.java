@@ -17,12 +17,14 @@ import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Clusters;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Permit;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.serve.casework.Standing.Ground;
 import ringwatch.serve.casework.TimeoutQueue.LateCheck;
@@ -150,12 +152,18 @@ class StandingsTest {
                 .forTransferAt(standing.file().position()));
         var beforeTheRead = new Event.HighRisk("KP", false);
         var batches = List.<Proposal>of(
-                new Proposal.Batch(new BatchId(7, 1), null, List.of(beforeTheRead, change)),
-                new Proposal.Batch(new BatchId(7, 2), null, List.of(standing.condition(verb), resolution)));
+                amended(1, Precondition.at(0), beforeTheRead, change),
+                amended(2, standing.precondition(verb), resolution));
         return new Ledger(LedgerState.first(Clusters.of(5)))
                 .apply(new Envelope.Opened(1, 1, 1, batches, 0)).stream()
+                        .filter(Change.Accepted.class::isInstance)
                         .flatMap(accepted -> ((Change.Accepted) accepted).events().stream())
                         .anyMatch(saved -> saved.event().equals(resolution));
+    }
+
+    private static Proposal amended(long sequence, Precondition precondition, Event... events) {
+        var batch = new Proposal.Batch(new BatchId(7, sequence), null, List.of(events));
+        return new Proposal.Amended(batch, new Permit(1, Long.MAX_VALUE, null), precondition);
     }
 
     private static Event onCase(Verb verb) {

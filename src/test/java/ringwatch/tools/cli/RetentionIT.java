@@ -79,9 +79,15 @@ class RetentionIT {
         var client = cluster.client();
         for (int round = 0; round < 10; round++) {
             change(cluster, "{\"edges\":\"P1D\",\"records\":\"P3D\"}");
-            var other = client.post("/v1/retention", "{\"records\":null}");
-            change(cluster, "{\"edges\":\"P2D\"}");
-            other.join().orThrow();
+            var bodies = List.of("{\"records\":null}", "{\"edges\":\"P2D\"}");
+            var replies = bodies.stream()
+                    .map(body -> client.post("/v1/retention", body))
+                    .toList();
+            var statuses = replies.stream().map(reply -> reply.join().status()).toList();
+            assertThat(statuses).contains(200).isSubsetOf(200, 412);
+            if (statuses.contains(412)) {
+                change(cluster, bodies.get(statuses.indexOf(412)));
+            }
             assertThat(client.get("/v1/retention").join().text()).contains("\"edges\":\"PT48H\",\"records\":null");
         }
         change(cluster, "{\"edges\":null}");

@@ -1,32 +1,37 @@
-package ringwatch.cluster.ledger;
+package ringwatch.cluster.legacy;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 
-/**
- * Rules on each {@link Event.Condition} at its place in the log: a compare-and-set across shards. A condition is only
- * milliseconds old when it arrives, so the last few changes to cases and flags are enough. An older one fails, and its
- * sender reads again.
- */
-final class Conditions {
-    static final int KEPT = 256;
+/** Rules on each {@link Event.Condition} in a log of format 3, as its release did. */
+public final class Conditions {
+    /** A condition that is older than so many changes of cases and flags fails. */
+    public static final int KEPT = 256;
+
+    /** Among a condition's names, it stands for every case. */
+    private static final Name ANY_CASE = Name.of("any case");
+
+    /** Likewise, but only a confirmation of fraud changes it. */
+    private static final Name ANY_CONFIRMATION = Name.of("any confirmation");
+
+    /** It asks that no transfer which the events act on is forgotten. */
+    private static final Name KEPT_TRANSFER = Name.of("kept transfer");
 
     private final ArrayDeque<Saved> changes = new ArrayDeque<>();
 
-    Conditions(List<Saved> past) {
+    public Conditions(List<Saved> past) {
         past.forEach(saved -> note(saved.position(), saved.event()));
     }
 
     /** Takes a batch's events before they are saved, and overwrites those whose condition fails with copies of it. */
-    void rule(long firstPosition, List<Event> events, Cutoff cutoff) {
+    public void rule(long firstPosition, List<Event> events, Cutoff cutoff) {
         for (int i = 0; i < events.size(); i++) {
             if (events.get(i) instanceof Event.Condition condition) {
                 var covered = events.subList(i, Math.min(events.size(), i + 1 + condition.events()));
@@ -40,9 +45,12 @@ final class Conditions {
         }
     }
 
-    /** Those through the announced position. */
-    Stream<Saved> through(long announcedThrough) {
-        return changes.stream().filter(saved -> saved.position() <= announcedThrough);
+    public List<Saved> state() {
+        return List.copyOf(changes);
+    }
+
+    public void clear() {
+        changes.clear();
     }
 
     private boolean holds(Event.Condition condition) {
@@ -61,7 +69,7 @@ final class Conditions {
 
     /** What spoke against such a transfer may have been forgotten while it was being read. */
     private static boolean actsOnForgotten(Event.Condition condition, List<Event> covered, Cutoff cutoff) {
-        return condition.unchanged().contains(Event.Condition.KEPT_TRANSFER)
+        return condition.unchanged().contains(KEPT_TRANSFER)
                 && covered.stream()
                         .anyMatch(event -> event instanceof Event.Acted(var action)
                                 && action.transferPosition() <= cutoff.records());
@@ -70,8 +78,8 @@ final class Conditions {
     private static boolean isAmongAnyCases(Event change, List<Name> names) {
         return change instanceof Event.Acted(var action)
                 && action.target() == Action.Target.CASE
-                && (names.contains(Event.Condition.ANY_CASE)
-                        || (action.verb() == Action.Verb.CONFIRM && names.contains(Event.Condition.ANY_CONFIRMATION)));
+                && (names.contains(ANY_CASE)
+                        || (action.verb() == Action.Verb.CONFIRM && names.contains(ANY_CONFIRMATION)));
     }
 
     private void note(long position, Event event) {

@@ -1,9 +1,9 @@
-package ringwatch.cluster.ledger;
+package ringwatch.cluster.legacy;
 
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Retention;
 
-/** What a change was worked out from, and must still be so when it is saved. Add new kinds at the end. */
+/** What a batch of format 3 was worked out from. */
 public sealed interface Premise {
     record RetentionIs(Retention retention) implements Premise {}
 

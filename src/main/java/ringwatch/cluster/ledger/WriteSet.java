@@ -5,19 +5,24 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Precondition.Thing;
 
 /**
  * What a batch sets, in threes: the hash of a thing, such as one flag of one account, that of its new value, and how many events
  * follow in the batch. Two batches contradict each other if they give one thing different values. Checkpoints store the hashes, so they are part of the format.
  */
-final class Traces {
+final class WriteSet {
     static final int WIDTH = 3;
 
     private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -25,8 +30,8 @@ final class Traces {
     /** The value of what only tells that its subject was acted on. It contradicts nothing. */
     private static final long TOUCHED = 0;
 
-    /** No trace has this value, so it contradicts all. */
-    private static final long UNTOUCHED = 1;
+    /** No write has this value, so it contradicts all. */
+    private static final long READ = 1;
 
     private enum Kind {
         ACCOUNT,
@@ -36,7 +41,10 @@ final class Traces {
         RULE,
         RETENTION,
         STATE,
-        ACTED_ON
+        ACTED_ON,
+        ACTIONS,
+        ANY_CASE,
+        ANY_CONFIRMATION
     }
 
     /** Of accounts and identifiers, which come by the million. */
@@ -46,29 +54,51 @@ final class Traces {
 
     private final HashStream64 hash = HASHER.hashStream();
     private int eventsAfter;
+    private boolean isReading;
 
-    private Traces() {}
+    private WriteSet() {}
 
-    static Traces of(Events events) {
-        var traces = new Traces();
+    static WriteSet of(Events events) {
+        var writes = new WriteSet();
         for (int i = 0; i < events.size() && !(events instanceof Events.History); i++) {
-            traces.eventsAfter = events.size() - 1 - i;
-            traces.add(events.get(i));
+            writes.eventsAfter = events.size() - 1 - i;
+            writes.add(events.get(i));
             if (events instanceof Events.Plain(var plain) && plain.get(i) instanceof Event.Condition condition) {
-                traces.addResolution(condition, plain.subList(i + 1, plain.size()));
+                writes.addResolution(condition, plain.subList(i + 1, plain.size()));
             }
         }
-        return traces;
+        return writes;
     }
 
-    /** What any action on this case or account contradicts, and any change of its flags. */
-    static Traces untouched(Name subject) {
-        var traces = new Traces();
-        traces.put(traces.thing(Kind.ACTED_ON, subject).getAsLong(), UNTOUCHED);
-        for (var flag : Flag.values()) {
-            traces.put(traces.flag(subject, flag), UNTOUCHED);
+    /** With the further things that actions write since format 4. */
+    static WriteSet of(Events events, Precondition precondition) {
+        var writes = of(events);
+        if (events instanceof Events.Plain(var plain)) {
+            boolean resolves = false;
+            for (var event : plain) {
+                if (event instanceof Event.Acted(var action)) {
+                    thingsOf(action).forEach(writes::put);
+                    resolves |= action.verb().resolvesTransfer();
+                }
+            }
+            for (var read : precondition.reads()) {
+                if (resolves && read instanceof Thing.CaseState(var id)) {
+                    writes.put(new Thing.CaseWork(id));
+                }
+            }
         }
-        return traces;
+        return writes;
+    }
+
+    /** With what it read, only to be compared with others: a read conflicts with every write of its thing. */
+    static WriteSet claimsOf(Events events, List<Thing> reads) {
+        var claims = of(events);
+        claims.isReading = true;
+        reads.forEach(claims::put);
+        if (events instanceof Events.Plain(var plain) && reads.contains(new Thing.Removed())) {
+            plain.stream().filter(Event::isRemoval).forEach(claims::add);
+        }
+        return claims;
     }
 
     /** Tells the chunks of one file from all others. It is never 0. */
@@ -77,14 +107,14 @@ final class Traces {
     }
 
     /** The last value of each thing, but for those that contradict nothing. */
-    static Long2LongOpenHashMap wishes(LongArrayList traces) {
-        var wishes = new Long2LongOpenHashMap(traces.size() / WIDTH);
-        for (int i = 0; i < traces.size(); i += WIDTH) {
-            if (traces.getLong(i + 1) != TOUCHED) {
-                wishes.put(traces.getLong(i), traces.getLong(i + 1));
+    static Long2LongOpenHashMap lastValues(LongArrayList writes) {
+        var values = new Long2LongOpenHashMap(writes.size() / WIDTH);
+        for (int i = 0; i < writes.size(); i += WIDTH) {
+            if (writes.getLong(i + 1) != TOUCHED) {
+                values.put(writes.getLong(i), writes.getLong(i + 1));
             }
         }
-        return wishes;
+        return values;
     }
 
     private void add(Event event) {
@@ -141,7 +171,7 @@ final class Traces {
         }
     }
 
-    /** A release or rejection touches its transfer's cases, which its condition names. One that failed is no longer there. */
+    /** In format 3, a release or rejection named its cases in a condition. One that failed is no longer there. */
     private void addResolution(Event.Condition condition, List<Event> following) {
         if (!following.isEmpty()
                 && following.getFirst() instanceof Event.Acted(var action)
@@ -150,14 +180,45 @@ final class Traces {
         }
     }
 
+    private static List<Thing> thingsOf(Action action) {
+        var things = new ArrayList<Thing>(List.of(new Thing.Actions(action.target(), action.subject())));
+        if (action.target() == Action.Target.CASE && action.verb() != Action.Verb.NOTE) {
+            things.add(new Thing.AnyCase());
+        }
+        if (action.verb() == Action.Verb.CONFIRM) {
+            things.add(new Thing.AnyConfirmation());
+        }
+        if (action.opened() != null) {
+            action.opened().cited().forEach(id -> things.add(new Thing.Actions(Action.Target.TRANSFER, id)));
+        }
+        return things;
+    }
+
+    private void put(Thing thing) {
+        LongStream hashes = switch (thing) {
+            case Thing.Flags(var account) -> Stream.of(Flag.values()).mapToLong(flag -> flag(account, flag));
+            case Thing.CaseState(var id) -> LongStream.of(thing(Kind.STATE, id).getAsLong());
+            case Thing.CaseWork(var id) ->
+                LongStream.of(thing(Kind.ACTED_ON, id).getAsLong());
+            case Thing.Actions(var target, var subject) ->
+                LongStream.of(
+                        thing(Kind.ACTIONS, subject).putInt(target.ordinal()).getAsLong());
+            case Thing.AnyCase _ -> LongStream.of(thing(Kind.ANY_CASE).getAsLong());
+            case Thing.AnyConfirmation _ ->
+                LongStream.of(thing(Kind.ANY_CONFIRMATION).getAsLong());
+            case Thing.TransferRecord _, Thing.Removed _ -> LongStream.empty(); // Neither has a hash of its own.
+        };
+        hashes.forEach(hashed -> put(hashed, TOUCHED));
+    }
+
     private void put(long thing, long value) {
         put(others, thing, value);
     }
 
-    private void put(LongArrayList traces, long thing, long value) {
-        traces.add(thing);
-        traces.add(value);
-        traces.add(eventsAfter);
+    private void put(LongArrayList writes, long thing, long value) {
+        writes.add(thing);
+        writes.add(isReading ? READ : value);
+        writes.add(eventsAfter);
     }
 
     private long flag(Name subject, Flag flag) {

@@ -11,10 +11,15 @@ import ringwatch.base.model.Action.Verb;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
 import ringwatch.base.wire.Codec;
+import ringwatch.cluster.legacy.Conditions;
+import ringwatch.cluster.legacy.Premise;
+import ringwatch.cluster.legacy.Proviso;
 
-class ConditionsTest {
+/** A log of format 3 saves what it saved under its own release. */
+class ReleasedProvisosTest {
     private static final Event RELEASE = acted(Target.TRANSFER, "T", Verb.RELEASE);
 
     private Ledger ledger = new Ledger(LedgerState.first(Clusters.of(5)));
@@ -75,21 +80,21 @@ class ConditionsTest {
         apply(new Proposal.Notice(0, 900, new long[0]));
 
         for (var each : List.of(ledger, new Ledger(ledger.state()))) {
-            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 0))).isFalse();
-            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 1))).isTrue();
-            assertThat(each.holds(new Premise.Untouched(Name.of("case"), 1))).isFalse();
-            assertThat(each.holds(new Premise.Untouched(Name.of("B"), 0))).isTrue();
+            assertThat(holds(each, new Premise.Untouched(Name.of("A"), 0))).isFalse();
+            assertThat(holds(each, new Premise.Untouched(Name.of("A"), 1))).isTrue();
+            assertThat(holds(each, new Premise.Untouched(Name.of("case"), 1))).isFalse();
+            assertThat(holds(each, new Premise.Untouched(Name.of("B"), 0))).isTrue();
         }
     }
 
     @Test
     void aPremiseFailsOnceTheActionsThatItAsksAboutAreForgotten() {
         save(acted(Target.CASE, "case", Verb.CONFIRM));
-        save(IntStream.range(0, RecentChanges.KEPT_TRACES / 2)
+        save(IntStream.range(0, RecentWrites.KEPT_WRITES / 2)
                 .mapToObj(i -> acted(Target.CASE, "other" + i, Verb.TAKE))
                 .toArray(Event[]::new));
 
-        assertThat(ledger.holds(new Premise.Untouched(Name.of("case"), 0))).isFalse();
+        assertThat(holds(ledger, new Premise.Untouched(Name.of("case"), 0))).isFalse();
     }
 
     @Test
@@ -98,8 +103,8 @@ class ConditionsTest {
         apply(new Proposal.Notice(0, 2, new long[0]));
 
         for (var each : List.of(ledger, new Ledger(ledger.state()))) {
-            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 0))).isFalse();
-            assertThat(each.holds(new Premise.Untouched(Name.of("A"), 1))).isTrue();
+            assertThat(holds(each, new Premise.Untouched(Name.of("A"), 0))).isFalse();
+            assertThat(holds(each, new Premise.Untouched(Name.of("A"), 1))).isTrue();
         }
     }
 
@@ -107,14 +112,14 @@ class ConditionsTest {
     void aPremiseFailsIfItsAccountIsAmongManyThatAreFlagged() {
         save(IntStream.range(0, 1000).mapToObj(i -> flag("F" + i)).toArray(Event[]::new));
 
-        assertThat(ledger.holds(new Premise.Untouched(Name.of("F0"), 0))).isFalse();
+        assertThat(holds(ledger, new Premise.Untouched(Name.of("F0"), 0))).isFalse();
     }
 
     @Test
     void aClosingsPremiseFailsIfATransferOfItsCaseIsResolvedAfterItWasRead() {
         save(condition(0), RELEASE);
 
-        assertThat(ledger.holds(new Premise.Untouched(Name.of("case"), 0))).isFalse();
+        assertThat(holds(ledger, new Premise.Untouched(Name.of("case"), 0))).isFalse();
     }
 
     @Test
@@ -123,9 +128,40 @@ class ConditionsTest {
         save(condition(0), new Event.Acted(rejection));
         var bulk = new Proposal.Batch(new BatchId(7, ++batches), null, List.of(condition(0), RELEASE));
 
-        assertThat(apply(new Proposal.Provided(
-                        bulk, ledger.proviso(1, null, new Premise.Untouched(Name.of("case"), 0)))))
+        assertThat(apply(new Proposal.Provided(bulk, proviso(ledger, new Premise.Untouched(Name.of("case"), 0)))))
                 .containsExactly(new Change.Lapsed(bulk.id()));
+    }
+
+    @Test
+    void aConditionCanNameEveryCaseOrEveryConfirmation() {
+        var anyCase = new Event.Condition(0, List.of(Name.of("any case")), 1);
+        var anyConfirmation = new Event.Condition(0, List.of(Name.of("any confirmation")), 1);
+
+        save(acted(Target.CASE, "other", Verb.TAKE));
+        assertThat(save(anyCase, RELEASE)).doesNotContain(RELEASE);
+        assertThat(save(anyConfirmation, RELEASE)).contains(RELEASE);
+        save(acted(Target.CASE, "other", Verb.CONFIRM));
+        assertThat(save(anyConfirmation, RELEASE)).doesNotContain(RELEASE);
+    }
+
+    @Test
+    void aPremiseCanNameTheRetentionInForce() {
+        var retention = new Retention(1_000_000, 1_000_000);
+        save(new Event.RetentionChanged(retention));
+
+        assertThat(holds(ledger, new Premise.RetentionIs(retention))).isTrue();
+        assertThat(holds(ledger, new Premise.RetentionIs(Retention.KEEP_ALL))).isFalse();
+    }
+
+    private static boolean holds(Ledger ledger, Premise premise) {
+        var batch = new Proposal.Batch(new BatchId(100 + ledger.index(), 1), null, List.of());
+        var provided = new Proposal.Provided(batch, proviso(ledger, premise));
+        return !ledger.apply(new Envelope.Opened(ledger.index() + 1, 1, 1, List.of(provided), 0))
+                .contains(new Change.Lapsed(batch.id()));
+    }
+
+    private static Proviso proviso(Ledger ledger, Premise premise) {
+        return new Proviso(1, Long.MAX_VALUE, ledger.lastPosition(), null, premise);
     }
 
     private List<Event> save(Event... events) {

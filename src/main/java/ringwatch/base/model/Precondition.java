@@ -1,0 +1,50 @@
+package ringwatch.base.model;
+
+import java.util.List;
+
+/**
+ * What must be so at a batch's place in the log, or it is not saved. Above the position {@code readAt}, nothing has changed a
+ * thing that it read, and nothing has given another value to a thing that it writes. Its write set follows from its events.
+ */
+public record Precondition(long readAt, List<Thing> reads) {
+    /** For events that rest on no read. They count as of the moment at which their node takes them. */
+    public static final Precondition NONE = at(Long.MAX_VALUE);
+
+    /** Something that a batch was worked out from. The order of the kinds is part of the stored format: add at the end. */
+    public sealed interface Thing {
+        /** Every flag of an account. */
+        record Flags(Name account) implements Thing {}
+
+        /** Any action on the case changes it, but a note. */
+        record CaseState(Name id) implements Thing {}
+
+        /** The case's state, and the releases and rejections that have read that state. */
+        record CaseWork(Name id) implements Thing {}
+
+        /** All actions on a subject, notes too. Opening a case counts as one on each transfer that it cites. */
+        record Actions(Action.Target target, Name subject) implements Thing {}
+
+        /** The record of the transfer at a position. Only a retention changes it, by forgetting it. */
+        record TransferRecord(long position) implements Thing {}
+
+        /** The state of every case. */
+        record AnyCase() implements Thing {}
+
+        /** Every confirmation of fraud. */
+        record AnyConfirmation() implements Thing {}
+
+        /** Each thing that the batch itself removes. */
+        record Removed() implements Thing {}
+    }
+
+    public static Precondition at(long readAt, Thing... reads) {
+        return new Precondition(readAt, List.of(reads));
+    }
+
+    /** One that fails whenever one of these would. */
+    public static Precondition allOf(List<Precondition> each) {
+        return new Precondition(
+                each.stream().mapToLong(Precondition::readAt).min().orElse(NONE.readAt),
+                each.stream().flatMap(one -> one.reads.stream()).distinct().toList());
+    }
+}

@@ -1,0 +1,85 @@
+package ringwatch.cluster.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Precondition.Thing;
+import ringwatch.base.model.Saved;
+import ringwatch.cluster.legacy.Conditions;
+
+/** Judges each {@link Precondition} at its place in the log, and keeps what that needs of the changes before it. */
+public final class Preconditions {
+    /** The conditions are empty unless the log ends in entries of format 3 */
+    public record State(List<RecentWrites.Batch> recent, List<SettingHistory.Entry> settings, List<Saved> conditions) {
+        State withoutRecentWrites() {
+            return new State(List.of(), settings, conditions);
+        }
+    }
+
+    private final RecentWrites recent;
+    private final SettingHistory settings;
+    private final Conditions conditions;
+
+    Preconditions(LedgerState ledger) {
+        var state = ledger.preconditions() != null ? ledger.preconditions() : beforeFormat4(ledger);
+        recent = new RecentWrites(state.recent);
+        settings = new SettingHistory(state.settings);
+        conditions = new Conditions(state.conditions);
+    }
+
+    /** False also if it was read too long ago to tell. */
+    boolean holds(Precondition precondition, Events events, @Nullable Chunk chunk, Cutoff cutoff) {
+        return precondition.reads().stream()
+                        .noneMatch(read ->
+                                read instanceof Thing.TransferRecord(long position) && position <= cutoff.records())
+                && recent.allow(precondition, events, chunk);
+    }
+
+    /** Takes each batch that is saved. */
+    void note(WriteSet writes, @Nullable Chunk chunk, SavedEvents events, long lastPosition) {
+        recent.note(writes, chunk, lastPosition);
+        events.forEachPlain(settings::note);
+    }
+
+    void forgetThrough(LongSupplier position) {
+        recent.forgetThrough(position);
+    }
+
+    /** What a batch of an earlier format saves. */
+    Events underConditions(List<Event> events, long firstPosition, Cutoff cutoff) {
+        var ruled = new ArrayList<>(events);
+        conditions.rule(firstPosition, ruled, cutoff);
+        return new Events.Plain(ruled);
+    }
+
+    /** No batch of an earlier format can follow. */
+    void endConditions() {
+        conditions.clear();
+    }
+
+    SettingHistory settings() {
+        return settings;
+    }
+
+    State state() {
+        return new State(recent.state(), settings.state(), conditions.state());
+    }
+
+    /** Those formats kept recent changes among the events, and no history of the settings. */
+    private static State beforeFormat4(LedgerState ledger) {
+        var recent = new ArrayList<RecentWrites.Batch>();
+        for (var saved : ledger.kept()) {
+            if (saved.event() instanceof Event.Traced(int lane, long source, long through, long[] writes)) {
+                recent.add(new RecentWrites.Batch(lane, source, through, writes));
+            }
+        }
+        var settings =
+                SettingHistory.assumed(ledger.policy().rules(), ledger.aging().retention(), ledger.lastPosition());
+        return new State(recent, settings.state(), ledger.kept());
+    }
+}

@@ -1,0 +1,163 @@
+package ringwatch.cluster.ledger;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Precondition;
+
+/**
+ * The {@link WriteSet} of each batch of the last minute. That is enough, because a precondition is read just before its batch is
+ * offered. Rows and all else, imported or not, are kept in four lanes, so that no flood of one sort hides the others.
+ *
+ * <p>The bounds decide which batches are saved, so they are part of the format.
+ */
+public final class RecentWrites {
+    static final long KEPT_MICROS = 60_000_000;
+
+    /** In each lane. */
+    static final int KEPT_WRITES = 1 << 18;
+
+    private static final int ROWS = 0;
+    private static final int OTHERS = 1;
+    private static final int IMPORTED = 2;
+
+    /** The source of what is no chunk. */
+    private static final long NO_FILE = 0;
+
+    /**
+     * One lane's part of a batch's write set.
+     *
+     * @param through the batch's last position
+     * @param writes none once it is forgotten
+     */
+    public record Batch(int lane, long source, long through, long[] writes) {}
+
+    private final List<Lane> lanes =
+            IntStream.range(0, 2 * IMPORTED).mapToObj(Lane::new).toList();
+
+    RecentWrites(List<Batch> state) {
+        state.forEach(batch -> lanes.get(batch.lane).add(batch));
+    }
+
+    /** A chunk is not held against those of its own file, which import orders itself. */
+    boolean allow(Precondition precondition, Events events, @Nullable Chunk chunk) {
+        long source = sourceOf(chunk);
+        long readAt = precondition.readAt();
+        var changed = lanes.stream()
+                .filter(lane -> lane.hasOthersAbove(readAt, source))
+                .toList();
+        if (changed.isEmpty()) {
+            return true;
+        }
+        var claims = WriteSet.claimsOf(events, precondition.reads());
+        return changed.stream()
+                .allMatch(lane ->
+                        lane.allows(lane.number % IMPORTED == ROWS ? claims.rows : claims.others, source, readAt));
+    }
+
+    void note(WriteSet writes, @Nullable Chunk chunk, long lastPosition) {
+        int first = chunk == null ? 0 : IMPORTED;
+        lanes.get(first + ROWS).add(writes.rows, sourceOf(chunk), lastPosition);
+        lanes.get(first + OTHERS).add(writes.others, sourceOf(chunk), lastPosition);
+    }
+
+    void forgetThrough(LongSupplier position) {
+        for (var lane : lanes) {
+            while (!lane.batches.isEmpty() && lane.batches.getFirst().through <= position.getAsLong()) {
+                lane.forgetOldest();
+            }
+        }
+    }
+
+    List<Batch> state() {
+        return lanes.stream().flatMap(Lane::state).toList();
+    }
+
+    private static long sourceOf(@Nullable Chunk chunk) {
+        return chunk == null ? NO_FILE : WriteSet.sourceOf(chunk);
+    }
+
+    private static final class Lane {
+        private final int number;
+        private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+        /** The last forgotten batch of each of the last two sources. So no file's own flood counts against it. */
+        private final ArrayDeque<Batch> forgotten = new ArrayDeque<>();
+
+        private int count;
+
+        Lane(int number) {
+            this.number = number;
+        }
+
+        boolean hasOthersAbove(long position, long source) {
+            return othersAbove(batches, position, source).findAny().isPresent()
+                    || hasForgottenOthersAbove(position, source);
+        }
+
+        private boolean hasForgottenOthersAbove(long position, long source) {
+            return othersAbove(forgotten, position, source).findAny().isPresent();
+        }
+
+        private static Stream<Batch> othersAbove(Deque<Batch> batches, long position, long source) {
+            return batches.reversed().stream()
+                    .takeWhile(batch -> batch.through > position)
+                    .filter(batch -> source == NO_FILE || batch.source != source);
+        }
+
+        void add(LongArrayList writes, long source, long through) {
+            if (!writes.isEmpty()) {
+                add(new Batch(number, source, through, writes.toLongArray()));
+            }
+        }
+
+        void add(Batch batch) {
+            if (batch.writes.length == 0) {
+                forgotten.add(batch);
+                return;
+            }
+            batches.add(batch);
+            count += batch.writes.length / WriteSet.WIDTH;
+            while (count > KEPT_WRITES) {
+                forgetOldest();
+            }
+        }
+
+        void forgetOldest() {
+            var oldest = batches.remove();
+            count -= oldest.writes.length / WriteSet.WIDTH;
+            forgotten.removeIf(batch -> batch.source == oldest.source);
+            forgotten.add(new Batch(number, oldest.source, oldest.through, new long[0]));
+            if (forgotten.size() > 2) {
+                forgotten.remove();
+            }
+        }
+
+        boolean allows(LongArrayList claims, long source, long readAt) {
+            var wanted = WriteSet.lastValues(claims);
+            if (wanted.isEmpty()) {
+                return true;
+            }
+            for (var batch : othersAbove(batches, readAt, source).toList()) {
+                long[] saved = batch.writes;
+                for (int i = 0; i < saved.length; i += WriteSet.WIDTH) {
+                    if (batch.through - saved[i + 2] > readAt
+                            && wanted.getOrDefault(saved[i], saved[i + 1]) != saved[i + 1]) {
+                        return false;
+                    }
+                }
+            }
+            return !hasForgottenOthersAbove(readAt, source);
+        }
+
+        Stream<Batch> state() {
+            return Stream.concat(forgotten.stream(), batches.stream());
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package ringwatch.serve;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import ringwatch.base.model.Conflict;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.SenderView;
+import ringwatch.base.wire.Codec;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Author;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.query.Conflicts;
+import ringwatch.serve.query.Read;
+
+/**
+ * Saves reference data, rules or a retention, so that no event undoes a change which its sender has not seen.
+ *
+ * <p>It reads the history of each event's thing at the end of the log, and leaves out the events that conflict. The others are
+ * offered on the precondition that this still holds at their place in the log. If it does not, they are judged again.
+ */
+public final class ChangeRequest {
+    /** A part has to fit in one entry of the log. */
+    private static final int PART_BYTES = 1 << 20;
+
+    private static final int MAX_TRIES = 10;
+    private static final Codec<Event> CODEC = Codec.of(Event.class);
+    private static final Fate NOT_TRIED = new Fate.Failed(new Receipt.Refused("an earlier row may not be saved"));
+
+    /** What became of one event. */
+    public sealed interface Fate {
+        record Saved(long position) implements Fate {}
+
+        record InConflict(Conflict conflict) implements Fate {}
+
+        record Failed(Receipt receipt) implements Fate {}
+    }
+
+    /**
+     * The fate of each event, in order.
+     *
+     * @param through the highest position that was read or saved, or 0 if none was. It covers every conflict that is named
+     */
+    public record Result(List<Fate> fates, long through) {}
+
+    private final Service service;
+    private final List<Event> events;
+    private final Author author;
+    private final Executor executor;
+    private final List<Fate> fates;
+    private SenderView view;
+    private long through;
+
+    private ChangeRequest(Service service, List<Event> events, Author author, SenderView view, Executor executor) {
+        this.service = service;
+        this.events = events;
+        this.author = author;
+        this.view = view;
+        this.executor = executor;
+        fates = new ArrayList<>(Collections.nCopies(events.size(), NOT_TRIED));
+    }
+
+    /** Its steps run on the executor, one after another. */
+    public static CompletableFuture<Result> save(
+            Service service, List<Event> events, Author author, SenderView view, Executor executor) {
+        return new ChangeRequest(service, events, author, view, executor).saveFrom(0);
+    }
+
+    private CompletableFuture<Result> saveFrom(int from) {
+        int to = from;
+        for (int bytes = 0; bytes < PART_BYTES && to < events.size(); to++) {
+            bytes += CODEC.encode(events.get(to)).length;
+        }
+        return from == to ? result() : judge(from, to, MAX_TRIES);
+    }
+
+    private CompletableFuture<Result> judge(int from, int to, int triesLeft) {
+        return service.results()
+                .conflicts(events.subList(from, to), view)
+                .thenComposeAsync(
+                        read -> switch (read) {
+                            case Read.Found<Conflicts>(var conflicts) -> offer(from, to, conflicts, triesLeft);
+                            case Read.Unavailable<Conflicts>(var cause) -> fail(from, to, new Receipt.Refused(cause));
+                            case Read.Missing<Conflicts> _ -> throw new IllegalStateException("No history was found");
+                        },
+                        executor);
+    }
+
+    private CompletableFuture<Result> offer(int from, int to, Conflicts conflicts, int triesLeft) {
+        through = conflicts.readAt();
+        IntStream.range(from, to)
+                .forEach(i -> conflicts.of(events.get(i)).ifPresent(found -> fates.set(i, new Fate.InConflict(found))));
+        var free = freeAmong(from, to);
+        if (free.isEmpty()) {
+            return saveFrom(to);
+        }
+        var amendment =
+                new Amendment(free.stream().map(events::get).toList(), author, preconditionAt(through));
+        return service.intake()
+                .save(amendment)
+                .thenComposeAsync(
+                        receipt -> switch (receipt) {
+                            case Receipt.Stored(long first) -> onSaved(free, first, to);
+                            case Receipt.Outdated _ when triesLeft > 1 -> judge(from, to, triesLeft - 1);
+                            default -> fail(from, to, receipt);
+                        },
+                        executor);
+    }
+
+    /** Without a view, even a removal conflicts with an earlier removal. */
+    private Precondition preconditionAt(long readAt) {
+        return view.isStated() ? Precondition.at(readAt) : Precondition.at(readAt, new Precondition.Thing.Removed());
+    }
+
+    private CompletableFuture<Result> onSaved(List<Integer> saved, long first, int next) {
+        IntStream.range(0, saved.size()).forEach(i -> fates.set(saved.get(i), new Fate.Saved(first + i)));
+        through = first + saved.size() - 1;
+        view = view.withOwn(first, through);
+        return saveFrom(next);
+    }
+
+    /** No later part is tried, so no row overtakes an earlier one. */
+    private CompletableFuture<Result> fail(int from, int to, Receipt receipt) {
+        freeAmong(from, to).forEach(i -> fates.set(i, new Fate.Failed(receipt)));
+        return result();
+    }
+
+    private List<Integer> freeAmong(int from, int to) {
+        return IntStream.range(from, to)
+                .filter(i -> !(fates.get(i) instanceof Fate.InConflict))
+                .boxed()
+                .toList();
+    }
+
+    private CompletableFuture<Result> result() {
+        return CompletableFuture.completedFuture(new Result(List.copyOf(fates), through));
+    }
+}
