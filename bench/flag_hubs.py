@@ -201,7 +201,7 @@ def outcome(phases: list[Phase], sent: Sent) -> str:
         return "timeout"
     flagged = [phase.flagged for phase in phases if phase.change.result()[0] < row["position"]][-1]
     expected = ([sent.if_flagged] if flagged == sent.mule else []) + sent.always
-    return "right" if row["reasons"] == expected else "wrong"
+    return "right" if sorted(row["reasons"] + row["weak_reasons"]) == sorted(expected) else "wrong"
 
 
 def report(phases: list[Phase], seconds_file: Path, length: int) -> bool:

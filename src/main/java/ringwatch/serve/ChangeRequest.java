@@ -98,8 +98,7 @@ public final class ChangeRequest {
         if (free.isEmpty()) {
             return saveFrom(to);
         }
-        var amendment =
-                new Amendment(free.stream().map(events::get).toList(), author, preconditionAt(through));
+        var amendment = new Amendment(free.stream().map(events::get).toList(), author, preconditionAt(through));
         return service.intake()
                 .save(amendment)
                 .thenComposeAsync(
