@@ -4,9 +4,22 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The spellings that can mean only one currency. {@code $}, {@code £} and {@code Franc} are not among them. */
-final class Currencies {
+public final class Currencies {
+    /** Of today's currencies. {@code ALL} is more often a word. */
+    private static final Set<String> CODES = Stream.of(Locale.getISOCountries())
+            .flatMap(country -> Stream.ofNullable(Currency.getInstance(Locale.of("", country))))
+            .map(Currency::getCurrencyCode)
+            .filter(code -> !code.equals("ALL"))
+            .collect(Collectors.toUnmodifiableSet());
+
+    private static final Set<String> OTHER_UNITS =
+            NonValues.words("BTC ETH USDT USDC CENT CENTS PENCE MINOR MINORUNITS THOUSANDS MILLIONS");
+
     private static final Map<String, List<String>> OTHER_NAMES = Map.of(
             "EUR", List.of("\u20ac"),
             "USD", List.of("US$"),
@@ -15,6 +28,11 @@ final class Currencies {
             "INR", List.of("\u20b9"));
 
     private Currencies() {}
+
+    /** Whether a word in upper case is a currency's code, or another unit in which money is counted. */
+    public static boolean isUnit(String word) {
+        return CODES.contains(word) || OTHER_UNITS.contains(word);
+    }
 
     /** Takes its code or number in ISO 4217, or its English name. */
     static void require(Currency currency, String field, String text) {

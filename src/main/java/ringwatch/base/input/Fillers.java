@@ -20,6 +20,12 @@ final class Fillers {
     /** Other repeated digits are left alone: clearing houses' own test accounts have them. */
     private static final Pattern NUMBER = Pattern.compile("(?:0[ .-]?){4,}|9{9,}|[A-Z]{2}0{13,}");
 
+    private static final Pattern WORDS = Pattern.compile("(?i)NONREF|TBD|DUMMY|PLACEHOLDER|MASKED|\\{\\{.*\\}\\}|\\$\\{.*\\}"
+            + "|(?:NO|UNKNOWN|MISSING|DUMMY)[ _-]?(?:ACCOUNT|IBAN|CUSTOMER)");
+
+    /** A bank that counts its devices reaches 111111 and 123456 too. */
+    private static final Pattern SERIAL_NUMBER = Pattern.compile("[1-8]\\d{0,7}");
+
     /** What a form is filled with, also after a country's code, and what is too short to be anyone's. */
     private static final Pattern PHONE = Pattern.compile("\\d{1,3}|(?:\\+(?>[17]|" + Names.COUNTRY_CODE
             + ")?)?0*(?:(\\d)\\1{6,})?|(\\d)\\2+|(?:123){3,}4?|(?:12){4,}");
@@ -28,7 +34,7 @@ final class Fillers {
             Pattern.compile("(?:(?:no|keine?|sans|pasde|sin|sem|geen)(?:e?mail|correo)"
                     + "(?:address|adresse)?\\d*|noreply|donotreply|no|none|noone|nobody|null|undefined|unknown|unbekannt|keine|missing"
                     + "|not(?:provided|available|applicable|given|known)|declined|refused|dummy|fake|placeholder|default|invalid"
-                    + "|anonymous|deleted|test|example|email|asdf|xxx)");
+                    + "|anonymous|deleted|test|example|asdf|xxx)");
 
     /** In any kind. */
     private static final Pattern TEXT = Pattern.compile(String.join(
@@ -66,7 +72,8 @@ final class Fillers {
             return false;
         }
         var number = id.substring(id.lastIndexOf(':') + 1);
-        return ((number.endsWith("00") || number.endsWith("9999"))
+        boolean mayBeWords = !Character.isDigit(id.charAt(id.length() - 1));
+        return (mayBeWords && WORDS.matcher(number).matches()) || ((number.endsWith("00") || number.endsWith("9999"))
                         && NUMBER.matcher(number).matches())
                 || (number.length() >= MD5_HEX_CHARS
                         && HASHES_OF_NOTHING.contains(Names.upperCaseWithoutSpaces(number)));
@@ -74,6 +81,9 @@ final class Fillers {
 
     /** Takes both in their normal form. */
     static boolean isIdentifier(String kind, String value) {
+        if (kind.equals("device") && SERIAL_NUMBER.matcher(value).matches()) {
+            return false;
+        }
         return TEXT.matcher(value).matches()
                 || isRun(value)
                 || HASHES_OF_NOTHING.contains(
@@ -100,6 +110,7 @@ final class Fillers {
         return mailbox.isEmpty()
                 || NOBODYS_MAILBOX.matcher(mailbox.replaceAll("[._-]", "")).matches()
                 || NonValues.isMark(mailbox)
+                || (mailbox.equals("email") && parts[1].matches("(?:e?mail|example|domain|address|test)\\..*"))
                 || (parts[1].startsWith(mailbox + ".") && NonValues.isNoDetail(mailbox));
     }
 

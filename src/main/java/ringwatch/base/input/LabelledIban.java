@@ -52,7 +52,7 @@ record LabelledIban(String iban, Beside beside) {
         var bare = new StringBuilder(length);
         int end = start;
         for (; end < id.length() && bare.length() < length; end++) {
-            if (!Accounts.isSeparator(id.charAt(end))) {
+            if (!Accounts.isSeparator(id.charAt(end)) && "_/".indexOf(id.charAt(end)) < 0) {
                 bare.append(id.charAt(end));
             }
         }

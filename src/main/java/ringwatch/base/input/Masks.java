@@ -10,6 +10,7 @@ final class Masks {
     private static final Pattern BY_SIGNS = Pattern.compile(String.join(
             "|",
             STAR + "{3}",
+            "^[A-Z]{2}\\d\\d(?:" + STAR + "|\\.\\.)\\d{4}$",
             STAR + "{2}[ -]?[\\d@]|\\d[ -]?" + STAR + "{2}",
             "(?:^|:)" + STAR + "\\d{3,}$|\\d\\u2026|\\u2026\\d",
             SIGN + "{3}[ -]?\\d|\\d[ -]?" + SIGN + "{3}|_{4}\\d"));

@@ -1,6 +1,8 @@
 package ringwatch.base.input;
 
+import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Currency;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import ringwatch.base.input.Qualifier.Kind;
 
 /** The {@link Qualifier}s of a row. Each is read, or the row is refused. */
@@ -17,6 +20,8 @@ public record Qualifiers(List<Qualifier> all) {
 
     /** A row's own fields, where their names would pass for a qualifier's. */
     private static final Set<String> OWN = Set.of("currency", "remove", "time_offset");
+
+    private static final Pattern OF_ADDRESS = Pattern.compile("(?i)city|street|zip|(?:zip|post(?:al)?)[ _-]?code");
 
     private static final int MAX_KNOWN_NAMES = 4096;
     private static final int MAX_NAME_CHARS = 64;
@@ -32,10 +37,14 @@ public record Qualifiers(List<Qualifier> all) {
             var qualifier = known == null ? learn(name) : known;
             if (qualifier.isPresent()) {
                 found = found == null ? new ArrayList<>() : found;
-                found.add(qualifier.get());
+                found.add(isInAddress(name, names) ? new Qualifier(name, Kind.SOME_STATE) : qualifier.get());
             }
         }
         return found == null ? NONE : new Qualifiers(found);
+    }
+
+    private static boolean isInAddress(String name, Collection<String> names) {
+        return name.equalsIgnoreCase("state") && names.stream().anyMatch(OF_ADDRESS.asMatchPredicate());
     }
 
     private static Optional<Qualifier> learn(String name) {
@@ -55,6 +64,12 @@ public record Qualifiers(List<Qualifier> all) {
     void requireCurrency(Fields row, Currency currency, boolean hasOwn) {
         if (all.isEmpty()) {
             return;
+        }
+        for (var column : filled(row, Kind.SOME_UNIT)) {
+            var text = valueOf(row, column);
+            if (Currencies.isUnit(NonValues.bare(text))) {
+                Currencies.require(currency, BadInput.shown(column.name()), text);
+            }
         }
         var given = filled(row, Kind.CURRENCY);
         for (var column : given.isEmpty() && !hasOwn ? filled(row, Kind.SOME_CURRENCY) : given) {
@@ -78,9 +93,12 @@ public record Qualifiers(List<Qualifier> all) {
 
     /** A time with no offset is in the row's zone, or else in the usual one. */
     long time(Fields row, String text, ZoneId usual) {
+        if (!hasZone()) {
+            return Times.parse(text, usual);
+        }
         var zones = zones(row);
         if (zones.isEmpty()) {
-            return Times.parse(text, usual);
+            return Times.parse(text, local -> usualOffset(row, local, usual));
         }
         return Times.parse(text, local -> {
             var offsets = zones.stream()
@@ -94,14 +112,26 @@ public record Qualifiers(List<Qualifier> all) {
         });
     }
 
-    /** Those that name a zone in this row. */
+    private ZoneOffset usualOffset(Fields row, LocalDateTime time, ZoneId usual) {
+        var offset = usual.getRules().getOffset(time);
+        for (var column : filled(row, Kind.PARTYS_ZONE)) {
+            var name = BadInput.shown(column.name());
+            var zone = valueOf(row, column);
+            if (!Zones.offsetAt(time, name, zone).equals(offset)) {
+                throw new BadInput(name, zone, "a time with an offset, or a file's --zone: it may be in this zone or in " + usual);
+            }
+        }
+        return offset;
+    }
+
+    /** Those that name the zone of this row's time. */
     public List<Qualifier> zones(Fields row) {
         if (!hasZone()) {
             return List.of();
         }
         var zones = new ArrayList<>(filled(row, Kind.ZONE));
-        filled(row, Kind.SOME_OFFSET).stream()
-                .filter(column -> valueOf(row, column).matches("(?:UTC|GMT)?[+-].*"))
+        filled(row, Kind.SOME_ZONE).stream()
+                .filter(column -> Zones.mayName(valueOf(row, column)))
                 .forEach(zones::add);
         return zones;
     }

@@ -19,17 +19,20 @@ public enum States {
             ACSC ACCC GEBUCHT AUSGEFÜHRT ABGESCHLOSSEN EXÉCUTÉ TERMINÉ COMPLETADO COMPLETATO ESEGUITO VOLTOOID""");
     private static final Set<String> ON_ITS_WAY = NonValues.words("""
             PENDING NEW CREATED INITIATED SUBMITTED RECEIVED QUEUED PROCESSING INPROGRESS ACCEPTED APPROVED AUTHORISED
-            AUTHORIZED CONFIRMED SENT PDNG RCVD ACTC ACCP ACSP""");
+            AUTHORIZED CONFIRMED SENT ACTIVE VALID PDNG RCVD ACTC ACCP ACSP""");
     private static final Set<String> ACTIVE =
             NonValues.words("ACTIVE AKTIV CONFIRMED CURRENT VALID VERIFIED LISTED FLAGGED");
 
     private static final Pattern NOT_MOVED =
             Pattern.compile("FAIL|REJECT|RJCT|DECLIN|DENIED|REFUSED|CANCEL|^CANC$|REVER[ST]"
-                    + "|RETURNED|(?<!NOT)REFUNDED|VOID|ABORT|ERROR|STORN|ABGELEHNT|UNSETTLED|UNSUCCESS|CHARGEBACK");
+                    + "|RETURNED|(?<!NOT)REFUNDED|VOID|ABORT|ERROR|STORN|ABGELEHNT|UNSETTLED|UNSUCCESS|CHARGEBACK"
+ + "|EXPIRED|(?<!UN|NOT)BLOCKED|UNPAID|NOT(?:SETTLED|EXECUTED|BOOKED|PAID|COMPLETED|PROCESSED)");
     private static final Pattern ENDED =
             Pattern.compile("INACTIVE|DELETED|REMOVED|REVOKED|INVALID|FALSEPOSITIVE|DISMISSED");
 
     private static final Set<String> NO = NonValues.words("FALSE F NO N 0 00 000 NEIN FALSCH NON FAUX");
+
+    private static final Set<String> NO_FAULT = NonValues.words("OK SUCCESS NOERROR 0000");
 
     private final String expected;
 
@@ -41,7 +44,9 @@ public enum States {
     public boolean admit(Qualifier.Kind kind, String value) {
         var word = NonValues.bare(value);
         return switch (kind) {
-            case HOLDS -> !NO.contains(word);
+            case HOLDS -> !NO.contains(word) && !isKnownNotToHold(word);
+            case IS_PENDING -> this != SETTLED || NO.contains(word);
+            case FAULT -> !isOfPayment() || NO.contains(word) || NO_FAULT.contains(word);
             case IS_VOID -> NO.contains(word);
             case STATE -> isKnownToHold(word);
             default -> !isKnownNotToHold(word);
@@ -51,7 +56,8 @@ public enum States {
     public BadInput refusal(Qualifier column, String value, String advice) {
         var accepted = switch (column.kind()) {
             case HOLDS -> "true";
-            case IS_VOID -> "false or nothing";
+            case IS_VOID, IS_PENDING -> "false or nothing";
+            case FAULT -> "nothing, as in a payment that has not failed";
             default -> expected;
         };
         return new BadInput(BadInput.shown(column.name()), value, accepted + ". " + advice);
@@ -67,8 +73,10 @@ public enum States {
     }
 
     private boolean isKnownNotToHold(String word) {
-        return (this == SETTLED || this == LIVE ? NOT_MOVED : ENDED)
-                .matcher(word)
-                .find();
+        return (isOfPayment() ? NOT_MOVED : ENDED).matcher(word).find() || (this == SETTLED && word.equals("PENDING"));
+    }
+
+    private boolean isOfPayment() {
+        return this == SETTLED || this == LIVE;
     }
 }

@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import ringwatch.base.model.Transfer;
 
 /** Times as RFC 3339 text and as microseconds since 1970. */
@@ -24,6 +25,9 @@ public final class Times {
 
     /** Where this has a 0, a time has a digit. */
     private static final String TO_SECONDS = "0000-00-00T00:00:00";
+
+    /** As Java writes one behind the offset, to which it adds nothing. */
+    private static final Pattern REGION = Pattern.compile("(?<=Z|[+-]\\d\\d:\\d\\d)\\[[\\w/+:-]+\\]$");
 
     private static final String OFFSET = "00:00";
     private static final int MAX_OFFSET_HOURS = 23;
@@ -52,7 +56,7 @@ public final class Times {
 
     /** Asks {@code zone} only for a time with no offset. */
     static long parse(String text, Function<LocalDateTime, ZoneOffset> zone) {
-        var time = text.strip();
+        var time = text.endsWith("]") ? REGION.matcher(text.strip()).replaceFirst("") : text.strip();
         try {
             long micros = fits(time, 0, TO_SECONDS) ? micros(time, zone) : -1;
             if (micros < 0 || micros > Transfer.MAX_TIME_MICROS) {

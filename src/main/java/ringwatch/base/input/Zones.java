@@ -43,6 +43,9 @@ public final class Zones {
             Australia/Sydney AEST +10 AEDT +11
             Pacific/Auckland NZST +12 NZDT +13""";
 
+    private static final Pattern LIKE_A_ZONE = Pattern.compile(
+            "(?:UTC|GMT|[+-]\\d).*|Z|[A-Z]{1,3}T|.*/.*|.*\\b(?:TIME|PACIFIC|MOUNTAIN|CENTRAL|EASTERN)");
+
     private record Season(ZoneId region, ZoneOffset offset) {}
 
     private static final Map<String, Season> ABBREVIATIONS = abbreviations();
@@ -55,6 +58,12 @@ public final class Zones {
     /** Whether a word in upper case, such as {@code CET} or {@code UTC+2}, names a zone or several. */
     public static boolean isAbbreviation(String word) {
         return ABBREVIATIONS.containsKey(word) || word.matches("(?:UTC|GMT)(?:[+-].*)?|[ABCI]ST");
+    }
+
+    /** Whether the text may be meant as a time zone, also one that cannot be read. */
+    static boolean mayName(String text) {
+        var name = text.toUpperCase(Locale.ROOT);
+        return ABBREVIATIONS.containsKey(name) || LIKE_A_ZONE.matcher(name).matches();
     }
 
     /** As against an abbreviation, which holds only for a part of the year. */

@@ -13,8 +13,9 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param stated those of the user's options that matter for this file
  * @param surplusCells how many empty cells every row has beyond its header's
+ * @param currencyPlaces those of the unknown columns that hold nothing but units of money, counted from 0
  */
-public record Dialect(ReadOptions stated, char separator, long headerLine, int surplusCells, Conventions conventions) {
+public record Dialect(ReadOptions stated, char separator, long headerLine, int surplusCells, List<Integer> currencyPlaces, Conventions conventions) {
     /**
      * For the cells that can be read two ways. Where one is empty, such cells are refused.
      *
@@ -39,8 +40,8 @@ public record Dialect(ReadOptions stated, char separator, long headerLine, int s
         return JsonMapper.shared().writeValueAsString(this);
     }
 
-    Dialect with(int surplus, Conventions settled) {
-        return new Dialect(stated, separator, headerLine, surplus, settled);
+    Dialect with(int surplus, List<Integer> currencies, Conventions settled) {
+        return new Dialect(stated, separator, headerLine, surplus, currencies, settled);
     }
 
     /** In words, for a person to check. */

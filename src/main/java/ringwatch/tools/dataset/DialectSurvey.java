@@ -2,15 +2,19 @@ package ringwatch.tools.dataset;
 
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Currencies;
 import ringwatch.base.input.EventParser;
+import ringwatch.base.input.NonValues;
 import ringwatch.tools.dataset.Dialect.Conventions;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
@@ -30,13 +34,15 @@ final class DialectSurvey {
     private final Hints<DecimalMark> marks;
     private final Hints<DateOrder> orders;
     private final Hints<DateOrder> dottedOrders;
+    private final Header header;
     private int surplusCells;
+    private List<Integer> currencyPlaces = List.of();
 
     DialectSurvey(DataFile file, FileKind kind, ReadOptions options, EventParser parser) throws IOException {
         this.file = file;
         this.kind = kind;
         this.parser = parser;
-        var header = new Layout(file, kind, options, null).header();
+        header = new Layout(file, kind, options, null).header();
         boolean needsQuotes = options.quotes().isPresent() && hasStrayQuotes(file, header, options);
         var stated = options.narrowedTo(file, header, needsQuotes);
         marks = new Hints<>(
@@ -51,11 +57,13 @@ final class DialectSurvey {
                 header.separator(),
                 header.line(),
                 0,
+                List.of(),
                 new Conventions(stated.decimalMark(), false, stated.dateOrder(), stated.dateOrder()));
     }
 
     Dialect settle() throws IOException {
         surplusCells = surplusOfEveryRow();
+        currencyPlaces = kind.hasValues() ? placesOfCurrencies() : List.of();
         var open = Stream.<Hints<?>>of(marks, orders, dottedOrders)
                 .filter(hints -> kind.hasValues() && hints.stated.isEmpty())
                 .collect(Collectors.toSet());
@@ -102,6 +110,30 @@ final class DialectSurvey {
         return found.stream().min(Integer::compare).orElse(0);
     }
 
+    /** No list has every name for a currency. The pass ends when each column has shown other text, mostly in the first row. */
+    private List<Integer> placesOfCurrencies() throws IOException {
+        var stated = outline.stated();
+        var left = new TreeSet<>(new QualifierColumns(header, stated.meanings(), List.of()).unknownPlaces());
+        var filled = new HashSet<Integer>();
+        try (var records = new Records(file.copy(), header, stated, stated.quotes())) {
+            for (var line = records.next(); line != null && !left.isEmpty(); line = records.next()) {
+                var cells = line.cells();
+                boolean fits = cells.length >= header.namedWidth() && cells.length <= header.names().size() + surplusCells;
+                if (fits && line.problem() == null) {
+                    left.removeIf(place -> isOtherText(cells[place].strip()));
+                    left.stream().filter(place -> Currencies.isUnit(cells[place].strip())).forEach(filled::add);
+                }
+            }
+        } catch (BadInput _) {
+            // The reading that counts stops at the same place, and says why.
+        }
+        return left.stream().filter(filled::contains).toList();
+    }
+
+    private static boolean isOtherText(String cell) {
+        return !cell.isEmpty() && !Currencies.isUnit(cell) && !NonValues.isNone(cell);
+    }
+
     /** Each pass but the last drops a convention, and the last ends at the first rows that back the others. */
     private void dropUnbacked(Set<Hints<?>> presumed) throws IOException {
         Set<Hints<?>> unbacked;
@@ -133,7 +165,7 @@ final class DialectSurvey {
                 outline.separator() == ',' && outline.stated().hasThreeDecimals() && marks.allow(DecimalMark.POINT);
         var dotted = dottedOrders.stated.or(() -> Optional.of(DateOrder.DMY).filter(dottedOrders::allow));
         return outline.with(
-                surplusCells, new Conventions(marks.convention(), isPointUsual, orders.convention(), dotted));
+                surplusCells, currencyPlaces, new Conventions(marks.convention(), isPointUsual, orders.convention(), dotted));
     }
 
     /** What the cells of a column that can be read only one way show about those that can be read both ways. */

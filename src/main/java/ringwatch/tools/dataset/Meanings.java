@@ -1,5 +1,6 @@
 package ringwatch.tools.dataset;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -56,7 +57,7 @@ public record Meanings(
 
     /** Only those that can matter below this header. */
     Meanings narrowedTo(Header header) {
-        boolean hasStates = new QualifierColumns(header, this).hasStates();
+        boolean hasStates = new QualifierColumns(header, this, List.of()).hasStates();
         return new Meanings(
                 header.kind().hasValues() ? zones : Map.of(),
                 hasStates ? keptStates : Set.of(),

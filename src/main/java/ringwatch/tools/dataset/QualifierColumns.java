@@ -2,7 +2,7 @@ package ringwatch.tools.dataset;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Currency;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Currencies;
 import ringwatch.base.input.Qualifier;
 import ringwatch.base.input.Qualifiers;
 import ringwatch.base.input.Zones;
@@ -21,23 +22,31 @@ final class QualifierColumns {
     /** No currency, state or zone is longer, and a chunk's rows are held at once. */
     private static final int MAX_VALUE_CHARS = 100;
 
+    /** Makes any name that of a currency, also for the node to which a row is submitted. */
+    private static final String CURRENCY = " currency";
+
     private static final Pattern WORD = Pattern.compile("(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
 
     private final Header header;
     private final Map<String, Source> sources = new LinkedHashMap<>();
+    private final List<Integer> unknownPlaces = new ArrayList<>();
     private final Qualifiers qualifiers;
 
-    QualifierColumns(Header header, Meanings meanings) {
+    QualifierColumns(Header header, Meanings meanings, List<Integer> currencyPlaces) {
         this.header = header;
         for (int place : header.otherPlaces()) {
             // Unlike JSON, a file has no field of its own under that name.
             var name = header.names().get(place).strip().replace("time_offset", "time offset");
+            if (!meanings.ignores(name) && !isQualifier(name) && isQualifier(name + CURRENCY)) {
+                unknownPlaces.add(place);
+            }
+            name = currencyPlaces.contains(place) ? name + CURRENCY : name;
             sources.put(
                     sources.containsKey(name) ? name + " #" + (place + 1) : name,
                     Source.of(new Source.Cell(place, true)));
         }
         if (header.kind().hasValues()) {
-            addUnitOf("amount", " currency", QualifierColumns::isCurrencyCode);
+            addUnitOf("amount", CURRENCY, Currencies::isUnit);
             addUnitOf("time", " time zone", Zones::isAbbreviation);
         }
         qualifiers = new Qualifiers(Qualifiers.among(sources.keySet()).all().stream()
@@ -49,6 +58,11 @@ final class QualifierColumns {
 
     Qualifiers qualifiers() {
         return qualifiers;
+    }
+
+    /** Of the columns whose names say nothing, and of which the user has said nothing. */
+    List<Integer> unknownPlaces() {
+        return unknownPlaces;
     }
 
     boolean hasStates() {
@@ -93,8 +107,7 @@ final class QualifierColumns {
                 .findFirst();
     }
 
-    private static boolean isCurrencyCode(String word) {
-        return Currency.availableCurrencies()
-                .anyMatch(currency -> currency.getCurrencyCode().equals(word));
+    private static boolean isQualifier(String name) {
+        return !Qualifiers.among(List.of(name)).all().isEmpty();
     }
 }

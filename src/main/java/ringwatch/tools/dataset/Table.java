@@ -36,7 +36,7 @@ public final class Table {
         this.parser = parser;
         layout = new Layout(file, kind, dialect.stated(), dialect);
         qualifierColumns =
-                new QualifierColumns(layout.header(), dialect.stated().meanings());
+                new QualifierColumns(layout.header(), dialect.stated().meanings(), dialect.currencyPlaces());
         amounts = new AmountCells(dialect);
         times = new TimeCells(dialect);
     }

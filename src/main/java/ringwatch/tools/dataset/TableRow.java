@@ -158,7 +158,7 @@ public final class TableRow implements Fields {
                 : table.plain(name, text);
     }
 
-    /** As the user has said that it is meant. A state that they keep is none. */
+    /** As the user has said that it is meant. A state in which the row holds is none, since only the whole header shows how to judge it. */
     @Override
     public String anyValue(String name) {
         requireFit();
@@ -179,6 +179,9 @@ public final class TableRow implements Fields {
                     text,
                     "Give --skip-state STATE to leave such rows out, --keep-state STATE to read them,"
                             + " or --ignore-column NAME if this is no state");
+        }
+        if (column.kind().isState()) {
+            return "";
         }
         return column.kind().isZone() ? meanings().zoneOf(text) : text;
     }

@@ -40,6 +40,8 @@ class LabelsAndMasksTest {
                 "%s BLZ 37040044",
                 ":59:/%s",
                 "BANK7:/%s",
+                "DE89_3704_0044_0532_0130_00",
+                "DE89/3704/0044/0532/0130/00",
                 "[%s]",
                 "IBAN DE89-3704-0044-0532-0130-00"
             })
@@ -98,6 +100,8 @@ class LabelsAndMasksTest {
                 "\u2022\u2022\u2022\u2022 4417",
                 "...4417",
                 "DE89\u20263000",
+                "DE89*3000",
+                "DE89..3000",
                 "####4417",
                 "xxxx-xxxx-xxxx-4417",
                 "XXX4417",
@@ -122,6 +126,9 @@ class LabelsAndMasksTest {
                 "9999999999",
                 "DE00000000000000000000",
                 "00000000-0000-0000-0000-000000000000",
+                "NONREF",
+                "Unknown account",
+                "{{payee}}",
                 "[object Object]",
                 "d41d8cd98f00b204e9800998ecf8427e"
             })
@@ -235,6 +242,9 @@ class LabelsAndMasksTest {
                 "email:noemi@mail.it",
                 "email:maxx@web.de",
                 "device:7",
+                "device:123456",
+                "device:111111",
+                "email:email@mueller.de",
                 "device:d-1",
                 "device:02:00:00:00:00:01",
                 "address:1 test road, flat #2"

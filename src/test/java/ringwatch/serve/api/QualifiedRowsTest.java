@@ -31,6 +31,19 @@ class QualifiedRowsTest {
                 "'source_currency':'USD'",
                 "'Currency':{'code':'JPY'}",
                 "'Valuta':'SEK'",
+                "'WAERS':'USD'",
+                "'asset':'BTC'",
+                "'unit':'usd'",
+                "'amount_unit':'cents'",
+                "'payment_result':'NOT_SETTLED'",
+                "'outcome':'expired'",
+                "'type':'declined'",
+                "'settled':'failed'",
+                "'reject_reason':'AC04'",
+                "'error_code':51",
+                "'state':'failed','city':'Austin'",
+                "'zone':'Pacific'",
+                "'payer_timezone':'America/New_York'",
                 "'State':'REVERTED'",
                 "'status':'unknown'",
                 "'TxSts':'RJCT'",
@@ -64,6 +77,21 @@ class QualifiedRowsTest {
                 "'Payment Currency':'Euro','Receiving Currency':'Yen'",
                 "'Valuta':'13.06.2026'",
                 "'currency_rate':1",
+                "'fee_currency':'USD'",
+                "'Original Currency':'USD'",
+                "'concurrency':128",
+                "'cross_currency':false",
+                "'unit':'retail'",
+                "'type':'TRANSFER'",
+                "'kyc_status':'failed'",
+                "'card_status':'expired'",
+                "'state':'TX','city':'Austin'",
+                "'status':'active'",
+                "'error_code':'OK'",
+                "'is_pending':true",
+                "'zone':'SEPA'",
+                "'device_timezone':'America/New_York'",
+                "'payer_timezone':'UTC'",
                 "'State':'COMPLETED'",
                 "'status':'pending'",
                 "'payer_state':'CA'",
@@ -101,6 +129,16 @@ class QualifiedRowsTest {
     void historyMustHaveSettled() {
         assertThatThrownBy(() -> parser.history(transferWith("'status':'pending'")))
                 .hasMessageContaining("money has moved");
+        assertThatThrownBy(() -> parser.history(transferWith("'is_pending':true"))).hasMessageStartingWith("is_pending");
+        assertThatThrownBy(() -> parser.history(transferWith("'result':'pending'"))).hasMessageStartingWith("result");
+    }
+
+    @Test
+    void aRegionBehindAnOffsetAddsNothingAndOneAloneIsRefused() {
+        var time = "'id':'T','payer':'A','payee':'B','amount':1,'time':'2026-06-13T12:00:00";
+
+        assertThat(parser.transfer(row(time + "+02:00[Europe/Berlin]'"))).isEqualTo(parser.transfer(transferWith("'note':null")));
+        assertThatThrownBy(() -> parser.transfer(row(time + "[Europe/Berlin]'"))).hasMessageStartingWith("time");
     }
 
     @Test

@@ -22,6 +22,7 @@ class MeaningsTest extends ImportStory {
     @ParameterizedTest
     @CsvSource({
         "Ccy, EUR, JPY",
+        "Para Birimi, EUR, TRY",
         "Payment Currency, Euro, Yen",
         "State, COMPLETED, REVERTED",
         "status, Booked, pending",
@@ -34,10 +35,26 @@ class MeaningsTest extends ImportStory {
         assertThat(load(ReadOptions.NONE)).isFalse();
 
         assertThat(savedIds()).containsExactly("H0");
-        assertThat(problems).singleElement().asString().contains("history.csv:3: " + column + ": got \"" + bad);
+        assertThat(problems).singleElement().asString().containsPattern("history.csv:3: " + column + "( currency)?: got \"" + bad);
         assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
                 .isTrue();
         assertThat(savedIds()).containsExactly("H0", "H1");
+    }
+
+    @Test
+    void aColumnInWhichOnlySomeValuesAreCurrenciesIsIgnored() throws IOException {
+        writeHistory("memo", "USD", "", "rent");
+
+        assertThat(load(ReadOptions.NONE)).isTrue();
+        assertThat(savedIds()).hasSize(3);
+    }
+
+    @Test
+    void centsAreNotSavedAsEuros() throws IOException {
+        Files.writeString(dir.resolve("history.csv"), "id,payer,payee,amount_cents,time\nH,A,B,500,2026-06-13 10:00\n");
+
+        assertThat(load(mapped(Map.of("amount", "amount_cents")))).isFalse();
+        assertThat(problems).singleElement().asString().contains("got \"CENTS\", expected EUR");
     }
 
     @Test

@@ -67,7 +67,7 @@ class StoredDialectTest extends ImportStory {
                 {"stated":{"columns":{"payer":"from"},"decimalMark":"COMMA","dateOrder":null,"timeUnit":"MS","roundTo":2,
                 "exactExponents":true,"quotes":"NONE","hasThreeDecimals":false,"headerLines":{"history.csv":3},
                 "meanings":{"zones":{"":"UTC"},"keptStates":["a"],"skippedStates":["b"],"ignoredColumns":["c"],"bankDigits":3}},
-                "separator":"\\t","headerLine":3,"surplusCells":1,
+                "separator":"\\t","headerLine":3,"surplusCells":1,"currencyPlaces":[5],
                 "conventions":{"mark":"COMMA","isPointUsual":false,"order":"MDY","dottedOrder":"DMY"}}""");
 
         assertThat(dialect.traits())
