@@ -20,8 +20,9 @@ final class Fillers {
     /** Other repeated digits are left alone: clearing houses' own test accounts have them. */
     private static final Pattern NUMBER = Pattern.compile("(?:0[ .-]?){4,}|9{9,}|[A-Z]{2}0{13,}");
 
-    private static final Pattern WORDS = Pattern.compile("(?i)NONREF|TBD|DUMMY|PLACEHOLDER|MASKED|\\{\\{.*\\}\\}|\\$\\{.*\\}"
-            + "|(?:NO|UNKNOWN|MISSING|DUMMY)[ _-]?(?:ACCOUNT|IBAN|CUSTOMER)");
+    private static final Pattern WORDS =
+            Pattern.compile("(?i)NONREF|TBD|DUMMY|PLACEHOLDER|MASKED|\\{\\{.*\\}\\}|\\$\\{.*\\}"
+                    + "|(?:NO|UNKNOWN|MISSING|DUMMY)[ _-]?(?:ACCOUNT|IBAN|CUSTOMER)");
 
     /** A bank that counts its devices reaches 111111 and 123456 too. */
     private static final Pattern SERIAL_NUMBER = Pattern.compile("[1-8]\\d{0,7}");
@@ -73,7 +74,8 @@ final class Fillers {
         }
         var number = id.substring(id.lastIndexOf(':') + 1);
         boolean mayBeWords = !Character.isDigit(id.charAt(id.length() - 1));
-        return (mayBeWords && WORDS.matcher(number).matches()) || ((number.endsWith("00") || number.endsWith("9999"))
+        return (mayBeWords && WORDS.matcher(number).matches())
+                || ((number.endsWith("00") || number.endsWith("9999"))
                         && NUMBER.matcher(number).matches())
                 || (number.length() >= MD5_HEX_CHARS
                         && HASHES_OF_NOTHING.contains(Names.upperCaseWithoutSpaces(number)));

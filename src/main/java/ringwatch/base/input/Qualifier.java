@@ -42,7 +42,8 @@ public record Qualifier(String name, Kind kind) {
         SOME_UNIT(OF_ROW + "(?:units?|asset|denomination|scale|fx|currencies|einheit)" + CODE),
         STATE(OF_ROW + STATE_WORD + CODE),
         /** Such as {@code payer_state} or {@code result}. It counts only if its value says that the row does not hold. */
-        SOME_STATE("(?:.*" + STATE_WORD + "|" + OF_ROW + "(?:result|outcome|type|stage|phase|disposition))" + CODE + "|" + STATE_WORD + " .*"),
+        SOME_STATE("(?:.*" + STATE_WORD + "|" + OF_ROW + "(?:result|outcome|type|stage|phase|disposition))" + CODE + "|"
+                + STATE_WORD + " .*"),
         /** Such as {@code is_settled}. */
         HOLDS(YES_OR_NO + "(?:settled|booked|completed?|success(?:ful)?|succeeded|executed|approved|active|valid)"),
         IS_PENDING(YES_OR_NO + "pending"),
@@ -52,12 +53,12 @@ public record Qualifier(String name, Kind kind) {
                 + "|deleted?|removed?|revoked|storno|storniert|rvsl)(?: ?(?:at|on|date|flag|ind|indicator))?"),
         /** Such as {@code reject_reason} or {@code error_code}. */
         FAULT(OF_ROW + "(?:errors?(?: ?(?:code|message|msg|reason))?"
-                + "|(?:reject(?:ion)?|fail(?:ure)?|decline|return|cancel(?:lation)?|reversal) ?(?:code|reason)" + CODE + ")"),
+                + "|(?:reject(?:ion)?|fail(?:ure)?|decline|return|cancel(?:lation)?|reversal) ?(?:code|reason)" + CODE
+                + ")"),
         /** Such as {@code payer_timezone}. The time may or may not be in it. */
         PARTYS_ZONE(".*\\b(?:payer|payee|sender|receiver|debtor|creditor|user|customer|client|merchant|account|home) ?"
                 + ZONE_WORD + ".*"),
-        ZONE(OF_ROW + "zone ?offset" + CODE + "|(?:.* )?" + ZONE_WORD + "(?: ?offset)?(?: minutes| hours)?"
-                + CODE),
+        ZONE(OF_ROW + "zone ?offset" + CODE + "|(?:.* )?" + ZONE_WORD + "(?: ?offset)?(?: minutes| hours)?" + CODE),
         /** It counts only if its value looks like a time zone. Other offsets count rows or bytes, and other zones are areas. */
         SOME_ZONE(OF_ROW + "(?:offset|zone" + CODE + ")");
 
@@ -68,7 +69,12 @@ public record Qualifier(String name, Kind kind) {
         }
 
         public boolean isState() {
-            return this == STATE || this == SOME_STATE || this == HOLDS || this == IS_PENDING || this == IS_VOID || this == FAULT;
+            return this == STATE
+                    || this == SOME_STATE
+                    || this == HOLDS
+                    || this == IS_PENDING
+                    || this == IS_VOID
+                    || this == FAULT;
         }
 
         public boolean isZone() {

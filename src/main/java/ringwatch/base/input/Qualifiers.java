@@ -118,7 +118,8 @@ public record Qualifiers(List<Qualifier> all) {
             var name = BadInput.shown(column.name());
             var zone = valueOf(row, column);
             if (!Zones.offsetAt(time, name, zone).equals(offset)) {
-                throw new BadInput(name, zone, "a time with an offset, or a file's --zone: it may be in this zone or in " + usual);
+                throw new BadInput(
+                        name, zone, "a time with an offset, or a file's --zone: it may be in this zone or in " + usual);
             }
         }
         return offset;

@@ -43,8 +43,8 @@ public final class Zones {
             Australia/Sydney AEST +10 AEDT +11
             Pacific/Auckland NZST +12 NZDT +13""";
 
-    private static final Pattern LIKE_A_ZONE = Pattern.compile(
-            "(?:UTC|GMT|[+-]\\d).*|Z|[A-Z]{1,3}T|.*/.*|.*\\b(?:TIME|PACIFIC|MOUNTAIN|CENTRAL|EASTERN)");
+    private static final Pattern LIKE_A_ZONE =
+            Pattern.compile("(?:UTC|GMT|[+-]\\d).*|Z|[A-Z]{1,3}T|.*/.*|.*\\b(?:TIME|PACIFIC|MOUNTAIN|CENTRAL|EASTERN)");
 
     private record Season(ZoneId region, ZoneOffset offset) {}
 

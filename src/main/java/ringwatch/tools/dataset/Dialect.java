@@ -15,7 +15,13 @@ import tools.jackson.databind.json.JsonMapper;
  * @param surplusCells how many empty cells every row has beyond its header's
  * @param currencyPlaces those of the unknown columns that hold nothing but units of money, counted from 0
  */
-public record Dialect(ReadOptions stated, char separator, long headerLine, int surplusCells, List<Integer> currencyPlaces, Conventions conventions) {
+public record Dialect(
+        ReadOptions stated,
+        char separator,
+        long headerLine,
+        int surplusCells,
+        List<Integer> currencyPlaces,
+        Conventions conventions) {
     /**
      * For the cells that can be read two ways. Where one is empty, such cells are refused.
      *

@@ -118,10 +118,13 @@ final class DialectSurvey {
         try (var records = new Records(file.copy(), header, stated, stated.quotes())) {
             for (var line = records.next(); line != null && !left.isEmpty(); line = records.next()) {
                 var cells = line.cells();
-                boolean fits = cells.length >= header.namedWidth() && cells.length <= header.names().size() + surplusCells;
+                boolean fits = cells.length >= header.namedWidth()
+                        && cells.length <= header.names().size() + surplusCells;
                 if (fits && line.problem() == null) {
                     left.removeIf(place -> isOtherText(cells[place].strip()));
-                    left.stream().filter(place -> Currencies.isUnit(cells[place].strip())).forEach(filled::add);
+                    left.stream()
+                            .filter(place -> Currencies.isUnit(cells[place].strip()))
+                            .forEach(filled::add);
                 }
             }
         } catch (BadInput _) {
@@ -165,7 +168,9 @@ final class DialectSurvey {
                 outline.separator() == ',' && outline.stated().hasThreeDecimals() && marks.allow(DecimalMark.POINT);
         var dotted = dottedOrders.stated.or(() -> Optional.of(DateOrder.DMY).filter(dottedOrders::allow));
         return outline.with(
-                surplusCells, currencyPlaces, new Conventions(marks.convention(), isPointUsual, orders.convention(), dotted));
+                surplusCells,
+                currencyPlaces,
+                new Conventions(marks.convention(), isPointUsual, orders.convention(), dotted));
     }
 
     /** What the cells of a column that can be read only one way show about those that can be read both ways. */

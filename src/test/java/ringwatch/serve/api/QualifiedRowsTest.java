@@ -129,16 +129,20 @@ class QualifiedRowsTest {
     void historyMustHaveSettled() {
         assertThatThrownBy(() -> parser.history(transferWith("'status':'pending'")))
                 .hasMessageContaining("money has moved");
-        assertThatThrownBy(() -> parser.history(transferWith("'is_pending':true"))).hasMessageStartingWith("is_pending");
-        assertThatThrownBy(() -> parser.history(transferWith("'result':'pending'"))).hasMessageStartingWith("result");
+        assertThatThrownBy(() -> parser.history(transferWith("'is_pending':true")))
+                .hasMessageStartingWith("is_pending");
+        assertThatThrownBy(() -> parser.history(transferWith("'result':'pending'")))
+                .hasMessageStartingWith("result");
     }
 
     @Test
     void aRegionBehindAnOffsetAddsNothingAndOneAloneIsRefused() {
         var time = "'id':'T','payer':'A','payee':'B','amount':1,'time':'2026-06-13T12:00:00";
 
-        assertThat(parser.transfer(row(time + "+02:00[Europe/Berlin]'"))).isEqualTo(parser.transfer(transferWith("'note':null")));
-        assertThatThrownBy(() -> parser.transfer(row(time + "[Europe/Berlin]'"))).hasMessageStartingWith("time");
+        assertThat(parser.transfer(row(time + "+02:00[Europe/Berlin]'")))
+                .isEqualTo(parser.transfer(transferWith("'note':null")));
+        assertThatThrownBy(() -> parser.transfer(row(time + "[Europe/Berlin]'")))
+                .hasMessageStartingWith("time");
     }
 
     @Test

@@ -35,7 +35,10 @@ class MeaningsTest extends ImportStory {
         assertThat(load(ReadOptions.NONE)).isFalse();
 
         assertThat(savedIds()).containsExactly("H0");
-        assertThat(problems).singleElement().asString().containsPattern("history.csv:3: " + column + "( currency)?: got \"" + bad);
+        assertThat(problems)
+                .singleElement()
+                .asString()
+                .containsPattern("history.csv:3: " + column + "( currency)?: got \"" + bad);
         assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
                 .isTrue();
         assertThat(savedIds()).containsExactly("H0", "H1");
