@@ -23,3 +23,5 @@ none was measured:
 
 **Cost.** Nothing on a transfer's way. A release, a page of timeouts and a waiting transfer's file ask every shard one more
 question, so they need all shards. A node keeps 24 bytes for each such leg until the retention forgets its alert.
+
+**Later.** Open cases turned out to need the same, and an [index](bug-legs-of-an-open-case-were-clean.md) has replaced the remembered legs.

@@ -11,3 +11,6 @@
 **Test.** `RetentionTest.aNeighbourIsNotCountedWithItsForgottenTransfers`.
 
 **Cost.** One look reads up to 20,000 edges for each of about eighty neighbours. That was not timed. A longer list still gives its degree, since counting eighty hubs exactly would read millions of edges. The API calls the figure approximate.
+
+**Later.** The degree is no longer shown at all. A count stops at its bound and says so, with `"exact": false` and "at least". An account's own count had the same fault above 100,000,
+and a customer's count of accounts included former ones beyond the first 40. `NeighboursTest` has the first two. A hub among the neighbours now costs its 20,000 edges, once however often it is listed.

@@ -58,7 +58,10 @@ const STYLE = [
       "text-background-padding": "3px",
     },
   },
-  { selector: "edge.rightward", style: { "source-endpoint": "50% 0%", "target-endpoint": "-50% 0%" } },
+  {
+    selector: "edge.rightward",
+    style: { "line-opacity": 0.55, "source-endpoint": "50% 0%", "target-endpoint": "-50% 0%" },
+  },
   { selector: "edge.leftward", style: { "source-endpoint": "-50% 0%", "target-endpoint": "50% 0%" } },
   {
     selector: "edge.upright[label != '']",
@@ -110,6 +113,7 @@ export function fit(graph) {
   graph.zoom(Math.max(chosen ? MIN_READABLE_ZOOM : 0, Math.min(graph.zoom(), MAX_FIT_ZOOM))).center();
   if (!chosen) return;
   const { w, h } = graph.elements().renderedBoundingBox();
-  const { x, y } = chosen.renderedPosition();
-  graph.panBy({ x: w > graph.width() ? graph.width() / 2 - x : 0, y: h > graph.height() ? graph.height() / 4 - y : 0 });
+  const { y1, y2 } = chosen.closedNeighborhood().renderedBoundingBox();
+  const [x, y] = [chosen.renderedPosition().x, (y1 + y2) / 2];
+  graph.panBy({ x: w > graph.width() ? graph.width() / 2 - x : 0, y: h > graph.height() ? graph.height() / 2 - y : 0 });
 }

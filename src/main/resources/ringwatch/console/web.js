@@ -8,6 +8,9 @@ import { atLeast, count, counting, money, short } from "./show.js";
 const COLUMN = 340;
 const ROW = 42;
 const MIN_HEIGHT = 420;
+
+/** The picture grows beyond this only for the neighbours of the chosen node. */
+const USUAL_HEIGHT = 660;
 const MAX_HEIGHT = 1800;
 
 /** Further neighbours go below, so that the centre stays near the top of the page. */
@@ -69,7 +72,14 @@ export function expand(graph, around, via) {
   }
   graph.edges().addClass("faint");
   centre.connectedEdges().removeClass("faint");
-  const height = Math.max(MIN_HEIGHT, Math.min(MAX_HEIGHT, graph.elements().boundingBox().h + ROW));
+  const height = Math.max(
+    MIN_HEIGHT,
+    Math.min(
+      MAX_HEIGHT,
+      Math.max(centre.closedNeighborhood().boundingBox().h, Math.min(USUAL_HEIGHT, graph.elements().boundingBox().h)) +
+        ROW,
+    ),
+  );
   graph.container()?.style.setProperty("height", `${height}px`);
   fit(graph.resize());
 }
