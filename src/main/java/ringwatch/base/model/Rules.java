@@ -32,6 +32,9 @@ public record Rules(
     public static final int MAX_LEGS = 8;
     public static final int MAX_BUSY_LIMIT = 20;
 
+    /** The most customers with an identifier that is a strong step. */
+    public static final int MAX_HOLDERS = 10;
+
     /** Every finding is strong, and no setting narrows a check. Clusters from before graded decisions began with these. */
     public static final Rules DEFAULT = new Rules(0, NO_WINDOW, NO_WINDOW, 2, false);
 

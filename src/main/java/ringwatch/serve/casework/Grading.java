@@ -11,8 +11,5 @@ import ringwatch.base.model.Rules;
  * @param widelyHeld of a weak alert, the identifiers in its evidence that too many customers held
  */
 public record Grading(Rules rules, List<Name> busy, List<Name> widelyHeld) {
-    /** The most customers with an identifier that is a strong step. */
-    static final int MAX_HOLDERS = 10;
-
     static final Grading STRICT = new Grading(Rules.DEFAULT, List.of(), List.of());
 }

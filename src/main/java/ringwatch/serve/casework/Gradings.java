@@ -12,11 +12,12 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.grade.Activity;
 import ringwatch.pipeline.sink.RuleVersions;
 import ringwatch.serve.casework.CaseFile.Exhibit;
-import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
+import ringwatch.store.Selection;
 import ringwatch.store.reference.ReferenceData;
 import ringwatch.store.reference.Span;
 
@@ -62,10 +63,10 @@ final class Gradings {
         answers.serve(
                 IsBusy.class,
                 Boolean.class,
-                (_, ask) -> count(ask, Direction.IN) + count(ask, Direction.OUT) > ask.limit);
+                (_, ask) -> isBusy(ask));
         answers.serve(IsWidelyHeld.class, Boolean.class, (_, ask) -> {
             var holders = archive.reference.holdersOf(ask.name, null, Span.at(ask.position), ReferenceData.PAGE_NAMES);
-            return holders.names().size() > Grading.MAX_HOLDERS;
+            return holders.names().size() > Rules.MAX_HOLDERS;
         });
     }
 
@@ -106,7 +107,7 @@ final class Gradings {
         if (!evidence.weak() || !exhibit.isWhole()) {
             return Stream.of();
         }
-        var legs = exhibit.legs().stream().map(TransferFile::transfer).toList();
+        var legs = exhibit.gradedLegs(rules).stream().map(TransferFile::transfer).toList();
         long now = exhibit.subject().transfer().timeMicros();
         long window = Math.min(rules.busyWindowMicros(), Transfer.MAX_TIME_MICROS);
         var period = new Times(Math.max(0, now - window), Math.min(Transfer.MAX_TIME_MICROS, now + window));
@@ -148,25 +149,16 @@ final class Gradings {
                 exhibit.alert().position());
     }
 
-    /** Stops once it is past the limit. */
-    private int count(IsBusy ask, Direction direction) {
-        var band = new Edges.Band(
+    private boolean isBusy(IsBusy ask) {
+        var activity = new Activity(
                 archive.keys.key(ask.name),
-                direction,
-                Math.max(1, Math.ceilDiv(ask.amountMinor, 2)),
-                Transfer.MAX_AMOUNT_MINOR,
+                Activity.leastCountedAt(ask.amountMinor),
                 ask.times.fromMicros,
-                ask.times.toMicros);
-        int count = 0;
-        while (true) {
-            var slice = edges.slice(band, ask.limit + 1 + ask.uncounted.size(), ask.position);
-            for (int at = Edges.Slice.STRIDE - 1; at < slice.edges().length; at += Edges.Slice.STRIDE) {
-                count += ask.uncounted.contains(Ref.position(slice.edges()[at])) ? 0 : 1;
-            }
-            if (count > ask.limit || slice.remaining() == 0) {
-                return count;
-            }
-            band = band.beyond(slice.cut());
-        }
+                ask.times.toMicros,
+                Selection.Order.ANY,
+                ask.limit + 1 + ask.uncounted.size(),
+                0,
+                ask.position);
+        return activity.in(edges).stream().filter(edge -> !ask.uncounted.contains(Ref.position(edge.ref()))).count() > ask.limit;
     }
 }

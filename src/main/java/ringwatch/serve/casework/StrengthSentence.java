@@ -43,18 +43,18 @@ public final class StrengthSentence {
         return switch (evidence.kind()) {
             case MULE -> "a payment to a flagged mule always is";
             case RING ->
-                "its accounts were quiet: none took over an hour between its two legs with more than %s of half that size or more"
+                "at most one of its accounts had more than %s of half that size or more between its two legs, and then those are within an hour"
                         .formatted(others);
             case HIGH_RISK_FLOW ->
-                "every leg is within %s of this transfer, and no account on the way had more than %s of half that size or more within %s"
-                        .formatted(span(recentMicros()), others, span(rules.busyWindowMicros()));
+                "its last %d legs are within %s of this transfer, and no account between them had more than %s of half that size or more within %s"
+                        .formatted(rules.flowMinLegs(), span(recentMicros()), others, span(rules.busyWindowMicros()));
             case NEAR_MULE -> strengthOfPath(others);
             case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
         };
     }
 
     private String strengthOfPath(String others) {
-        var link = "a shared customer, or an identifier that at most " + Grading.MAX_HOLDERS + " customers hold";
+        var link = "a shared customer, or an identifier that at most " + Rules.MAX_HOLDERS + " customers hold";
         var transfer = "a transfer within %s of this one, whose accounts, the mule apart, had at most %s within %s"
                 .formatted(span(recentMicros()), others, span(rules.busyWindowMicros()));
         if (carriesMuleMoney()) {
@@ -91,7 +91,7 @@ public final class StrengthSentence {
     }
 
     private Optional<String> rejectedLeg() {
-        return exhibit.legs().stream()
+        return exhibit.gradedLegs(rules).stream()
                 .flatMap(leg -> leg.history().resolution().stream())
                 .filter(entry -> entry.action().verb() == Action.Verb.REJECT
                         && entry.position() < exhibit.alert().position())
@@ -105,7 +105,8 @@ public final class StrengthSentence {
             return Optional.empty();
         }
         var size = evidence.kind() == Reason.NEAR_MULE ? "" : " of half that size or more";
-        var when = evidence.kind() == Reason.RING ? "between its two legs" : "within " + span(rules.busyWindowMicros());
+        var between = "between its two legs" + (busy.size() == 1 ? ", which are over an hour apart" : "");
+        var when = evidence.kind() == Reason.RING ? between : "within " + span(rules.busyWindowMicros());
         return Optional.of("%s %s more than %s%s %s, so this may be chance"
                 .formatted(
                         listed(busy),
@@ -117,7 +118,7 @@ public final class StrengthSentence {
 
     private Optional<String> distantLeg() {
         long now = exhibit.subject().transfer().timeMicros();
-        return exhibit.legs().stream()
+        return exhibit.gradedLegs(rules).stream()
                 .map(TransferFile::transfer)
                 .filter(leg -> evidence.kind() != Reason.RING && Math.abs(leg.timeMicros() - now) > recentMicros())
                 .findFirst()
@@ -128,7 +129,7 @@ public final class StrengthSentence {
     private Optional<String> widelyHeldIdentifier() {
         return exhibit.grading().widelyHeld().stream()
                 .findFirst()
-                .map(identifier -> "more than " + Grading.MAX_HOLDERS + " customers shared " + identifier);
+                .map(identifier -> "more than " + Rules.MAX_HOLDERS + " customers shared " + identifier);
     }
 
     /** Only a transfer in the period can be recent. */

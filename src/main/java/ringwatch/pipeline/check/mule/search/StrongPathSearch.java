@@ -30,14 +30,11 @@ import ringwatch.store.reference.Span;
  * and a busy one leads nowhere. Transfers are read only once their edges make a path.
  */
 final class StrongPathSearch extends PathSearch {
-    /** An identifier that more customers hold makes no strong step. */
-    private static final int MOST_HOLDERS = 10;
-
     @WireId(515)
     record Holders(Name identifier, @Nullable Name from, long position) implements Question<Names> {
         /** A page also looks at former holders, and only those can call for a second. */
         Names in(ReferenceData reference) {
-            int limit = from == null ? 2 * MOST_HOLDERS : ReferenceData.PAGE_NAMES;
+            int limit = from == null ? 2 * Rules.MAX_HOLDERS : ReferenceData.PAGE_NAMES;
             return reference.holdersOf(identifier, from, Span.at(position), limit);
         }
     }
@@ -100,10 +97,10 @@ final class StrongPathSearch extends PathSearch {
     private void countHolders(Holders question, int before, Runnable ifFew) {
         agenda.ask(keys.shard(question.identifier), question, page -> {
             int holders = before + page.names().size();
-            if (holders <= MOST_HOLDERS && page.next() != null) {
+            if (holders <= Rules.MAX_HOLDERS && page.next() != null) {
                 agenda.add(() -> countHolders(new Holders(question.identifier, page.next(), position), holders, ifFew));
             } else {
-                isHeldByFew.put(question.identifier, holders <= MOST_HOLDERS);
+                isHeldByFew.put(question.identifier, holders <= Rules.MAX_HOLDERS);
                 throughIdentifier(question.identifier, ifFew);
             }
         });
