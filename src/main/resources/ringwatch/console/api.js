@@ -2,6 +2,7 @@
 import { token } from "./token.js";
 import { plainly } from "./words.js";
 
+export const POSITION_HEADER = "ringwatch-position";
 const PATIENCE_MILLIS = 20_000;
 
 /** @type {string | undefined} */
@@ -21,32 +22,38 @@ export class Problem extends Error {
    * @param {number} status
    * @param {string} detail
    * @param {number} [despite] what to send to overrule the objections to a release
-   * @param {number} [position] the node's last when it answered
    */
-  constructor(status, detail, despite, position = 0) {
+  constructor(status, detail, despite) {
     super(detail);
     this.status = status;
     this.despite = despite;
-    this.position = position;
   }
 }
 
 /**
  * @param {string} path
  * @param {object} [body] makes it a POST
+ * @param {object} [how]
+ * @param {number} [how.patienceMillis]
+ * @param {string} [how.position] the header of the answer that a change rests on. It names the cluster too
+ * @param {Record<string, string>} [how.fields] what the page calls the body's fields
  */
-export async function call(path, body, patienceMillis = PATIENCE_MILLIS) {
+export async function call(path, body, { patienceMillis = PATIENCE_MILLIS, position, fields } = {}) {
   const response = await fetch(`v1/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${token()}`, "content-type": "application/json" },
-    body: body ? JSON.stringify({ ...body, cluster }) : null,
+    headers: {
+      authorization: `Bearer ${token()}`,
+      "content-type": "application/json",
+      ...(position && { [POSITION_HEADER]: position }),
+    },
+    body: body ? JSON.stringify(position ? body : { ...body, cluster }) : null,
     cache: "no-store",
     signal: AbortSignal.timeout(patienceMillis),
   }).catch(() => undefined);
   if (response?.ok) return response;
   const problem = await response?.json().catch(() => undefined);
   if (response && typeof problem?.detail === "string")
-    throw new Problem(response.status, plainly(problem.detail), problem.despite, positionOf(response));
+    throw new Problem(response.status, plainly(problem.detail, fields), problem.despite);
   // An error that is no problem document is a proxy's, and tells no more than silence does.
   throw silence(body);
 }
@@ -56,9 +63,6 @@ function silence(body) {
   const doubt = body ? ", so it is not known whether this was done" : "";
   return new Problem(0, `This node does not answer${doubt}. Try again, or open the console on another node.`);
 }
-
-/** @param {Response} response */
-export const positionOf = (response) => Number(response.headers.get("ringwatch-position"));
 
 /**
  * @template T

@@ -1,7 +1,7 @@
 // Finding things, and walking from one to its neighbours.
 import { actionButton, activity, alertLinks } from "./act.js";
 import { accountAlerts } from "./alerts.js";
-import { call, json, messageOf, Problem, positionOf } from "./api.js";
+import { json, messageOf, Problem } from "./api.js";
 import { byId, card, el, facts, heading, table, toast } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { accountHref, chip, chips, count, hrefOf, link, money, stateOf, time } from "./show.js";
@@ -15,9 +15,8 @@ const MAX_STEPS = 20;
 /** @param {Visit} visit */
 export async function searchPage(visit) {
   const text = visit.query.get("q") ?? "";
-  const answer = await call(`search?${new URLSearchParams({ q: text })}`);
   /** @type {Listing<Thing> & { new_account?: string }} */
-  const { items, complete, new_account } = await answer.json();
+  const { items, complete, new_account } = await json(`search?${new URLSearchParams({ q: text })}`);
   const [first] = items;
   if (first && items.length === 1 && !visit.signal.aborted) location.replace(hrefOf(first.kind, first.id));
   const rows = table(items, { Kind: (thing) => thing.kind, Id: (thing) => link(thing.kind, thing.id) });
@@ -29,17 +28,18 @@ export async function searchPage(visit) {
   return [
     heading(text, "Search"),
     card("", first ? rows : none, !complete && el("p", "error", "More transfers end in this id. Give its prefix too.")),
-    new_account && unknownAccount(new_account, positionOf(answer), visit),
+    new_account && (await unknownAccount(new_account, visit)),
   ];
 }
 
 /**
  * A mule may be reported before its first transfer.
  * @param {string} id
- * @param {number} seen the position at which nothing was known of it
  * @param {Visit} visit
  */
-function unknownAccount(id, seen, visit) {
+async function unknownAccount(id, visit) {
+  /** @type {{ announced_through: number }} */
+  const { announced_through: seen } = await json("committed");
   const about = `If ${id} is an account that has made no transfer yet, it can be flagged all the same. Only accounts can be mules: a flag on a name, an address or a device stops nothing.`;
   return card("", el("p", "soft", about), actionButton({ kind: "account", id, seen }, "flag_mule", visit.reload));
 }
@@ -55,7 +55,7 @@ export const lookPage = (kind) => async (visit) => {
     return failure;
   });
   if (centre instanceof Problem) {
-    return [heading(visit.id, "Nothing is known of this account."), unknownAccount(visit.id, centre.position, visit)];
+    return [heading(visit.id, "Nothing is known of this account."), await unknownAccount(visit.id, visit)];
   }
   const steps = stepsIn(visit.query);
   const walked = await Promise.all(steps.map((step) => neighboursOf(step).catch(unlessGone)));

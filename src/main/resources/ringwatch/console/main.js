@@ -6,6 +6,7 @@ import { button, byId, card, el } from "./dom.js";
 import { lookPage, searchPage } from "./look.js";
 import { overviewPage, watchCluster } from "./overview.js";
 import { queuePage, timeoutsPage } from "./queues.js";
+import { rulesPage } from "./rules.js";
 import { setToken, shareToken, signOutEverywhere, token } from "./token.js";
 
 /** @type {Map<string, (visit: Visit) => Promise<Child[]>>} */
@@ -13,6 +14,7 @@ const PAGES = new Map([
   ["", overviewPage],
   ["queue", queuePage],
   ["timeouts", timeoutsPage],
+  ["rules", rulesPage],
   ["case", casePage],
   ["transfer", transferPage],
   ["search", searchPage],
@@ -20,6 +22,8 @@ const PAGES = new Map([
   ["customer", lookPage("customer")],
   ["identifier", lookPage("identifier")],
 ]);
+
+const MENU = { "#/": "Overview", "#/queue": "Cases", "#/timeouts": "Timeouts", "#/rules": "Rules" };
 
 /** @type {Me | undefined} */
 let session;
@@ -116,9 +120,7 @@ async function signIn() {
     location.hash = `#/search?${new URLSearchParams({ q: text.value })}`;
     search.reset();
   };
-  const links = Object.entries({ "#/": "Overview", "#/queue": "Cases", "#/timeouts": "Timeouts" }).map(([href, name]) =>
-    el("a", { href }, name),
-  );
+  const links = Object.entries(MENU).map(([href, name]) => el("a", { href }, name));
   byId("menu").replaceChildren(
     el("nav", {}, ...links),
     search,

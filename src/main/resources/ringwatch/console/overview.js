@@ -35,7 +35,9 @@ const watchers = new Set();
 export async function watchCluster(signal, onRefused) {
   while (!signal.aborted) {
     try {
-      const overview = !document.hidden && (await (await call("overview", undefined, POLL_PATIENCE_MILLIS)).json());
+      const overview =
+        !document.hidden &&
+        (await (await call("overview", undefined, { patienceMillis: POLL_PATIENCE_MILLIS })).json());
       if (overview && !signal.aborted) onOverview(overview);
     } catch (failure) {
       if (!signal.aborted && failure instanceof Problem && failure.status === 401) onRefused(failure.message);

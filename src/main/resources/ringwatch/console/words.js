@@ -18,10 +18,11 @@ export const sentence = (text) => text.replace(/^./, (first) => first.toUpperCas
 /**
  * A problem's detail without the name of its field. A refusal stays a clause, to follow "Not done".
  * @param {string} detail
+ * @param {Record<string, string>} [fields] what the page calls the fields that it sent
  */
-export function plainly(detail) {
+export function plainly(detail, fields = FIELDS) {
   const [, field = "", rest = detail] = /^([a-z_]+|Authorization): (.*)/s.exec(detail) ?? [];
   const [, accepted] = /^(?:got .*|missing), expected (.*)/s.exec(rest) ?? [];
-  if (accepted) return FIELDS[field] ? `${FIELDS[field]} must be ${accepted}.` : "This address is not a valid one.";
+  if (accepted) return fields[field] ? `${fields[field]} must be ${accepted}.` : "This address is not a valid one.";
   return field === "action" ? rest.replace(/^refused, because /, "") : sentence(rest);
 }

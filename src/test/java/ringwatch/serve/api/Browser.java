@@ -152,6 +152,18 @@ final class Browser implements AutoCloseable {
         });
     }
 
+    /** Types over what the field holds. */
+    void fill(String selector, String text) {
+        until("filling " + selector, () -> {
+            find(By.cssSelector(selector)).sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, text);
+            return true;
+        });
+    }
+
+    String valueOf(String selector) {
+        return find(By.cssSelector(selector)).getDomProperty("value");
+    }
+
     void sees(String... texts) {
         until(List.of(texts).toString(), () -> Stream.of(texts).allMatch(text()::contains));
     }

@@ -1,0 +1,188 @@
+// The rules in force. Analysts read them, and admins change them.
+import { call, messageOf, POSITION_HEADER, Problem } from "./api.js";
+import { button, card, el, heading, toast } from "./dom.js";
+
+/** @typedef {string | number | boolean | null} Value */
+/** @typedef {{ fields: (HTMLInputElement | HTMLSelectElement)[], unit?: string, read: () => Value }} Control */
+/** @typedef {(value: Value, me: Me) => Control} Editor */
+
+const OUTDATED = "Not saved: someone has changed one of these settings since. Reload to see it.";
+
+/** In seconds, longest first. */
+const UNITS = { days: 86_400, hours: 3600, minutes: 60, seconds: 1 };
+
+/**
+ * @param {Record<string, Value>} values by their words
+ * @returns {Editor}
+ */
+const choice = (values) => (value) => {
+  const options = Object.entries(values).map(([words, each]) => el("option", { selected: each === value }, words));
+  const field = el("select", {}, ...options);
+  return { fields: [field], read: () => values[field.value] ?? null };
+};
+
+/**
+ * @param {number} min
+ * @param {number} max
+ * @returns {Editor}
+ */
+const whole = (min, max) => (value) => {
+  const field = el("input", { type: "number", required: true, min: `${min}`, max: `${max}`, value: `${value}` });
+  return { fields: [field], read: () => field.valueAsNumber };
+};
+
+/** @type {Editor} */
+const amount = (value, me) => {
+  const field = el("input", { inputMode: "decimal", placeholder: "none", value: `${value ?? ""}` });
+  return { fields: [field], unit: me.currency, read: () => field.value.trim() || null };
+};
+
+/**
+ * @param {{ required: boolean }} how
+ * @returns {Editor}
+ */
+const duration = (how) => (value, me) => {
+  const [, hours = 0, minutes = 0, rest = 0] = /^PT(?:(\d+)H)?(?:(\d+)M)?(?:([\d.]+)S)?$/.exec(`${value}`) ?? [];
+  const seconds = +hours * UNITS.hours + +minutes * UNITS.minutes + +rest;
+  const size = Object.values(UNITS).find((each) => seconds % each === 0) ?? UNITS.seconds;
+  const field = el("input", { ...how, type: "number", min: "0.000001", step: "any", value: `${seconds / size || ""}` });
+  field.placeholder = how.required ? "" : "no limit";
+  const unit = choice(UNITS)(size, me);
+  return {
+    fields: [field, ...unit.fields],
+    read: () => (field.value ? `PT${(field.valueAsNumber * Number(unit.read())).toFixed(6)}S` : null),
+  };
+};
+
+/** @type {Record<string, Record<string, [title: string, about: string, editor: Editor]>>} */
+const SETTINGS = {
+  "Which findings stop money": {
+    policy: [
+      "Policy",
+      "Graded: only strong findings stop a transfer and open a case. Strict: all do. Each raises its alert either way.",
+      choice({ Graded: "graded", Strict: "strict" }),
+    ],
+    strong_min_amount: ["Least amount", "Below this, every finding is weak, except a payment to a mule.", amount],
+    busy_limit: [
+      "Busy limit",
+      "An account with more transfers than this, of half a leg's size or more, is busy. A finding through it may be chance.",
+      whole(0, 20),
+    ],
+    busy_window: [
+      "Busy window",
+      "For trails and paths to a mule, how long before and after the transfer those are counted.",
+      duration({ required: true }),
+    ],
+    recent_window: [
+      "Recent window",
+      "The legs of a strong trail, and the steps of a strong path to a mule, are this close in time to the transfer.",
+      duration({ required: true }),
+    ],
+    mule_money: [
+      "Mule's money",
+      "A path is also strong if this much went along it from the mule, within the busy window, to accounts that were not busy.",
+      amount,
+    ],
+  },
+  "What counts as a finding": {
+    ring_window: ["Ring window", "The most time from a ring's first leg to its last.", duration({ required: false })],
+    ring_skips_exempt: [
+      "Rings skip exempt accounts",
+      "If so, a ring through an exempt account raises no alert.",
+      choice({ No: false, Yes: true }),
+    ],
+    flow_window: [
+      "Trail window",
+      "The most time from first leg to last on a trail to a high-risk country.",
+      duration({ required: false }),
+    ],
+    flow_min_legs: ["Shortest trail", "The fewest legs of such a trail.", whole(2, 8)],
+  },
+};
+
+/** @param {Visit} visit */
+export async function rulesPage(visit) {
+  const answer = await call("rules");
+  /** @type {Record<string, Value> & { high_risk_countries: string[] }} */
+  const rules = await answer.json();
+  const mayChange = visit.me.role === "admin";
+  const groups = Object.entries(SETTINGS).map(([title, group]) => ({
+    title,
+    settings: Object.entries(group).map(([name, [title, about, editor]]) =>
+      setting(name, title, about, editor(rules[name] ?? null, visit.me), mayChange),
+    ),
+  }));
+  const form = el(
+    "form",
+    "stack",
+    ...groups.map(({ title, settings }) => card(title, ...settings.map(({ row }) => row))),
+    card("High-risk countries", rules.high_risk_countries.join(", ") || "None."),
+  );
+  const settings = groups.flatMap((group) => group.settings);
+  if (mayChange) addSaving(form, settings, answer.headers.get(POSITION_HEADER) ?? "", visit.reload);
+  return [
+    heading(
+      "Rules",
+      mayChange ? "A change applies to the transfers that come after it." : "Only an admin can change them.",
+    ),
+    rules.policy === "strict" &&
+      el(
+        "p",
+        "notice",
+        "The policy is strict, so every finding is strong, and the five settings after it have no effect.",
+      ),
+    form,
+  ];
+}
+
+/**
+ * @param {string} name
+ * @param {string} title
+ * @param {string} about
+ * @param {Control} control
+ * @param {boolean} mayChange
+ */
+function setting(name, title, about, { fields, unit, read }, mayChange) {
+  const before = read();
+  for (const [index, field] of fields.entries()) {
+    Object.assign(field, index ? { ariaLabel: `${title}: unit` } : { id: name }, { disabled: !mayChange });
+  }
+  const words = el("div", {}, el("label", { htmlFor: name }, el("b", {}, title)), el("div", "soft", about));
+  const row = el("div", "setting", words, el("div", "row", ...fields, unit));
+  return { name, title, read, isChanged: () => read() !== before, row };
+}
+
+/**
+ * Sends only what was changed, with the position of the page's view, so that it undoes no colleague's change.
+ * @param {HTMLFormElement} form
+ * @param {ReturnType<typeof setting>[]} settings
+ * @param {string} position
+ * @param {() => void} reload
+ */
+function addSaving(form, settings, position, reload) {
+  const changed = () => settings.filter((each) => each.isChanged());
+  const error = el("span", { className: "error", role: "alert" });
+  const save = el("button", { className: "primary", disabled: true }, "Save changes");
+  form.append(el("div", "row end", error, button("Reload", reload), save));
+  form.oninput = form.onchange = () => {
+    save.disabled = changed().length === 0;
+    for (const { row, isChanged } of settings) row.classList.toggle("changed", isChanged());
+  };
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    save.disabled = true;
+    const change = Object.fromEntries(changed().map(({ name, read }) => [name, read()]));
+    const fields = Object.fromEntries(settings.map(({ name, title }) => [name, title]));
+    call("rules", change, { position, fields }).then(
+      () => {
+        toast("The rules are changed.");
+        if (form.isConnected) reload();
+      },
+      (failure) => {
+        save.disabled = false;
+        error.textContent = failure instanceof Problem && failure.status === 412 ? OUTDATED : messageOf(failure);
+        if (!form.isConnected) toast(error.textContent);
+      },
+    );
+  };
+}
