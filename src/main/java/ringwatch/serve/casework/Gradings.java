@@ -60,10 +60,7 @@ final class Gradings {
                 RulesOf.class,
                 Rules.class,
                 (_, ask) -> RuleVersions.graded(archive.facts, ask.version).orElse(Rules.DEFAULT));
-        answers.serve(
-                IsBusy.class,
-                Boolean.class,
-                (_, ask) -> isBusy(ask));
+        answers.serve(IsBusy.class, Boolean.class, (_, ask) -> isBusy(ask));
         answers.serve(IsWidelyHeld.class, Boolean.class, (_, ask) -> {
             var holders = archive.reference.holdersOf(ask.name, null, Span.at(ask.position), ReferenceData.PAGE_NAMES);
             return holders.names().size() > Rules.MAX_HOLDERS;
@@ -107,7 +104,8 @@ final class Gradings {
         if (!evidence.weak() || !exhibit.isWhole()) {
             return Stream.of();
         }
-        var legs = exhibit.gradedLegs(rules).stream().map(TransferFile::transfer).toList();
+        var legs =
+                exhibit.gradedLegs(rules).stream().map(TransferFile::transfer).toList();
         long now = exhibit.subject().transfer().timeMicros();
         long window = Math.min(rules.busyWindowMicros(), Transfer.MAX_TIME_MICROS);
         var period = new Times(Math.max(0, now - window), Math.min(Transfer.MAX_TIME_MICROS, now + window));
@@ -159,6 +157,9 @@ final class Gradings {
                 ask.limit + 1 + ask.uncounted.size(),
                 0,
                 ask.position);
-        return activity.in(edges).stream().filter(edge -> !ask.uncounted.contains(Ref.position(edge.ref()))).count() > ask.limit;
+        return activity.in(edges).stream()
+                        .filter(edge -> !ask.uncounted.contains(Ref.position(edge.ref())))
+                        .count()
+                > ask.limit;
     }
 }

@@ -11,11 +11,14 @@ import ringwatch.tools.cli.LocalCluster;
 class ConsoleRestoredIT {
     @Test
     void itsCasesHaveTheirEarlierLegsAndAnUnknownAccountCanBeFlagged(@TempDir Path folder) throws Exception {
-        var unpack = new ProcessBuilder("tar", "-xzf", "src/test/resources/stored/842b30a7.tar.gz", "-C", folder.toString(), "backup");
+        var unpack = new ProcessBuilder(
+                "tar", "-xzf", "src/test/resources/stored/842b30a7.tar.gz", "-C", folder.toString(), "backup");
         assertThat(unpack.start().waitFor()).isZero();
         try (var cluster = LocalCluster.up(folder, 5, "--restore", folder.resolve("backup"));
                 var browser = new Browser(folder)) {
-            var ana = new Caller(cluster.folder().urls().getFirst(), cluster.folder().adminToken()).as("analyst", "ana");
+            var ana = new Caller(
+                            cluster.folder().urls().getFirst(), cluster.folder().adminToken())
+                    .as("analyst", "ana");
             browser.open(ana.node() + "/#token=" + ana.token());
 
             browser.enter("[type=search]", "F1");

@@ -16,7 +16,8 @@ import tools.jackson.databind.JsonNode;
 class ConsoleStrengthIT extends ConsoleStory {
     @BeforeEach
     void gradeByTheDefaults() {
-        changeRules("{'policy':'graded','strong_min_amount':null,'busy_limit':5,'recent_window':'P7D','mule_money':1000}");
+        changeRules(
+                "{'policy':'graded','strong_min_amount':null,'busy_limit':5,'recent_window':'P7D','mule_money':1000}");
     }
 
     @Test
@@ -39,7 +40,10 @@ class ConsoleStrengthIT extends ConsoleStory {
         browser.sees("Case weak-", why);
         var id = caseOf("w3");
         assertThat(CaseworkStory.ids(ana.get("/v1/queue"))).containsOnlyOnce(id);
-        assertThat(ben.post("/v1/transfers/w3/case", "{'kind':'ring','why':'me too'}").ok().get("case").asString())
+        assertThat(ben.post("/v1/transfers/w3/case", "{'kind':'ring','why':'me too'}")
+                        .ok()
+                        .get("case")
+                        .asString())
                 .isEqualTo(id);
         browser.act("Confirm fraud", "a ring");
         browser.sees("Closed: fraud");
@@ -55,7 +59,9 @@ class ConsoleStrengthIT extends ConsoleStory {
         ana.post("/v1/transfers/o1/case", "{'kind':'ring','why':'a hunch'}").isProblem(404, "o1/ring");
         ana.post("/v1/transfers/o1/case", "{'kind':'mule'}").isProblem(400, "why");
         var bank = admin.as("bank", "north");
-        assertThat(bank.post("/v1/transfers/o1/case", "{'kind':'mule','why':'ours'}").status()).isEqualTo(403);
+        assertThat(bank.post("/v1/transfers/o1/case", "{'kind':'mule','why':'ours'}")
+                        .status())
+                .isEqualTo(403);
         assertThat(bank.get("/v1/accounts/OM/alerts").status()).isEqualTo(403);
     }
 
@@ -79,8 +85,10 @@ class ConsoleStrengthIT extends ConsoleStory {
     void aRingWithARejectedLegSaysSo() throws Exception {
         admin.post("/v1/flags", "{'subject':'UB','flag':'mule'}").ok();
         admin.submit(transfer("u1", "UA", "UB", "100")).ok();
-        ana.post("/v1/transfers/u1/actions", "{'action':'reject','why':'a mule'}").ok();
-        admin.submitLines(transfer("u2", "UB", "UC", "95"), transfer("u3", "UC", "UA", "90")).lines();
+        ana.post("/v1/transfers/u1/actions", "{'action':'reject','why':'a mule'}")
+                .ok();
+        admin.submitLines(transfer("u2", "UB", "UC", "95"), transfer("u3", "UC", "UA", "90"))
+                .lines();
 
         assertThat(whyOf("u3", "ring")).startsWith("Weak, because the transfer u1 had been rejected");
     }
@@ -92,7 +100,8 @@ class ConsoleStrengthIT extends ConsoleStory {
         trail("OLD", "2026-12-20");
 
         assertThat(whyOf("NEW3")).startsWith("Strong, because its last 2 legs are within 7 days");
-        assertThat(whyOf("OLD3")).isEqualTo("Weak, because the transfer OLD2 was made more than 7 days before this one.");
+        assertThat(whyOf("OLD3"))
+                .isEqualTo("Weak, because the transfer OLD2 was made more than 7 days before this one.");
     }
 
     @Test
@@ -116,8 +125,15 @@ class ConsoleStrengthIT extends ConsoleStory {
         browser.sees("Only an admin can change them");
         assertThat(ana.get("/v1/rules").ok().propertyNames())
                 .filteredOn(name -> !List.of("version", "high_risk_countries").contains(name))
-                .allSatisfy(name -> assertThat(browser.valueOf("#" + name + ":disabled")).isNotNull());
-        assertThat(List.of("#policy", "#strong_min_amount", "#busy_limit", "#busy_window", "#recent_window", "#mule_money"))
+                .allSatisfy(name ->
+                        assertThat(browser.valueOf("#" + name + ":disabled")).isNotNull());
+        assertThat(List.of(
+                        "#policy",
+                        "#strong_min_amount",
+                        "#busy_limit",
+                        "#busy_window",
+                        "#recent_window",
+                        "#mule_money"))
                 .map(browser::valueOf)
                 .containsExactly("Graded", "", "5", "90", "7", "1000.00");
         assertThat(browser.text()).doesNotContain("Save changes");
@@ -142,7 +158,9 @@ class ConsoleStrengthIT extends ConsoleStory {
         browser.sees("The rules are changed");
         browser.until("hours", () -> browser.valueOf("#recent_window").equals("36"));
         assertThat(admin.get("/v1/rules").ok().properties())
-                .containsAll(Caller.tree("{'busy_limit':7,'recent_window':'PT36H','mule_money':null,'strong_min_amount':'250.00'}").properties());
+                .containsAll(Caller.tree(
+                                "{'busy_limit':7,'recent_window':'PT36H','mule_money':null,'strong_min_amount':'250.00'}")
+                        .properties());
     }
 
     @Test
@@ -155,7 +173,8 @@ class ConsoleStrengthIT extends ConsoleStory {
 
         browser.sees("Not saved: someone has changed");
         browser.press("Reload");
-        browser.until("the colleague's value", () -> browser.valueOf("#busy_limit").equals("7"));
+        browser.until(
+                "the colleague's value", () -> browser.valueOf("#busy_limit").equals("7"));
         browser.press("Strict");
         browser.press("Save changes");
         browser.sees("The policy is strict");
@@ -170,7 +189,10 @@ class ConsoleStrengthIT extends ConsoleStory {
 
     private static void changeRules(String json) {
         var position = admin.get("/v1/rules").header("Ringwatch-Position");
-        admin.send("POST", "/v1/rules", Caller.quoted(json).getBytes(StandardCharsets.UTF_8),
+        admin.send(
+                        "POST",
+                        "/v1/rules",
+                        Caller.quoted(json).getBytes(StandardCharsets.UTF_8),
                         request -> request.header("Content-Type", Reply.JSON).header("Ringwatch-Position", position))
                 .ok();
     }
@@ -203,7 +225,8 @@ class ConsoleStrengthIT extends ConsoleStory {
     }
 
     private static void useKiosk(int customer) {
-        admin.post("/v1/identifiers", "{'customer':'p" + customer + "','kind':'device','value':'kiosk'}").ok();
+        admin.post("/v1/identifiers", "{'customer':'p" + customer + "','kind':'device','value':'kiosk'}")
+                .ok();
     }
 
     /** For a transfer with one alert. */
@@ -212,7 +235,9 @@ class ConsoleStrengthIT extends ConsoleStory {
     }
 
     private static String whyOf(String transfer, String kinds) throws InterruptedException {
-        Supplier<List<JsonNode>> alerts = () -> ana.get("/v1/transfers/" + transfer + "/alerts").json().path("items")
+        Supplier<List<JsonNode>> alerts = () -> ana.get("/v1/transfers/" + transfer + "/alerts")
+                .json()
+                .path("items")
                 .valueStream()
                 .filter(alert -> alert.get("kind").asString().matches(kinds))
                 .toList();

@@ -2,7 +2,6 @@ package ringwatch.serve.casework;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ringwatch.pipeline.sink.OpenedCases;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +23,7 @@ import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
@@ -36,12 +36,11 @@ final class Office {
     static final List<Reason> ALL = List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW);
 
     final Keys keys;
-final Readers readers;
+    final Readers readers;
     final OneProcessReads reads;
     long position;
     long alerts;
 
-    
     private final FactStore facts;
     private long rows;
 
@@ -82,30 +81,31 @@ final Readers readers;
 
     /** An alert on a new transfer that closes a ring of these legs. Gives the case. */
     Name ring(String account, Name... legs) {
- var alert = closeRing(account, false, legs);
- facts.write(factsOf(alert, true));
- return Name.of(alert.caseId());
-}
+        var alert = closeRing(account, false, legs);
+        facts.write(factsOf(alert, true));
+        return Name.of(alert.caseId());
+    }
 
-Alert weakRing(Name leg) {
- var alert = closeRing("A", true, leg);
- facts.write(AlertSink.factsOfWeak(keys.shard(alert.transfer()), alert));
- return alert;
-}
+    Alert weakRing(Name leg) {
+        var alert = closeRing("A", true, leg);
+        facts.write(AlertSink.factsOfWeak(keys.shard(alert.transfer()), alert));
+        return alert;
+    }
 
-/** Gives the case. */
-Name open(Alert weak) {
- facts.write(Indexes.factsOf(keys, ++position, Action.opening(weak, "ana", 1, "why").asKept()));
- facts.write(OpenedCases.factsOf(keys, position, weak));
- return Name.of(OpenedCases.idOf(weak));
-}
+    /** Gives the case. */
+    Name open(Alert weak) {
+        facts.write(Indexes.factsOf(
+                keys, ++position, Action.opening(weak, "ana", 1, "why").asKept()));
+        facts.write(OpenedCases.factsOf(keys, position, weak));
+        return Name.of(OpenedCases.idOf(weak));
+    }
 
-private Alert closeRing(String account, boolean weak, Name... legs) {
-var closing = timeout("closing" + position);
+    private Alert closeRing(String account, boolean weak, Name... legs) {
+        var closing = timeout("closing" + position);
         var cited = Stream.concat(Stream.of(legs), Stream.of(closing)).toList();
         var evidence = new Evidence(Reason.RING, cited, List.of(Name.of(account)), List.of(), position, weak);
-return new Alert(++alerts, closing, position, 1, evidence, position, 1);
-}
+        return new Alert(++alerts, closing, position, 1, evidence, position, 1);
+    }
 
     Alert next(Name transfer, Reason kind, String account, long amountMinor) {
         var evidence = new Evidence(kind, List.of(), List.of(Name.of(account)), List.of(), 0);

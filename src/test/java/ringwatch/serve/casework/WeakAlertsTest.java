@@ -33,7 +33,8 @@ class WeakAlertsTest {
         assertThat(queue(View.OLDEST, 10)).containsExactly(opened);
         office.act(Target.CASE, opened, Verb.CONFIRM);
         assertThat(List.of(leg, weak.transfer()))
-                .allSatisfy(id -> assertThat(office.objectionsTo(id, office.position)).containsExactly(Standing.Ground.CONFIRMED_FRAUD));
+                .allSatisfy(id -> assertThat(office.objectionsTo(id, office.position))
+                        .containsExactly(Standing.Ground.CONFIRMED_FRAUD));
         assertThat(queue(View.UNRESOLVED, 10)).containsExactly(opened);
     }
 
@@ -41,7 +42,8 @@ class WeakAlertsTest {
     void aTimeoutWithAWeakAlertIsNotCleanWhileItsOtherChecksRun() {
         var weak = office.weakRing(office.timeout("leg"));
 
-        assertThat(office.objectionsTo(weak.transfer(), weak.position() - 1)).containsExactly(Standing.Ground.STILL_CHECKING);
+        assertThat(office.objectionsTo(weak.transfer(), weak.position() - 1))
+                .containsExactly(Standing.Ground.STILL_CHECKING);
     }
 
     @Test
@@ -73,7 +75,9 @@ class WeakAlertsTest {
     }
 
     private List<Name> queue(View view, int limit) {
-        return office.queue(view, Office.ALL, 0, limit).items().stream().map(row -> Name.of(row.state().id())).toList();
+        return office.queue(view, Office.ALL, 0, limit).items().stream()
+                .map(row -> Name.of(row.state().id()))
+                .toList();
     }
 
     private List<Name> listed(LateCheck check) {
