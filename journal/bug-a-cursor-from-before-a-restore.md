@@ -21,9 +21,13 @@ and the exporters' fingerprints guard them as before.
 | Note only the last restore | After a second one, a cursor that was lost in the first lies below the second backup's end, and passes |
 | A fingerprint of the last item in every cursor | Cursors that readers hold have none. Cases and resolutions have no item at their cursor, and a retention forgets it |
 
-**What no fix can reach.** A cluster that an earlier release restored has given out plain numbers beyond its backup. A reader with `812` from
+**What we first called incurable.** A cluster that an earlier release restored has given out plain numbers beyond its backup. A reader with `812` from
 before that restore and one with `812` from after it send the same request, and only one of them may be refused. Nor did that release note where the backup ended.
-Its next restore is guarded.
+But refusing both is safe. Such a cluster now counts its backup as empty, so it marks every cursor and refuses all unmarked ones. Its readers start over once,
+and the exporters, which have fingerprints, do not. That took three lines and no new mechanism.
+
+A backup that an earlier release took of such a cluster does not say that it was restored. So a reader that has not called since before both restores is still not told.
+We could refuse all unmarked cursors after the restore of any old backup, but that would break the promise to every reader of a cluster that was restored only once.
 
 **A slip in the fix.** The refusal names the cursor from which to read on. For a feed that was empty in the backup it named `0`, which means the oldest item that is kept.
 Under a retention, a reader that took the advice would have missed forgotten items with no 410. An independent tester (a model) of this fix read that in the code, and one of the operator's tools showed it on real nodes. It now names `00`.
@@ -31,6 +35,6 @@ Under a retention, a reader that took the advice would have missed forgotten ite
 **A second slip.** That tester backed a restored cluster up with the command of `fd837d6`, which knows no `lineage`. It succeeded. After its restore a good cursor got 400, and a lost one skipped five rows.
 A restored cluster now gives its snapshot only to a caller that says `with_lineage=true`. So a job with the old command fails there, and names the cure.
 
-**Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`. What no fix can reach is expected to fail in the first.
+**Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`.
 
 **Cost.** On a restored cluster, a program that turns cursors into numbers, or gives a position as a cursor, fails until it keeps the text or adds `plain=true`.

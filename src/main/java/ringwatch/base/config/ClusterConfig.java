@@ -22,7 +22,7 @@ import ringwatch.base.wire.Formats;
  * @param restoredFrom the id of the backup that the cluster was made from, if any
  * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
  * @param currentNamesOnly no release before the one that created it can have stored anything here. The first two left it out
- * @param lineage earlier releases left it out too
+ * @param lineage the first two left it out too. Where their restore's backup ended is unknown, so all items count as this cluster's own
  * @param createdInFormat formats 1 to 3 left it out
  */
 public record ClusterConfig(
@@ -43,6 +43,9 @@ public record ClusterConfig(
 
     public ClusterConfig {
         lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
+        if (restoredFrom != null && lineage.equals(Lineage.NONE)) {
+            lineage = lineage.continuedBy(id, 0, 0, 0);
+        }
     }
 
     /** A new cluster. */

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** The restores that led to a cluster, oldest first. Earlier releases recorded none. */
+/** The restores that led to a cluster, oldest first. */
 public record Lineage(List<Fork> forks) {
     public static final Lineage NONE = new Lineage(List.of());
 

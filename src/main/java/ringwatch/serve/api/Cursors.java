@@ -51,8 +51,8 @@ final class Cursors {
         for (var stretch : stretches) {
             if (earlier.equals(suffix) && number > stretch.after) {
                 throw new BadInput(field
-                        + ": this cursor lies beyond a backup from which the cluster was restored, and other items"
-                        + " have taken the place of those. They follow cursor " + text(stretch.after));
+                        + ": this cursor is not known to lie within the backup from which the cluster was restored,"
+                        + " so other items may have taken the place of those. Read again from cursor " + text(stretch.after));
             }
             earlier = stretch.suffix;
         }

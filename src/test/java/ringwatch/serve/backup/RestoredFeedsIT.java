@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.KnownBug;
-import ringwatch.base.config.Lineage;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 import ringwatch.client.Reply;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
@@ -63,10 +63,10 @@ class RestoredFeedsIT {
     }
 
     @Test
-    @KnownBug("A cluster that an earlier release restored takes a cursor from beyond its backup")
     void aReaderIsToldAlsoWhereAnEarlierReleaseDidTheRestore() throws Exception {
         var backup = scratch.resolve("backup");
         Map<String, String> lost;
+        Map<String, String> own;
         try (var first = up("first")) {
             first.run("backup", backup).succeeded();
             addToEveryFeed(first, "LOST");
@@ -74,13 +74,23 @@ class RestoredFeedsIT {
         }
         try (var second = up("second", "--restore", backup)) {
             second.run("down").succeeded();
-            var folder = second.folder();
-            folder.complete(folder.config().withLineage(Lineage.NONE), false);
+            var file = second.folder().dir().resolve("cluster.json");
+            var config = JsonMapper.shared().readTree(file);
+            ((ObjectNode) config.findParent("lineage")).remove("lineage");
+            Files.writeString(file, config.toString());
             second.restart();
             addToEveryFeed(second, "B");
             addToEveryFeed(second, "C");
 
             assertRefused(second, lost);
+            own = ends(second);
+            addToEveryFeed(second, "D");
+            assertFollowedBy(second, own, 1);
+            second.run("backup", scratch.resolve("later")).succeeded();
+        }
+        try (var third = up("third", "--restore", scratch.resolve("later"))) {
+            assertRefused(third, lost);
+            assertFollowedBy(third, own, 1);
         }
     }
 
