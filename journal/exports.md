@@ -75,3 +75,14 @@ fifth topic would stop exporters that have rights to exactly four.
 
 The bookmark keeps the last resolution's position, not the feed's cursor. That cursor runs ahead to the cluster's last position,
 and a cluster restored from a backup could give lower positions to new resolutions.
+
+## Strength
+
+Kafka's records are the API's items, so they got `weak_reasons` and `strength` with no change. PostgreSQL needed two columns, and a `case_id` that may be null.
+Columns with a constant default rewrite no row, and the defaults, an empty list and `strong`, are true of all that an earlier cluster decided.
+
+We first thought that enough. But an earlier exporter may follow an upgraded cluster for a while. It stops at the first weak alert, which has no case.
+Decisions are read apart from alerts, though, so it may have written rows without their weak reasons by then, and the default would make those wrong for good.
+Deriving them from the alerts fails for timeouts, whose rows need not list them. So the upgrade starts the existing backfill anew. It reads all kept decisions once, and updates only rows that differ.
+
+`EarlierExportsIT` starts from tables and topics that each of the three releases really filled.

@@ -114,7 +114,7 @@ class ExportIT {
             for (var feed : store.target("faults").feeds()) {
                 awaitCount(store, feed, cluster.feed(feed.path()).size());
             }
-            assertHoldsTheFeeds(store, "faults");
+            store.assertHoldsTheFeeds("faults", cluster);
         }
         for (var exporter : exporters) {
             assertThat(exporter.process().isAlive()).as(log(exporter)).isTrue();
@@ -153,7 +153,7 @@ class ExportIT {
         }
 
         exportOnce(store.arguments("broken")).succeeded();
-        assertHoldsTheFeeds(store, "broken");
+        store.assertHoldsTheFeeds("broken", cluster);
     }
 
     @ParameterizedTest(autoCloseArguments = false)
@@ -167,7 +167,7 @@ class ExportIT {
                     .isInstanceOf(Setback.class)
                     .hasMessageContaining("Another exporter");
         }
-        assertHoldsTheFeeds(store, "rivals");
+        store.assertHoldsTheFeeds("rivals", cluster);
     }
 
     @ParameterizedTest(autoCloseArguments = false)
@@ -203,7 +203,7 @@ class ExportIT {
             awaitAllChecks();
             assertThat(cluster.feed("cases")).hasSizeGreaterThan(Feed.CASES.pageSize());
             exportOnce(postgres.arguments("backlog")).succeeded();
-            assertHoldsTheFeeds(postgres, "backlog");
+            postgres.assertHoldsTheFeeds("backlog", cluster);
             Payments.send(cluster.client(), "after" + round, 1);
         }
         awaitAllChecks();
@@ -212,7 +212,7 @@ class ExportIT {
     @Test
     void tablesOfTheFirstReleaseGetTheirTransfersAndResolutionsOnce() throws Exception {
         Payments.send(cluster.client(), "upgrade", 320);
-        Payments.send(cluster.client(), "further", 200);
+        Payments.send(cluster.client(), "further", 320);
         awaitAllChecks();
         int written = Feed.BACKFILL.pageSize() + 5;
         assertThat(cluster.feed("decisions")).hasSizeGreaterThan(written);
@@ -222,7 +222,7 @@ class ExportIT {
 
         for (int run = 0; run < 2; run++) {
             exportOnce(postgres.arguments("upgraded")).succeeded();
-            assertHoldsTheFeeds(postgres, "upgraded");
+            postgres.assertHoldsTheFeeds("upgraded", cluster);
             resolve("release", "later");
         }
         assertThat(postgres.read("upgraded", Feed.DECISIONS))
@@ -250,7 +250,7 @@ class ExportIT {
 
             exportOnce(postgres.arguments("lost")).succeeded();
         }
-        assertHoldsTheFeeds(postgres, "lost");
+        postgres.assertHoldsTheFeeds("lost", cluster);
     }
 
     @Test
@@ -304,7 +304,7 @@ class ExportIT {
         assertRefused(export(postgres.arguments("remote"), "--once", node, tokenOption("bank")), "403");
         export(postgres.arguments("remote"), "--once", node, tokenOption("analyst"))
                 .succeeded();
-        assertHoldsTheFeeds(postgres, "remote");
+        postgres.assertHoldsTheFeeds("remote", cluster);
     }
 
     @Test
@@ -344,20 +344,6 @@ class ExportIT {
     private static void assertRefused(LocalCluster.Result result, String cause) {
         assertThat(result.err()).contains(cause).doesNotContain("hunter2", "\tat ");
         assertThat(result.status()).isEqualTo(1);
-    }
-
-    private void assertHoldsTheFeeds(Store store, String place) throws Exception {
-        var byId = Comparator.<JsonNode, String>comparing(
-                item -> item.required("id").asString());
-        for (var feed : store.target(place).feeds()) {
-            var expected = cluster.feed(feed.path());
-            expected.forEach(item ->
-                    ((ObjectNode) item).remove(List.of("alerts", "alerts_next", "counts", "transfer_position")));
-            assertThat(store.read(place, feed).stream().sorted(byId).toList())
-                    .as("%s in %s", feed, store)
-                    .isNotEmpty()
-                    .isEqualTo(expected.stream().sorted(byId).toList());
-        }
     }
 
     private String tokenOption(String role) throws Exception {

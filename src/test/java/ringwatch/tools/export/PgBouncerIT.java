@@ -62,7 +62,8 @@ class PgBouncerIT {
 
     private static String stateOf(Connection connection) throws SQLException {
         var rows = connection.createStatement().executeQuery("""
-                SELECT string_agg(name || '=' || setting, ' ' ORDER BY name) FROM pg_settings WHERE source = 'session'""");
+                SELECT string_agg(name || '=' || setting, ' ' ORDER BY name) FROM pg_settings
+                WHERE source = 'session' OR name = 'transaction_isolation'""");
         rows.next();
         return rows.getString(1);
     }

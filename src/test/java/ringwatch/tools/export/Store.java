@@ -1,6 +1,10 @@
 package ringwatch.tools.export;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Comparator;
 import java.util.List;
+import ringwatch.tools.cli.LocalCluster;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.JsonNode;
 
 /** A real server that exports go to. A <i>place</i> is a schema or a prefix. */
@@ -23,4 +27,18 @@ interface Store extends AutoCloseable {
 
     @Override
     void close();
+
+    default void assertHoldsTheFeeds(String place, LocalCluster cluster) throws Exception {
+        var byId = Comparator.<JsonNode, String>comparing(
+                item -> item.required("id").asString());
+        for (var feed : target(place).feeds()) {
+            var expected = cluster.feed(feed.path());
+            expected.forEach(item ->
+                    ((ObjectNode) item).remove(List.of("alerts", "alerts_next", "counts", "transfer_position")));
+            assertThat(read(place, feed).stream().sorted(byId).toList())
+                    .as("%s in %s", feed, this)
+                    .isNotEmpty()
+                    .isEqualTo(expected.stream().sorted(byId).toList());
+        }
+    }
 }

@@ -1,0 +1,28 @@
+# Kafka lost results and kept their bookmark
+
+**Found by** a reviewer (a model) who read the exporter against Kafka's source, and ran it on three brokers.
+
+**How it showed.** After a topic was deleted between two runs, `--once` exited 0 with "Caught up with 37700 decisions", while the topic held 17,400.
+Deleted under a running exporter, it came back with one copy. Topics that allowed unclean elections, or had `min.insync.replicas=1`, passed our check.
+
+**Cause.** We took a missing topic for a first run, and believed that `allow.auto.create.topics=false` binds a producer. It binds only consumers.
+Beneath both lay one assumption: that a bookmark proves its results. In PostgreSQL it does. In Kafka they lie in different partitions.
+
+**Fix.** The bookmark also holds each topic's id and each partition's end offset (`Extent`). The exporter compares them at its start, when idle, before it sends and before it commits.
+It also checks the offset that each new record gets, since its own appends would hide a partition that had just been cut short.
+
+| Way | Verdict |
+| --- | --- |
+| Refuse a missing topic | Too little: any producer may have made it again |
+| Count the records | Expiry and compaction remove them rightly, and it reads the whole topic |
+| The topic's id alone | Misses an unclean election, which keeps the id |
+| Id and end offsets | Chosen. Neither expiry nor compaction lowers an end |
+| Write the lost items again | The offsets do not say which items they were, and a consumer that had read them would get them twice |
+
+The loss can also go the other way: a bookmark that falls back would double results. Aborted transactions take offsets too, so an end beyond the bookmark proves nothing.
+The exporter reads that stretch at its start, and refuses only committed records. So it now needs to read the results' topics, and to see their settings.
+
+**Tests.** `KafkaLossIT` deletes topics and a partition's files under a real broker. `KafkaTopicsIT` has the settings.
+
+**What stays.** An earlier release's bookmark has no extents. At the first start we can only require that a topic's offsets have room for the count that was written.
+Each transaction's marker takes an offset too, so a loss from before the upgrade can pass if it is smaller than the number of markers.
