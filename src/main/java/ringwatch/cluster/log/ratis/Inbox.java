@@ -1,6 +1,7 @@
 package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -365,8 +366,23 @@ final class Inbox {
                 Folders.force(context.folder().segments());
                 trimPoint.advance(Place.of(entry));
                 log.updateSnapshotIndex(index);
-                var _ = log.purge(index).whenComplete((_, failure) -> stopIfDiskFailed(failure));
+                var purged = log.purge(index);
+ long start = Math.min(index, log.getStartIndex());
+ var _ = purged.thenRun(() -> deleteSegmentsBefore(start)).whenComplete((_, failure) -> stopIfDiskFailed(failure));
             }
+        }
+    }
+
+    /** Ratis reports success for a purge whose files it could not delete, and never comes back to them. */
+    private void deleteSegmentsBefore(long index) {
+        try {
+            for (var segment : Segment.allIn(context.folder())) {
+                if (segment.last() < index) {
+                    Files.deleteIfExists(segment.file());
+                }
+            }
+        } catch (IOException e) {
+            stopIfDiskFailed(e);
         }
     }
 

@@ -27,8 +27,6 @@ import ringwatch.base.files.Unreadable;
  */
 final class Inspection {
     private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
-    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
-    private static final long OPEN = Long.MAX_VALUE;
 
     private final LogFolder folder;
     private final List<Seat> known;
@@ -43,8 +41,6 @@ final class Inspection {
             super(file + " " + what);
         }
     }
-
-    private record Segment(Path file, long first, long last) {}
 
     private Inspection(LogFolder folder, List<Seat> known) {
         this.folder = folder;
@@ -74,7 +70,7 @@ final class Inspection {
             }
             return;
         }
-        var segments = segments();
+        var segments = Segment.allIn(folder);
         var last = checkSegments(segments, trimmed);
         mendSeats(segments, trimmed);
         mendVote(last.term());
@@ -146,26 +142,11 @@ final class Inspection {
         }
     }
 
-    private List<Segment> segments() throws IOException {
-        var segments = new ArrayList<Segment>();
-        for (var file : LogFolder.list(folder.segments())) {
-            var name = SEGMENT.matcher(file.getFileName().toString());
-            if (name.matches()) {
-                segments.add(
-                        name.group(1) != null
-                                ? new Segment(file, Long.parseLong(name.group(1)), OPEN)
-                                : new Segment(file, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
-            }
-        }
-        segments.sort(Comparator.comparingLong(Segment::first).thenComparingLong(Segment::last));
-        return segments;
-    }
-
     /** Reads a segment through its checksums, and returns its last good entry. */
     private Place check(Segment segment) throws IOException {
         var content = SegmentContent.of(StoredFile.readAll(segment.file()));
         long last = segment.first() + content.entries().size() - 1;
-        if (segment.last() != OPEN && (content.torn() || last != segment.last())) {
+        if (segment.last() != Segment.OPEN && (content.torn() || last != segment.last())) {
             throw new Damage(segment.file(), "fails its checksum after entry " + last);
         }
         if (content.torn()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.cluster.log.ratis.Members.FIVE;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -211,6 +212,23 @@ class RatisLogTest extends OnMembers {
             assertThat(members.log(node).read(point - 1, 1)).isEqualTo(new ReplicatedLog.Trimmed());
             assertThat(members.log(node).read(point, 1)).isInstanceOf(ReplicatedLog.Entries.class);
         }
+    }
+
+    @Test
+    void aSegmentThatCannotBeDeletedStopsItsMember() throws IOException {
+        members.fill(FIVE);
+        members.commit("trimmed", FIVE);
+        long point = members.tip(b);
+        members.commit("kept", FIVE);
+        var stuck = members.segments(b).getFirst();
+        Files.delete(stuck);
+        Files.createDirectories(stuck.resolve("in the way"));
+
+        members.log(b).trim(point);
+
+        members.await("the failure is reported", () -> !members.failures().isEmpty());
+        assertThat(members.failures()).allSatisfy(failure -> assertThat(failure).hasMessageContaining(stuck.toString()));
+        members.failures().clear();
     }
 
     /** Each election starts a segment, so their number says nothing. A closed one is named {@code log_FIRST-LAST}. */

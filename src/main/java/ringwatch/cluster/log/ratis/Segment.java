@@ -1,0 +1,29 @@
+package ringwatch.cluster.log.ratis;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** One of Ratis's files of entries, and the indexes that its name gives. */
+record Segment(Path file, long first, long last) {
+    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
+    static final long OPEN = Long.MAX_VALUE;
+
+    static List<Segment> allIn(LogFolder folder) throws IOException {
+        var segments = new ArrayList<Segment>();
+        for (var file : LogFolder.list(folder.segments())) {
+            var name = NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                segments.add(
+                        name.group(1) != null
+                                ? new Segment(file, Long.parseLong(name.group(1)), OPEN)
+                                : new Segment(file, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+            }
+        }
+        segments.sort(Comparator.comparingLong(Segment::first).thenComparingLong(Segment::last));
+        return segments;
+    }
+}
