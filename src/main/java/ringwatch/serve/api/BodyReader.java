@@ -2,7 +2,6 @@ package ringwatch.serve.api;
 
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.util.function.Function;
@@ -35,7 +34,7 @@ final class BodyReader {
         body.type().checkSize(length);
         boolean small = declared == null ? body.type() == BodyType.JSON : length <= Body.SMALL_BYTES;
         var writes = small ? Budget.Lane.SMALL_WRITES : Budget.Lane.LARGE_WRITES;
-        requireRoom(memory.tryMoveTo(name, request.method().equals(HttpMethod.GET) ? Budget.Lane.READS : writes));
+        requireRoom(memory.tryMoveTo(name, Routes.isRead(request.method()) ? Budget.Lane.READS : writes));
     }
 
     /** For a client that waits for {@code 100 Continue}. */

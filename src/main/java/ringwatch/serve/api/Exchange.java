@@ -5,7 +5,6 @@ import static ringwatch.client.Call.POSITION_HEADER;
 import io.netty.channel.Channel;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -60,7 +59,7 @@ final class Exchange {
         request.exceptionHandler(_ -> onClientGone());
         request.response().closeHandler(_ -> onHungUp());
         whileReading(() -> {
-            var route = shared.routes().find(request.method().name(), String.valueOf(request.path()));
+            var route = shared.routes().find(isRead() ? "GET" : request.method().name(), String.valueOf(request.path()));
             routeName = route.template();
             if (route.access() == Access.ANYONE) {
                 handleForAnyone(route);
@@ -229,6 +228,6 @@ final class Exchange {
     }
 
     private boolean isRead() {
-        return request.method().equals(HttpMethod.GET);
+        return Routes.isRead(request.method());
     }
 }

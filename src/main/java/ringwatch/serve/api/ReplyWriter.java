@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import io.netty.channel.Channel;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,11 @@ final class ReplyWriter {
         if (hangUp) {
             response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
-        response.end(Buffer.buffer(reply.body())).onComplete(sent -> onSent(sent.succeeded(), hangUp));
+        boolean isHead = request.method().equals(HttpMethod.HEAD);
+        if (isHead) {
+            response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(reply.body().length));
+        }
+        (isHead ? response.end() : response.end(Buffer.buffer(reply.body()))).onComplete(sent -> onSent(sent.succeeded(), hangUp));
     }
 
     /** The rest of a refused body is read and thrown away: many clients look at no reply until they have sent it all. */

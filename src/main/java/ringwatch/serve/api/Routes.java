@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.vertx.core.http.HttpMethod;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -67,6 +68,11 @@ final class Routes {
         return List.copyOf(all);
     }
 
+    /** HEAD is served as GET, until the reply is written. */
+    static boolean isRead(HttpMethod method) {
+        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    }
+
     /** Throws the 404 or 405 if there is none. */
     Route find(String method, String path) {
         var exact = byMethodAndTemplate.getOrDefault(method, Map.of()).get(path);
@@ -85,7 +91,7 @@ final class Routes {
         if (atPath.isEmpty()) {
             return new Problem(404, "path: no call at " + BadInput.shown(path) + "; /openapi.json lists them all");
         }
-        var allowed = atPath.stream().map(Route::method).collect(Collectors.joining(", "));
+        var allowed = atPath.stream().map(route -> route.method().replace("GET", "GET, HEAD")).collect(Collectors.joining(", "));
         return new Problem(
                 405, "method: got " + BadInput.shown(method) + ", expected " + allowed, Map.of("allow", allowed));
     }

@@ -60,7 +60,7 @@ class CallsTest {
     @Test
     void unknownPathsAndMethodsGetProblems() {
         admin.get("/v1/nothing").isProblem(404, "no call");
-        assertThat(admin.delete("/v1/rules").header("Allow")).isEqualTo("GET, POST");
+        assertThat(admin.delete("/v1/rules").header("Allow")).isEqualTo("GET, HEAD, POST");
     }
 
     @Test

@@ -22,6 +22,10 @@ final class Description {
     private Description() {}
 
     static void check(String method, String path, Caller.Got got) {
+        if (method.equals("HEAD")) {
+            assertThat(got.body()).isEmpty();
+            return;
+        }
         var operation = FILE.get("paths")
                 .propertyStream()
                 .filter(entry -> path.matches(entry.getKey().replaceAll("\\{\\w+}", "[^/]+")))

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.ClusterFolder;
@@ -64,6 +66,23 @@ class HandshakesTest {
                 node.released.complete(null);
             }
             assertThat(Served.replies(bank).readLine()).contains("200");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA, false",
+        "TLS_ECDHE_ECDSA_WITH_AES_256_CBC_SHA, false",
+        "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, true",
+        "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, true",
+        "TLS_AES_128_GCM_SHA256, true"
+    })
+    void onlyCiphersThatHttp2AllowsAreOffered(String cipher, boolean offered) throws IOException {
+        try (var served = new Served(new FakeService(), folder.credentials(0), Limits.DEFAULT);
+                var socket = connect(served)) {
+            socket.setEnabledCipherSuites(new String[] {cipher});
+
+            assertThat(catchThrowable(socket::startHandshake) == null).isEqualTo(offered);
         }
     }
 
