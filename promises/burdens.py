@@ -127,6 +127,7 @@ async def search_hard(cluster: Path, folder: Path, prefix: str, size: str, secon
 
     await asyncio.gather(*map(press, itertools.islice(itertools.cycle(wire.nodes), HARD_CONNECTIONS)))
     await asyncio.sleep(until - time.monotonic())
-    await asyncio.gather(*(wire.call(node, "/metrics") for node in wire.nodes))
+    admin = wire.signed(name, target.token)
+    await asyncio.gather(*(admin.call(node, "/metrics") for node in wire.nodes))
     wire.close()
     log.close()

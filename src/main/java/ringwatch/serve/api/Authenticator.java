@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,17 @@ final class Authenticator {
     }
 
     static String tokenHash(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            throw unauthorized("missing, expected Bearer and a token");
-        }
-        return Tokens.hash(authorization.substring(SCHEME.length()).strip());
+        return anyTokenHash(authorization).orElseThrow(() -> unauthorized("missing, expected Bearer and a token"));
+    }
+
+    static Optional<String> anyTokenHash(@Nullable String authorization) {
+        return Optional.ofNullable(authorization)
+                .filter(header -> header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
+                .map(header -> Tokens.hash(header.substring(SCHEME.length()).strip()));
     }
 
     static Problem unknownToken() {
-        return unauthorized("the token is unknown or revoked");
+        return unauthorized("the token is unknown or revoked, or has not been enabled since a restore");
     }
 
     /** As of a moment ago. */

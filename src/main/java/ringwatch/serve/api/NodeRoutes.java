@@ -20,13 +20,12 @@ final class NodeRoutes {
 
     private final Service service;
     private final ClusterConfig config;
-    private final PrometheusRegistry metrics;
-    private final OneAtATime<Reply> scrapes = new OneAtATime<>();
+    private final Scrapes scrapes;
 
     NodeRoutes(Service service, ClusterConfig config, PrometheusRegistry metrics) {
         this.service = service;
         this.config = config;
-        this.metrics = metrics;
+        this.scrapes = new Scrapes(service, metrics);
     }
 
     void addTo(Routes routes) {
@@ -38,7 +37,7 @@ final class NodeRoutes {
                 "GET",
                 METRICS,
                 Access.ANYONE,
-                call -> scrapes.ask(() -> CompletableFuture.supplyAsync(this::scrape, call.executor())));
+                scrapes);
         routes.add("GET", "/openapi.json", Access.ANYONE, _ -> description.now());
         routes.add(
                 "GET",
@@ -52,16 +51,6 @@ final class NodeRoutes {
         return status.ready()
                 ? Reply.ok(json -> json.writeBooleanProperty("ready", true))
                 : Problem.unavailable(status.problem()).reply();
-    }
-
-    private Reply scrape() {
-        var out = new ByteArrayOutputStream();
-        try {
-            PrometheusTextFormatWriter.create().write(out, metrics.scrape());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return Reply.ok(PrometheusTextFormatWriter.CONTENT_TYPE, out.toByteArray());
     }
 
     private Reply status(Grant caller) {

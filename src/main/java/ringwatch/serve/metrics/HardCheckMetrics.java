@@ -17,19 +17,19 @@ public final class HardCheckMetrics {
         GaugeWithCallback.builder()
                 .name("ringwatch_unfinished_hard_checks")
                 .help("Searches that proved hard, and run or wait on this node")
-                .labelNames("sender")
+                .labelNames(Senders.LABEL)
                 .callback(gauge -> now.get().forEach(hard -> gauge.call(hard.count(), hard.sender())))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("ringwatch_sender_over_quota")
                 .help("1 while this node has so many of the sender's hard checks that its transfers are refused")
-                .labelNames("sender")
+                .labelNames(Senders.LABEL)
                 .callback(gauge -> now.get().forEach(hard -> gauge.call(hard.overQuota() ? 1 : 0, hard.sender())))
                 .register(registry);
         CounterWithCallback.builder()
                 .name("ringwatch_hard_checks_total")
                 .help("Searches that proved hard on this node")
-                .labelNames("sender")
+                .labelNames(Senders.LABEL)
                 .callback(counter -> totals.get().forEach((sender, count) -> counter.call((double) count, sender)))
                 .register(registry);
     }

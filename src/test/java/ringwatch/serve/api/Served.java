@@ -34,6 +34,7 @@ final class Served implements AutoCloseable {
 
     final FakeService node;
     final Caller admin;
+    final PrometheusRegistry metrics = new PrometheusRegistry();
 
     private final ApiServer server;
 
@@ -48,7 +49,7 @@ final class Served implements AutoCloseable {
     private Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
         var self = new Member(0, "127.0.0.1", freePort(), true);
         this.node = node;
-        server = ApiServer.start(config, self, tls, node, new PrometheusRegistry(), limits);
+        server = ApiServer.start(config, self, tls, node, metrics, limits);
         var url = URI.create((tls.isPresent() ? "https" : "http") + "://127.0.0.1:" + self.port());
         admin = new Caller(url, node.know("admin", Grant.Role.ADMIN));
     }

@@ -7,6 +7,8 @@ import static ringwatch.serve.api.Caller.transfer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import ringwatch.serve.metrics.HardCheckMetrics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -57,6 +59,23 @@ class TokensTest {
 
         assertThat(status.body()).contains("north").doesNotContain("south");
         assertThat(admin.get("/v1/status").body()).contains("north", "south");
+    }
+
+    @Test
+    void theMetricsNameBanksOnlyToStaffAndGiveOthersTheSums() {
+        HardCheckMetrics.show(
+                served.metrics,
+                () -> List.of(new HardChecks("north", 1, false, List.of()), new HardChecks("south", 9, true, List.of())),
+                () -> Map.of("north", 2L, "south", 30L));
+
+        for (var token : List.of("", "guess", node.know("north", Grant.Role.BANK))) {
+            assertThat(admin.with(token).get("/metrics").body())
+                    .doesNotContain("north", "south")
+                    .contains("unfinished_hard_checks 10", "sender_over_quota 1", "hard_checks_total 32");
+        }
+        for (var staff : List.of(admin, admin.with(node.know("ann", Grant.Role.ANALYST)))) {
+            assertThat(staff.get("/metrics").body()).contains("hard_checks_total{sender=\"south\"} 30");
+        }
     }
 
     @Test
