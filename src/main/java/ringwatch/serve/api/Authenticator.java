@@ -1,8 +1,8 @@
 package ringwatch.serve.api;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.Tokens;

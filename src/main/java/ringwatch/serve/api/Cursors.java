@@ -52,7 +52,8 @@ final class Cursors {
             if (earlier.equals(suffix) && number > stretch.after) {
                 throw new BadInput(field
                         + ": this cursor is not known to lie within the backup from which the cluster was restored,"
-                        + " so other items may have taken the place of those. Read again from cursor " + text(stretch.after));
+                        + " so other items may have taken the place of those. Read again from cursor "
+                        + text(stretch.after));
             }
             earlier = stretch.suffix;
         }

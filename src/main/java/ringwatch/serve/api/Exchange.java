@@ -59,7 +59,8 @@ final class Exchange {
         request.exceptionHandler(_ -> onClientGone());
         request.response().closeHandler(_ -> onHungUp());
         whileReading(() -> {
-            var route = shared.routes().find(isRead() ? "GET" : request.method().name(), String.valueOf(request.path()));
+            var route =
+                    shared.routes().find(isRead() ? "GET" : request.method().name(), String.valueOf(request.path()));
             routeName = route.template();
             if (route.access() == Access.ANYONE) {
                 handleForAnyone(route);

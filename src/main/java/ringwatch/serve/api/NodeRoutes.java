@@ -1,13 +1,10 @@
 package ringwatch.serve.api;
 
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -33,11 +30,7 @@ final class NodeRoutes {
         var description = Reply.ok(Reply.JSON, resource("openapi.json"));
         routes.add("GET", "/healthz", Access.ANYONE, _ -> alive.now());
         routes.add("GET", "/readyz", Access.ANYONE, _ -> readiness().now());
-        routes.add(
-                "GET",
-                METRICS,
-                Access.ANYONE,
-                scrapes);
+        routes.add("GET", METRICS, Access.ANYONE, scrapes);
         routes.add("GET", "/openapi.json", Access.ANYONE, _ -> description.now());
         routes.add(
                 "GET",

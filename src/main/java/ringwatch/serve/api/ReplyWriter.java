@@ -89,7 +89,8 @@ final class ReplyWriter {
         if (isHead) {
             response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(reply.body().length));
         }
-        (isHead ? response.end() : response.end(Buffer.buffer(reply.body()))).onComplete(sent -> onSent(sent.succeeded(), hangUp));
+        (isHead ? response.end() : response.end(Buffer.buffer(reply.body())))
+                .onComplete(sent -> onSent(sent.succeeded(), hangUp));
     }
 
     /** The rest of a refused body is read and thrown away: many clients look at no reply until they have sent it all. */

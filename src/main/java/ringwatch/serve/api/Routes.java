@@ -91,7 +91,9 @@ final class Routes {
         if (atPath.isEmpty()) {
             return new Problem(404, "path: no call at " + BadInput.shown(path) + "; /openapi.json lists them all");
         }
-        var allowed = atPath.stream().map(route -> route.method().replace("GET", "GET, HEAD")).collect(Collectors.joining(", "));
+        var allowed = atPath.stream()
+                .map(route -> route.method().replace("GET", "GET, HEAD"))
+                .collect(Collectors.joining(", "));
         return new Problem(
                 405, "method: got " + BadInput.shown(method) + ", expected " + allowed, Map.of("allow", allowed));
     }

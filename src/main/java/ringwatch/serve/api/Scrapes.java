@@ -2,12 +2,12 @@ package ringwatch.serve.api;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import io.vertx.core.http.HttpHeaders;
 import ringwatch.base.model.Grant;
 import ringwatch.serve.Service;
 import ringwatch.serve.metrics.Senders;
@@ -30,11 +30,13 @@ final class Scrapes implements Routes.Handler {
         boolean named = Authenticator.anyTokenHash(call.request().getHeader(HttpHeaders.AUTHORIZATION))
                 .filter(this::maySeeBanks)
                 .isPresent();
-        return (named ? withNames : withoutNames).ask(() -> CompletableFuture.supplyAsync(() -> scrape(named), call.executor()));
+        return (named ? withNames : withoutNames)
+                .ask(() -> CompletableFuture.supplyAsync(() -> scrape(named), call.executor()));
     }
 
     private boolean maySeeBanks(String tokenHash) {
-        return service.grant(tokenHash) instanceof Read.Found<Grant>(Grant grant) && Access.ANALYST.admits(grant.role());
+        return service.grant(tokenHash) instanceof Read.Found<Grant>(Grant grant)
+                && Access.ANALYST.admits(grant.role());
     }
 
     private Reply scrape(boolean named) {

@@ -23,18 +23,23 @@ public final class Senders {
     }
 
     private static boolean namesSenders(MetricSnapshot metric) {
-        return metric.getDataPoints().stream().anyMatch(point -> point.getLabels().contains(LABEL));
+        return metric.getDataPoints().stream()
+                .anyMatch(point -> point.getLabels().contains(LABEL));
     }
 
     private static Stream<MetricSnapshot> sumOf(MetricSnapshot metric) {
         return switch (metric) {
             case CounterSnapshot counter -> {
-                double sum = counter.getDataPoints().stream().mapToDouble(CounterDataPointSnapshot::getValue).sum();
+                double sum = counter.getDataPoints().stream()
+                        .mapToDouble(CounterDataPointSnapshot::getValue)
+                        .sum();
                 var point = CounterDataPointSnapshot.builder().value(sum).build();
                 yield Stream.of(new CounterSnapshot(metric.getMetadata(), List.of(point)));
             }
             case GaugeSnapshot gauge -> {
-                double sum = gauge.getDataPoints().stream().mapToDouble(GaugeDataPointSnapshot::getValue).sum();
+                double sum = gauge.getDataPoints().stream()
+                        .mapToDouble(GaugeDataPointSnapshot::getValue)
+                        .sum();
                 var point = GaugeDataPointSnapshot.builder().value(sum).build();
                 yield Stream.of(new GaugeSnapshot(metric.getMetadata(), List.of(point)));
             }

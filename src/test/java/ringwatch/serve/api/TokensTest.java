@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import ringwatch.serve.metrics.HardCheckMetrics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import ringwatch.base.model.Member;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.metrics.HardCheckMetrics;
 import ringwatch.serve.query.Read;
 
 class TokensTest {
@@ -65,7 +65,8 @@ class TokensTest {
     void theMetricsNameBanksOnlyToStaffAndGiveOthersTheSums() {
         HardCheckMetrics.show(
                 served.metrics,
-                () -> List.of(new HardChecks("north", 1, false, List.of()), new HardChecks("south", 9, true, List.of())),
+                () -> List.of(
+                        new HardChecks("north", 1, false, List.of()), new HardChecks("south", 9, true, List.of())),
                 () -> Map.of("north", 2L, "south", 30L));
 
         for (var token : List.of("", "guess", node.know("north", Grant.Role.BANK))) {

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 import ringwatch.client.Reply;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A restored cluster gives the numbers beyond its backup to other items. */
 class RestoredFeedsIT {

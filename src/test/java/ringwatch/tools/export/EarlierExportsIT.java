@@ -42,7 +42,8 @@ class EarlierExportsIT {
 
     @BeforeAll
     static void restoreAndAddWeakFindings() throws Exception {
-        var tar = new ProcessBuilder("tar", "--no-same-owner", "-xzf", "src/test/resources/stored/exports.tar.gz", "-C", folder.toString());
+        var tar = new ProcessBuilder(
+                "tar", "--no-same-owner", "-xzf", "src/test/resources/stored/exports.tar.gz", "-C", folder.toString());
         assertThat(tar.start().waitFor()).isZero();
         kafka = new KafkaStore(folder.resolve("kafka"));
         postgres = new PostgresStore();
@@ -90,12 +91,16 @@ class EarlierExportsIT {
     @FieldSource("PLACES")
     void topicsKeepTheirRecordsAndGetEachFurtherOneOnce(String place) throws Exception {
         try (var admin = kafka.admin()) {
-            var bookmarks = new NewTopic(place + ".bookmark", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+            var bookmarks =
+                    new NewTopic(place + ".bookmark", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
             admin.createTopics(List.of(bookmarks)).all().get();
         }
         for (var line : Files.readAllLines(folder.resolve(place + ".jsonl"))) {
             var record = JsonMapper.shared().readTree(line);
-            kafka.put(record.required("topic").asString(), record.required("key").asString(), record.required("value").asString());
+            kafka.put(
+                    record.required("topic").asString(),
+                    record.required("key").asString(),
+                    record.required("value").asString());
         }
 
         exportOnce(kafka, place);
@@ -104,8 +109,10 @@ class EarlierExportsIT {
             assertThat(commonPartOf(kafka.read(place, feed)))
                     .containsExactlyInAnyOrderElementsOf(commonPartOf(cluster.feed(feed.path())));
         }
-        assertThat(kafka.read(place, Feed.DECISIONS)).contains(cluster.feed("decisions").getLast());
-        assertThat(kafka.read(place, Feed.ALERTS)).contains(cluster.feed("alerts").getLast());
+        assertThat(kafka.read(place, Feed.DECISIONS))
+                .contains(cluster.feed("decisions").getLast());
+        assertThat(kafka.read(place, Feed.ALERTS))
+                .contains(cluster.feed("alerts").getLast());
     }
 
     private static List<ObjectNode> commonPartOf(List<JsonNode> items) {
@@ -122,7 +129,10 @@ class EarlierExportsIT {
 
     private static void exportOnce(Store store, String place) throws Exception {
         var arguments = store.arguments(place);
-        cluster.run("export " + arguments.getFirst(), Stream.concat(arguments.stream().skip(1), Stream.of("--once")).toArray())
+        cluster.run(
+                        "export " + arguments.getFirst(),
+                        Stream.concat(arguments.stream().skip(1), Stream.of("--once"))
+                                .toArray())
                 .succeeded();
     }
 }

@@ -83,14 +83,16 @@ class KafkaLoginIT {
 
     @Test
     void anOutageOfTheProviderDoesNot() throws Exception {
-        assertThat(export("sasl.oauthbearer.client.credentials.client.id=unlucky").err())
+        assertThat(export("sasl.oauthbearer.client.credentials.client.id=unlucky")
+                        .err())
                 .contains("503", SETBACK);
     }
 
     /** Runs it to its end, or to its first setback. */
     private static LocalCluster.Result export(String furtherSettings) throws Exception {
         var url = "http://127.0.0.1:" + provider.getAddress().getPort() + "/token";
-        var settings = Files.writeString(scratch.resolve("client.properties"), """
+        var settings = Files.writeString(
+                scratch.resolve("client.properties"), """
                 security.protocol=SASL_PLAINTEXT
                 sasl.mechanism=OAUTHBEARER
                 sasl.jaas.config=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;
@@ -131,7 +133,8 @@ class KafkaLoginIT {
             default -> 401;
         };
         long now = Instant.now().getEpochSecond();
-        var token = part("{\"alg\":\"none\"}") + part("{\"sub\":\"exports\",\"iat\":%d,\"exp\":%d}".formatted(now, now + 3600));
+        var token = part("{\"alg\":\"none\"}")
+                + part("{\"sub\":\"exports\",\"iat\":%d,\"exp\":%d}".formatted(now, now + 3600));
         var body = (status == 200 ? "{\"access_token\":\"" + token + "\"}" : "{}").getBytes(UTF_8);
         exchange.sendResponseHeaders(status, body.length);
         try (exchange) {

@@ -1,11 +1,12 @@
 package ringwatch.tools.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Comparator;
 import java.util.List;
 import ringwatch.tools.cli.LocalCluster;
-import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A real server that exports go to. A <i>place</i> is a schema or a prefix. */
 interface Store extends AutoCloseable {

@@ -367,8 +367,9 @@ final class Inbox {
                 trimPoint.advance(Place.of(entry));
                 log.updateSnapshotIndex(index);
                 var purged = log.purge(index);
- long start = Math.min(index, log.getStartIndex());
- var _ = purged.thenRun(() -> deleteSegmentsBefore(start)).whenComplete((_, failure) -> stopIfDiskFailed(failure));
+                long start = Math.min(index, log.getStartIndex());
+                var _ = purged.thenRun(() -> deleteSegmentsBefore(start))
+                        .whenComplete((_, failure) -> stopIfDiskFailed(failure));
             }
         }
     }

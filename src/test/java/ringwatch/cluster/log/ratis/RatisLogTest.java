@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.cluster.log.ratis.Members.FIVE;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -227,7 +227,8 @@ class RatisLogTest extends OnMembers {
         members.log(b).trim(point);
 
         members.await("the failure is reported", () -> !members.failures().isEmpty());
-        assertThat(members.failures()).allSatisfy(failure -> assertThat(failure).hasMessageContaining(stuck.toString()));
+        assertThat(members.failures())
+                .allSatisfy(failure -> assertThat(failure).hasMessageContaining(stuck.toString()));
         members.failures().clear();
     }
 
