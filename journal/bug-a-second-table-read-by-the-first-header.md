@@ -34,3 +34,12 @@ so any rule misreads the second or refuses the first, and with it every account 
 
 **An empty cell passed for a word.** An independent tester (a model) of files had a blank line above each row, and one row with no account. Reading stopped, since an empty cell has no digit.
 An empty cell or a mark for none is now no evidence of a header. A footer below a blank line still stops the reading, as it has the bytes of a second table's title. Test: `RecordsTest.aRowWithNoAccountBelowABlankLineIsNoHeader`.
+
+## A safe rule after all
+
+The proof above shows that no rule is right for both files. But stopping is safe for both, since `--header-line` lets the first bank go on. `SecondTables` now stops with no blank line in two more cases:
+at two words for an account, a holder, a bank or a country, and at a line with no digit between rows that have digits in the same columns.
+
+Stopping at every account with no digit would be simpler, but would refuse `SHOP,c-shop` and `MULE,c9`. The price of the narrower rule is that `CASH,house` between numbered rows still needs the option.
+A header in unknown words among accounts with no digits is still read as a row.
+`ImporterTest.savesNoAccountsOfSuchATableThatFollowsAtOnce` now passes, beside `RecordsTest.stopsAtAHeaderInWordsOfItsOwnThatFollowsAtOnce` and `aNamedAccountAmongNumberedOnesIsARow`.

@@ -18,3 +18,7 @@ A chunk with no valid row does not count as missing, since it was never sent.
 In one history, an earlier release saves all of `accounts.csv` and stops before the first chunk of `flags.csv`. In another, the data set has no `flags.csv` until after the upgrade.
 The cluster and the folder hold the same bytes in both. The first must not clear a later flag, and the second must, so no rule is right for both.
 Refusing in both was weighed and not built: each nightly import with an unchanged `accounts.csv` would fail after the upgrade. `aStopBetweenTwoFilesUndoesNoChange` is expected to fail.
+
+**Later, we refused in both.** A cleared mule flag costs more than an import that asks once. Any file that one of the first two releases imported, and that no run has taken up since, now counts as broken off.
+The files behind it still add what is new, but replace nothing without `--overwrite`. Our fear for nightly imports was too large: the first run takes the old file up, so the next night's files are new.
+The test now passes. On five nodes that went from `fd837d6` through `842b30a7` to this build, the late `flags.csv` was named with exit status 1, and the flag stayed.

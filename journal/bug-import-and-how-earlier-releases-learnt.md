@@ -36,3 +36,6 @@ A known history with a cell that reads both ways is read once more. One with bot
 Leaving out an option that 0.1.0 was given makes a new file, as the manual says. In 32 cases the wrong imitation had matched such a file by chance.
 
 **Not done.** Doubting every cell that reads both ways is shorter, but costs a request for a third of a usual file's rows, and names each forgotten one.
+
+**Later.** The conflicts of resent chunks cover only about the last million rows. So a date with dots that an earlier release read otherwise is now looked up wherever it stands.
+Test: `StoredDialectTest.aDottedDateThatAnEarlierReleaseReadDayFirstIsNamedHoweverLongTheFileIs`. New imports [store their dialect](one-dialect.md), so they need no imitation.
