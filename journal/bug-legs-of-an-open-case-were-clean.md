@@ -45,3 +45,5 @@ A leg is still clean while the check of the transfer that will close its ring is
 
 **Tests.** `StandingsTest` holds the queue to a plain model, and has the races. `ResolutionRulesTest` has the rules, `EarlierCitationsTest` the upgrade, and
 `ConsoleFaultsIT.theTimedOutLegsOfARingWaitForItsCaseAndAreResolvedWithIt` the story above on real nodes.
+
+A cluster of `842b30a7` was also stalled until it listed eight timeouts as clean, five of them legs of open cases. Started on the new build, *Release all clean* paid the other three alone.

@@ -9,6 +9,7 @@
 | A rejection passed a removed flag | Only releases looked at flags, and only at those of the two ends | Both look at both flags of every account in the transfer's alerts, and are refused by a change that speaks against them |
 | Transfers to oneself were missing, and so was an account that had no others | They make no edges | The index that showed such an account to exist now lists them. It has no shard for them, so all are asked |
 | A slow double click took a case and put it back | *Put back* appeared under the pointer | It stands elsewhere |
+| On a restored cluster an unknown account could not be flagged. This one was found by reading | The page sent `Ringwatch-Position` as `seen`, but after a restore that number also names the cluster | It takes `seen` from `/v1/committed`, and treats the header as text |
 
 Refusing every account that has an `@` was turned down: some payment schemes name accounts so. A known account is always taken, and `/v1/flags` takes any.
 An address or a device that nobody holds cannot be told from an account, so the page says that a flag on one stops nothing.
@@ -17,4 +18,4 @@ Ignoring clicks for a while after a redraw was turned down too. Any such time is
 
 **Not covered.** A view does not go stale when a country ceases to be high-risk, or an identifier is removed or exempted.
 
-**Tests.** `ResolutionRulesTest`, `ConsoleStalePagesIT.aReleasePassesNoNewNoteAndARejectionNoRemovedFlag`, and `ConsoleIT`.
+**Tests.** `ResolutionRulesTest`, `ConsoleStalePagesIT.aReleasePassesNoNewNoteAndARejectionNoRemovedFlag`, `ConsoleIT` and `ConsoleRestoredIT`.
