@@ -1,6 +1,5 @@
 package ringwatch.tools.bench;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -54,14 +53,9 @@ record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong)
     }
 
     Innocents countInnocents() {
-        var planted = new BitSet();
-        plants().flatMap(plant -> plant.liveIndexes().stream())
-                .mapToInt(answers.schedule::turn)
-                .filter(turn -> turn >= 0)
-                .forEach(planted::set);
         var innocents = new Innocents();
         answers.decided()
-                .filter(turn -> !planted.get(turn))
+                .filter(turn -> !answers.meridian.isPlanted(answers.schedule.liveIndex(turn)))
                 .forEach(turn ->
                         innocents.add(answers.alerted(turn), Reasons.has(answers.reasons(turn), Reason.TIMEOUT)));
         return innocents;
@@ -98,7 +92,7 @@ record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong)
         LongSummaryStatistics times = legs.stream().mapToLong(Leg::timeMicros).summaryStatistics();
         long spanMicros = times.getMax() - times.getMin();
         return switch (plant.kind()) {
-            case RING ->
+            case RING, EVASIVE_RING ->
                 spanMicros <= rules.ringWindowMicros()
                         && !(rules.ringSkipsExempt() && legs.stream().anyMatch(leg -> leg.payer() < Meridian.HUBS));
             case CHAIN -> spanMicros <= rules.flowWindowMicros() && rules.flowMinLegs() == Rules.DEFAULT.flowMinLegs();

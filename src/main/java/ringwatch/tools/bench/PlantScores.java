@@ -44,6 +44,7 @@ final class PlantScores {
             case MULE -> outcome(score, "payments to mules alerted");
             case NEAR_MULE -> outcome(score, "payments near mules alerted");
             case CHAIN -> outcome(score, "chains into high-risk countries alerted");
+            case EVASIVE_RING -> outcome(score, "evasive rings alerted");
         };
     }
 

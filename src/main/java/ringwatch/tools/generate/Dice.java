@@ -15,7 +15,9 @@ final class Dice {
         RING,
         NEAR_MISS,
         CHAIN,
-        MULE_PAYMENT
+        MULE_PAYMENT,
+        EVASIVE_RING,
+        DECOY
     }
 
     private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;

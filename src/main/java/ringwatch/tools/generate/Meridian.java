@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
@@ -44,19 +45,28 @@ public final class Meridian {
     private final MuleNetworks mules;
     private final Identifiers identifiers;
     private final Planter planter;
+    private final EvasiveRings evasiveRings;
+    private final boolean isEvasive;
     private final Names names;
 
     public Meridian(long seed, double scale) {
+        this(seed, scale, false);
+    }
+
+    /** If it {@code isEvasive}, {@link EvasiveRings} take the places of some everyday live transfers. All else stays. */
+    public Meridian(long seed, double scale, boolean isEvasive) {
         if (!(scale >= MIN_SCALE && scale <= 1)) {
             throw new IllegalArgumentException("The scale must lie between 0.000001 and 1, but is " + scale);
         }
         this.seed = seed;
         this.scale = scale;
+        this.isEvasive = isEvasive;
         population = new Population(scale);
         traffic = new Traffic(seed, population);
         mules = new MuleNetworks(seed, population);
         identifiers = new Identifiers(seed, scale, population, mules);
         planter = new Planter(seed, population, mules);
+        evasiveRings = new EvasiveRings(seed, population, traffic);
         names = new Names(seed, scale);
     }
 
@@ -122,9 +132,19 @@ public final class Meridian {
     }
 
     public Leg liveLeg(long index) {
-        long original = firstSending(index);
-        var planted = planter.legAt(original);
-        return planted != null ? planted : everydayLeg(original);
+        return liveLeg(index, isEvasive);
+    }
+
+    /** What any run may have sent at this index: one leg, or two if an evasive ring takes its place. */
+    public List<Leg> liveLegsWithAndWithoutEvasion(long index) {
+        var plain = liveLeg(index, false);
+        var evasive = evasiveRings.legAt(firstSending(index));
+        return evasive == null ? List.of(plain) : List.of(plain, evasive);
+    }
+
+    /** Whether it is a plant's leg or decoy. */
+    public boolean isPlanted(long liveIndex) {
+        return plantedLeg(firstSending(liveIndex), isEvasive) != null;
     }
 
     /** The index itself or, if this one is a resend, the earlier index of the same transfer. */
@@ -136,10 +156,11 @@ public final class Meridian {
 
     /** The index at which the live transfer with this id is first sent, or empty if it is none of this workload's. */
     public OptionalLong liveIndexOf(Name id) {
-        var serial = names.serial(id);
-        return serial.isPresent() && serial.getAsLong() % 2 == 1
-                ? OptionalLong.of(serial.getAsLong() / 2)
-                : OptionalLong.empty();
+        return indexOf(id, 1);
+    }
+
+    public OptionalLong historyIndexOf(Name id) {
+        return indexOf(id, 0);
     }
 
     /** The names of the banks, by their numbers. */
@@ -154,7 +175,11 @@ public final class Meridian {
 
     /** What lies in the live indexes from {@code block * BLOCK} up to the next block. */
     public List<Plant> plants(long block) {
-        return planter.plants(block);
+        var plants = planter.plants(block);
+        if (isEvasive) {
+            plants.add(evasiveRings.plant(block));
+        }
+        return plants;
     }
 
     /** The IBAN of an account's number. Near misses use numbers past the last of {@link Part#ACCOUNTS}. */
@@ -176,6 +201,24 @@ public final class Meridian {
 
     static long liveTimeMicros(long index) {
         return LIVE_START_MICROS + index * LIVE_STEP_MICROS;
+    }
+
+    private OptionalLong indexOf(Name id, int parity) {
+        return names.serial(id).stream()
+                .filter(serial -> serial % 2 == parity)
+                .map(serial -> serial / 2)
+                .findFirst();
+    }
+
+    private Leg liveLeg(long index, boolean withEvasion) {
+        long original = firstSending(index);
+        var planted = plantedLeg(original, withEvasion);
+        return planted != null ? planted : everydayLeg(original);
+    }
+
+    private @Nullable Leg plantedLeg(long index, boolean withEvasion) {
+        var planted = planter.legAt(index);
+        return planted == null && withEvasion ? evasiveRings.legAt(index) : planted;
     }
 
     private Leg everydayLeg(long index) {

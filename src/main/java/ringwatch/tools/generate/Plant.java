@@ -18,7 +18,8 @@ public record Plant(Kind kind, String variety, String shape, List<Long> liveInde
         NEAR_MISS(Reason.RING),
         MULE(Reason.MULE),
         NEAR_MULE(Reason.NEAR_MULE),
-        CHAIN(Reason.HIGH_RISK_FLOW);
+        CHAIN(Reason.HIGH_RISK_FLOW),
+        EVASIVE_RING(Reason.RING);
 
         private final Reason reason;
 
@@ -47,7 +48,7 @@ public record Plant(Kind kind, String variety, String shape, List<Long> liveInde
                 liveIndexes.stream()
                         .map(leg -> new Demand(leg, kind.reason, false))
                         .toList();
-            case RING ->
+            case RING, EVASIVE_RING ->
                 List.of(new Demand(
                         liveIndexes.stream()
                                 .reduce(last, (a, b) -> positionOf.applyAsLong(a) > positionOf.applyAsLong(b) ? a : b),

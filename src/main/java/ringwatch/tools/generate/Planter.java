@@ -16,8 +16,6 @@ import ringwatch.base.model.Rules;
  * side in the middle row, so that they race each other, or one to a row.
  */
 final class Planter {
-    private record Planted(Plant plant, List<Leg> legs) {}
-
     private enum Pace {
         MILLISECONDS_APART,
         MINUTES_APART,
@@ -31,11 +29,12 @@ final class Planter {
         NINE_LEGS
     }
 
-    private static final int ROW = 100;
+    static final int ROW = 100;
+    static final int RING_LENGTHS = Rules.MAX_LEGS - Rules.MIN_RING_LEGS + 1;
+
     private static final int MIDDLE_ROW = 4;
     private static final int COLUMNS = 10;
     private static final int SCHEMES = 4;
-    private static final int RING_LENGTHS = Rules.MAX_LEGS - Rules.MIN_RING_LEGS + 1;
 
     private final long seed;
     private final Population population;
@@ -50,7 +49,7 @@ final class Planter {
     List<Plant> plants(long block) {
         var plants = new ArrayList<Plant>();
         for (int scheme = 0; scheme < SCHEMES; scheme++) {
-            plants.add(planted(block, scheme).plant);
+            plants.add(planted(block, scheme).plant());
         }
         return plants;
     }
@@ -63,9 +62,7 @@ final class Planter {
         if (scheme >= SCHEMES || (place % COLUMNS != 0 && place / ROW != MIDDLE_ROW)) {
             return null;
         }
-        var planted = planted(index / Meridian.BLOCK, scheme);
-        int leg = planted.plant.liveIndexes().indexOf(index);
-        return leg < 0 ? null : planted.legs.get(leg);
+        return planted(index / Meridian.BLOCK, scheme).legAt(index);
     }
 
     private Planted planted(long block, int scheme) {
@@ -94,10 +91,10 @@ final class Planter {
         var route =
                 new ArrayList<>(LongStream.range(first, first + length).boxed().toList());
         var sound = closed(Plant.Kind.NEAR_MISS, route, block, corner, dice);
-        var legs = new ArrayList<>(sound.legs);
+        var legs = new ArrayList<>(sound.legs());
         int broken = 1 + dice.below(length - 1);
         legs.set(broken, spoiled(legs.get(broken), legs.get(broken - 1), flaw));
-        var plant = sound.plant;
+        var plant = sound.plant();
         return new Planted(
                 new Plant(plant.kind(), words(flaw), plant.shape() + "; " + words(flaw), plant.liveIndexes()), legs);
     }
@@ -166,18 +163,23 @@ final class Planter {
         if (pace == Pace.OUT_OF_ORDER) {
             Collections.swap(indexes, dice.below(count - 1), count - 1);
         }
-        var legs = new ArrayList<Leg>();
-        long amount = firstAmount(dice);
-        for (int leg = 0; leg < count; leg++) {
-            legs.add(new Leg(route.get(leg), route.get(leg + 1), amount, time + gapMicros * leg));
-            amount = nextAmount(amount, dice);
-        }
+        var legs = legsAlong(route, firstAmount(dice), time, gapMicros, dice);
         var shape = count + " legs; " + words(pace) + (hubs.isEmpty() ? "" : "; " + hubs);
         return new Planted(
                 new Plant(kind, hubs.isEmpty() ? "through no hub" : hubs, shape, List.copyOf(indexes)), legs);
     }
 
-    private static long firstAmount(Dice dice) {
+    static List<Leg> legsAlong(List<Long> route, long firstAmount, long firstMicros, long gapMicros, Dice dice) {
+        var legs = new ArrayList<Leg>();
+        long amount = firstAmount;
+        for (int leg = 0; leg < route.size() - 1; leg++) {
+            legs.add(new Leg(route.get(leg), route.get(leg + 1), amount, firstMicros + gapMicros * leg));
+            amount = nextAmount(amount, dice);
+        }
+        return legs;
+    }
+
+    static long firstAmount(Dice dice) {
         return (long) (200_000 * StrictMath.exp(dice.normal()));
     }
 
@@ -199,12 +201,12 @@ final class Planter {
         return Rules.MIN_RING_LEGS + (int) (block % RING_LENGTHS);
     }
 
-    private static List<Long> distinct(int count, LongSupplier accounts) {
+    static List<Long> distinct(int count, LongSupplier accounts) {
         return new ArrayList<>(
                 LongStream.generate(accounts).boxed().distinct().limit(count).toList());
     }
 
-    private static String words(Enum<?> value) {
+    static String words(Enum<?> value) {
         return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 }

@@ -16,6 +16,7 @@ final class Traffic {
     private static final int CONTACTS = 7;
     private static final int USUAL_AMOUNTS = 3;
     private static final double USUAL_SHARE = 0.15;
+    private static final double MEDIAN_MINOR = 8_000;
     private static final double SIGMA = 1.4;
     private static final double[] ROUND_BELOW = {1.25, 1.75, 2.25, 2.75, 3.5, 4.5, 7.5, 10};
     private static final double[] ROUND_TO = {1, 1.5, 2, 2.5, 3, 4, 5, 10};
@@ -45,8 +46,12 @@ final class Traffic {
         do {
             payee = payee(dice, payer);
         } while (payee == payer);
-        double median = !population.isPerson(payer) ? 30_000 : payee < population.firstBusiness ? 4_500 : 8_000;
+        double median = !population.isPerson(payer) ? 30_000 : payee < population.firstBusiness ? 4_500 : MEDIAN_MINOR;
         return new Leg(payer, payee, amount(dice, payer, median, SIGMA), time);
+    }
+
+    long amountBetweenPeople(Dice dice, long payer) {
+        return amount(dice, payer, MEDIAN_MINOR, SIGMA);
     }
 
     /** One half of a pair. Given like dice, a provider's payment out passes on its payment in, within the hour. */
@@ -61,7 +66,7 @@ final class Traffic {
         }
         int providers = Population.HUBS - 1;
         long payer = dice.chance(0.02) ? (hub + dice.below(providers - 1)) % providers + 1 : payer(dice);
-        var in = new Leg(payer, hub, amount(dice, payer, 8_000, SIGMA), time);
+        var in = new Leg(payer, hub, amount(dice, payer, MEDIAN_MINOR, SIGMA), time);
         return out ? passedOn(dice, in) : in;
     }
 

@@ -20,8 +20,11 @@ public final class WorkloadOptions {
             description = "Do only the Kth of N equal shares, so that N clients can work at once.")
     private Share share = Share.WHOLE;
 
+    @Option(names = "--evasive", description = "Also plant rings that are slow, small, among active people or padded.")
+    private boolean evasive;
+
     public Meridian meridian() {
-        return new Meridian(seed, scale);
+        return new Meridian(seed, scale, evasive);
     }
 
     public Share share() {

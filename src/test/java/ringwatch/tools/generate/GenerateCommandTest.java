@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.model.Digests;
 import ringwatch.tools.audit.Ran;
 
 final class GenerateCommandTest {
@@ -39,6 +41,28 @@ final class GenerateCommandTest {
         assertThat(read("all/planted", row -> row.get("kind") + " " + row.get("must_give")))
                 .hasSize(12)
                 .startsWith("ring ring", "near_miss ", "chain high_risk_flow", "mule mule");
+    }
+
+    /** Figures can be compared between releases only while this holds. */
+    @Test
+    void theFilesAreThoseThatEarlierReleasesWrote() throws IOException {
+        generate("all");
+        var digest = Digests.sha256();
+        for (var name : List.of("accounts", "flags", "high_risk", "history", "identifiers", "live", "planted")) {
+            digest.update(Files.readAllBytes(scratch.resolve("all/" + name + ".csv")));
+        }
+
+        assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo("b05418cd4e978a674e2df228cb7f47f328f489909ca12e4705a7b79bf5843772");
+    }
+
+    @Test
+    void evasiveRingsAreListedBesideTheOtherPlants() throws IOException {
+        generate("evasive", "--evasive");
+
+        assertThat(read("evasive/history", parser::history)).isEqualTo(events(Part.HISTORY));
+        assertThat(read("evasive/planted", row -> row.get("kind") + " " + row.get("must_give")))
+                .hasSize(15)
+                .endsWith("evasive_ring ring");
     }
 
     @Test

@@ -1,8 +1,10 @@
 package ringwatch.tools.generate;
 
 import java.util.List;
+import ringwatch.base.config.Blueprint;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.tools.oracle.Oracle;
 
@@ -14,7 +16,7 @@ public final class Judged {
 
     public Judged(Meridian meridian, int liveTransfers) {
         this.meridian = meridian;
-        oracle = new Oracle();
+        oracle = new Oracle(Rules.ofNewCluster(Blueprint.DEFAULT_CURRENCY));
         firstLivePosition = load(oracle, meridian) + 1;
         for (long index = 0; index < liveTransfers; index++) {
             if (meridian.firstSending(index) == index) {
@@ -36,6 +38,10 @@ public final class Judged {
 
     public long position(long liveIndex) {
         return firstLivePosition + meridian.firstSending(liveIndex);
+    }
+
+    public boolean isStrong(long liveIndex, Reason reason) {
+        return oracle.isStrong(position(liveIndex), reason);
     }
 
     public List<Reason> reasons(long liveIndex) {
