@@ -27,23 +27,29 @@ public final class EvidenceCheck {
     private final boolean forgets;
     private final AtomicInteger unchecked = new AtomicInteger();
     private final Function<ShownAlert, List<Event>> referenceData;
+    private final Function<ShownAlert, Optional<List<Event>>> activity;
 
-    private EvidenceCheck(Records records, Rules rules, Function<ShownAlert, List<Event>> referenceData) {
+    private EvidenceCheck(Records records, Rules rules, Function<ShownAlert, List<Event>> referenceData, Function<ShownAlert, Optional<List<Event>>> activity) {
         this.records = records;
         this.rules = rules;
         this.forgets = Forgotten.now(records).any();
         this.referenceData = referenceData;
+        this.activity = activity;
     }
 
-    /** For alerts raised since the reference data and the rules last changed: these are looked up too. */
-    public static EvidenceCheck ofRecentAlerts(Records records, Rules rules, List<Event> highRiskCountries) {
+    /**
+     * For alerts raised since the reference data and the rules last changed: these are looked up too.
+     *
+     * @param activity the further transfers that make an alert's accounts busy, where those are known
+     */
+    public static EvidenceCheck ofRecentAlerts(Records records, Rules rules, List<Event> highRiskCountries, Function<ShownAlert, Optional<List<Event>>> activity) {
         return new EvidenceCheck(
                 records,
                 rules,
                 alert -> Stream.concat(
                                 highRiskCountries.stream(),
                                 alert.accounts().stream().flatMap(account -> records.account(account).stream()))
-                        .toList());
+                        .toList(), activity);
     }
 
     /**
@@ -51,7 +57,7 @@ public final class EvidenceCheck {
      * those, and held to the default rules, which allow the most.
      */
     static EvidenceCheck ofAnyAlert(Records records) {
-        return new EvidenceCheck(records, Rules.DEFAULT, EvidenceCheck::claimedBy);
+        return new EvidenceCheck(records, Rules.DEFAULT, EvidenceCheck::claimedBy, _ -> Optional.empty());
     }
 
     public Optional<String> fault(ShownAlert alert) {
@@ -116,9 +122,12 @@ public final class EvidenceCheck {
             position = id.equals(alert.transfer()) ? found.position() : position;
             highestCited = Math.max(highestCited, alert.transfers().contains(id) ? found.position() : 0);
         }
-        // No account is busy in an excerpt, so it can show that evidence is not strong, but never that it is weak.
-        var judgedBy = alert.weak() ? rules.with(Rules.Field.POLICY, 0) : rules;
-        return new Excerpt(judgedBy, referenceData.apply(alert), saved).fault(position, alert, highestCited);
+        // Without their activity no account is busy, so an excerpt can show that evidence is not strong, but never that it is weak.
+        var known = activity.apply(alert);
+        var judgedBy = alert.weak() && known.isEmpty() ? rules.with(Rules.Field.POLICY, 0) : rules;
+        var background = new ArrayList<>(referenceData.apply(alert));
+        known.ifPresent(background::addAll);
+        return new Excerpt(judgedBy, background, saved).fault(position, alert, highestCited);
     }
 
     private static List<Event> claimedBy(ShownAlert alert) {

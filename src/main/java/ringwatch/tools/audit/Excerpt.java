@@ -14,6 +14,7 @@ import ringwatch.tools.oracle.Oracle;
 /** An oracle that knows only a few of a cluster's events: some background, and after it some saved transfers. */
 public final class Excerpt {
     private final Oracle oracle = new Oracle();
+    private final boolean isGraded;
 
     /** The background takes the first positions, so the transfers move up by this much. */
     private final long shift;
@@ -21,6 +22,7 @@ public final class Excerpt {
     public Excerpt(Rules rules, Collection<? extends Event> background, Collection<Saved> transfers) {
         var events = new ArrayList<Event>(background);
         events.add(new Event.RulesChanged(rules, List.of(Rules.Field.values())));
+        isGraded = rules.graded();
         shift = events.size();
         for (int i = 0; i < events.size(); i++) {
             oracle.add(new Saved(i + 1L, events.get(i)));
@@ -36,6 +38,7 @@ public final class Excerpt {
     }
 
     Optional<String> fault(long position, ShownAlert alert, long highestCited) {
-        return oracle.fault(position + shift, alert.evidence(highestCited == 0 ? 0 : highestCited + shift));
+        var evidence = alert.evidence(highestCited == 0 ? 0 : highestCited + shift);
+        return oracle.fault(position + shift, isGraded && alert.weak() ? evidence.asWeak() : evidence);
     }
 }

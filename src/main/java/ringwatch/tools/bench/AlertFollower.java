@@ -2,16 +2,16 @@ package ringwatch.tools.bench;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
+import ringwatch.base.model.Reason;
 import ringwatch.client.CallFailed;
 import ringwatch.tools.audit.Faults;
 import ringwatch.tools.audit.Feed;
-import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.audit.Records;
 import ringwatch.tools.audit.Sample;
 import ringwatch.tools.audit.ShownAlert;
@@ -22,6 +22,9 @@ import tools.jackson.databind.JsonNode;
  * to be sent until it was read here, which is a little more than the promise counts.
  */
 final class AlertFollower {
+    /** Each has a sample of its own, since strong alerts and those of plants would be lost among the accidents. */
+    private record Stratum(Reason kind, boolean weak, boolean planted) {}
+
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int SAMPLE_OF_EACH_KIND = 250;
 
@@ -31,8 +34,7 @@ final class AlertFollower {
     private final Faults wrong;
     private final Histogram delayMillis = new Histogram(3);
 
-    /** By kind and strength, since the few strong alerts would be lost among the weak. */
-    private final Map<Integer, Sample<ShownAlert>> samples = new TreeMap<>();
+    private final Map<Stratum, Sample<ShownAlert>> samples = new LinkedHashMap<>();
 
     private long read;
     private volatile long readThrough = Long.MAX_VALUE;
@@ -95,7 +97,8 @@ final class AlertFollower {
                     answers.onAlert(turn, alert.kind(), alert.weak()),
                     () -> "alert " + alert.id() + " was raised twice");
             delayMillis.recordValue(Math.max(0, nowNanos - startNanos - answers.schedule.dueNanos(turn)) / 1_000_000);
-            samples.computeIfAbsent(Reasons.of(alert.kind(), alert.weak()), _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
+            var stratum = new Stratum(alert.kind(), alert.weak(), answers.meridian.isPlanted(index.getAsLong()));
+            samples.computeIfAbsent(stratum, _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
                     .offer(alert);
         }
     }

@@ -88,13 +88,14 @@ public final class Trial {
     }
 
     private Report.Checks check(Rules rules, List<ShownAlert> sample, int approvals) {
-        // The search that checks approvals has the whole history.
+        // The checks of approvals and of strength have the whole history.
         boolean forgetsEdges = records.forgetsEdges();
         var marking = new Marking(answers, rules, forgetsEdges, wrong);
         marking.checkAlertsMatchRows();
         marking.checkResends();
         var countries = answers.meridian.events(Part.HIGH_RISK).toList();
-        var evidence = EvidenceCheck.ofRecentAlerts(records, rules, countries);
+        var bustle = new Bustle(answers, rules, forgetsEdges || approvals == 0 ? List.of() : sample);
+        var evidence = EvidenceCheck.ofRecentAlerts(records, rules, countries, bustle::around);
         Records.checkEach(sample, alert -> evidence.fault(alert).ifPresent(wrong::add));
         return new Report.Checks(
                 marking.scorePlants(),

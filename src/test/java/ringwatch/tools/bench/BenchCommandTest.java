@@ -18,6 +18,10 @@ import ringwatch.tools.generate.Meridian;
 
 /** Runs against nodes that approve everything, which no benchmark may pass. */
 final class BenchCommandTest {
+    static final String NO_RETENTION = """
+{"edges":null,"edges_forgotten_through":0,"records":null,"records_forgotten_through":0,
+"decisions_forgotten":0,"alerts_forgotten":0}""";
+
     private static final Meridian MERIDIAN = new Meridian(1, 0.000_01);
     private static final int TRANSFERS = 1_000;
 
@@ -92,9 +96,7 @@ final class BenchCommandTest {
             case "/v1/rules" -> response.end("""
 {"ring_window":null,"flow_window":null,"flow_min_legs":2,"ring_skips_exempt":false,"policy":"graded",
 "strong_min_amount":null,"busy_limit":5,"busy_window":"P90D","recent_window":"P7D","mule_money":"1000.00"}""");
-            case "/v1/retention" -> response.end("""
-{"edges":null,"edges_forgotten_through":0,"records":null,"records_forgotten_through":0,
-"decisions_forgotten":0,"alerts_forgotten":0}""");
+            case "/v1/retention" -> response.end(NO_RETENTION);
             case "/v1/alerts" -> response.end("{\"items\":[],\"next\":\"0\"}");
             case "/v1/transfers" -> approve(request);
             default ->
