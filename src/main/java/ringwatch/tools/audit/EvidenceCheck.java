@@ -29,7 +29,11 @@ public final class EvidenceCheck {
     private final Function<ShownAlert, List<Event>> referenceData;
     private final Function<ShownAlert, Optional<List<Event>>> activity;
 
-    private EvidenceCheck(Records records, Rules rules, Function<ShownAlert, List<Event>> referenceData, Function<ShownAlert, Optional<List<Event>>> activity) {
+    private EvidenceCheck(
+            Records records,
+            Rules rules,
+            Function<ShownAlert, List<Event>> referenceData,
+            Function<ShownAlert, Optional<List<Event>>> activity) {
         this.records = records;
         this.rules = rules;
         this.forgets = Forgotten.now(records).any();
@@ -42,14 +46,19 @@ public final class EvidenceCheck {
      *
      * @param activity the further transfers that make an alert's accounts busy, where those are known
      */
-    public static EvidenceCheck ofRecentAlerts(Records records, Rules rules, List<Event> highRiskCountries, Function<ShownAlert, Optional<List<Event>>> activity) {
+    public static EvidenceCheck ofRecentAlerts(
+            Records records,
+            Rules rules,
+            List<Event> highRiskCountries,
+            Function<ShownAlert, Optional<List<Event>>> activity) {
         return new EvidenceCheck(
                 records,
                 rules,
                 alert -> Stream.concat(
                                 highRiskCountries.stream(),
                                 alert.accounts().stream().flatMap(account -> records.account(account).stream()))
-                        .toList(), activity);
+                        .toList(),
+                activity);
     }
 
     /**
@@ -122,7 +131,8 @@ public final class EvidenceCheck {
             position = id.equals(alert.transfer()) ? found.position() : position;
             highestCited = Math.max(highestCited, alert.transfers().contains(id) ? found.position() : 0);
         }
-        // Without their activity no account is busy, so an excerpt can show that evidence is not strong, but never that it is weak.
+        // Without their activity no account is busy, so an excerpt can show that evidence is not strong, but never that
+        // it is weak.
         var known = activity.apply(alert);
         var judgedBy = alert.weak() && known.isEmpty() ? rules.with(Rules.Field.POLICY, 0) : rules;
         var background = new ArrayList<>(referenceData.apply(alert));

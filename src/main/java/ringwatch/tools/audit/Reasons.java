@@ -38,7 +38,7 @@ public final class Reasons {
         for (var label : row.required("reasons")) {
             reasons |= bit(ShownAlert.reason(label));
         }
-        for (var label : row.required("weak_reasons")) {
+        for (var label : row.path("weak_reasons")) {
             reasons |= of(ShownAlert.reason(label), true);
         }
         return reasons;

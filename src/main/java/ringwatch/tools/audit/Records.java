@@ -49,11 +49,14 @@ public record Records(RingwatchClient client, Currency currency) {
         return totals;
     }
 
+    /** A setting that the nodes do not know has no effect. So one client can measure two releases side by side. */
     public Rules rules() {
         var json = get("/v1/rules");
         return Rules.of(json.path("version").asLong(0), field -> {
-            var value = json.required(field.label());
-            return RuleValues.parse(field, value.isNull() ? null : value.asString(), currency);
+            var value = json.path(field.label());
+            return value.isMissingNode()
+                    ? Rules.DEFAULT.get(field)
+                    : RuleValues.parse(field, value.isNull() ? null : value.asString(), currency);
         });
     }
 

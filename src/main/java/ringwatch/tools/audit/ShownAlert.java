@@ -29,7 +29,7 @@ public record ShownAlert(
                 names(json.path("transfers")),
                 names(json.path("accounts")),
                 json.path("links").valueStream().map(JsonNode::asString).toList(),
-                json.required("strength").asString().equals("weak"),
+                json.path("strength").asString("strong").equals("weak"),
                 json.path("case").stringValue(null),
                 json.required("announced_through").asLong());
     }

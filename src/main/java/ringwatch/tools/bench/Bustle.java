@@ -80,7 +80,10 @@ final class Bustle {
                     .distinct()
                     .toList();
             return IntStream.range(0, seen.size())
-                    .mapToObj(i -> standIn(Name.of("other " + i), seen.get(i).getKey(), seen.get(i).getValue()))
+                    .mapToObj(i -> standIn(
+                            Name.of("other " + i),
+                            seen.get(i).getKey(),
+                            seen.get(i).getValue()))
                     .toList();
         });
     }
@@ -101,10 +104,13 @@ final class Bustle {
             var subject = new Subject(answers.position(turn), alert.weak(), legs);
             var watches = IntStream.range(0, legs.size())
                     .boxed()
-                    .flatMap(leg -> watches(subject, alert.kind(), meridian.liveLeg(index).timeMicros(), leg))
+                    .flatMap(leg -> watches(
+                            subject, alert.kind(), meridian.liveLeg(index).timeMicros(), leg))
                     .toList();
             byAlert.put(alert, watches);
-            watches.forEach(watch -> byAccount.computeIfAbsent(watch.account, _ -> new ArrayList<>()).add(watch));
+            watches.forEach(watch -> byAccount
+                    .computeIfAbsent(watch.account, _ -> new ArrayList<>())
+                    .add(watch));
         }
     }
 
@@ -131,7 +137,9 @@ final class Bustle {
     private Optional<Leg> knownLeg(Name id) {
         var legs = Stream.concat(
                         answers.meridian.historyIndexOf(id).stream().mapToObj(answers.meridian::historyLeg),
-                        answers.meridian.liveIndexOf(id).stream().boxed().flatMap(index -> possibleLegs(index).stream()))
+                        answers.meridian.liveIndexOf(id).stream()
+                                .boxed()
+                                .flatMap(index -> possibleLegs(index).stream()))
                 .toList();
         return legs.size() == 1 ? Optional.of(legs.getFirst()) : Optional.empty();
     }

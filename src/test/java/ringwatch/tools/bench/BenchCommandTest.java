@@ -93,9 +93,7 @@ final class BenchCommandTest {
         switch (request.path()) {
             case "/healthz", "/readyz" -> response.end();
             case "/v1/totals" -> response.end("{\"live_transfers\":0,\"decisions\":0,\"alerts\":0,\"owed_checks\":0}");
-            case "/v1/rules" -> response.end("""
-{"ring_window":null,"flow_window":null,"flow_min_legs":2,"ring_skips_exempt":false,"policy":"graded",
-"strong_min_amount":null,"busy_limit":5,"busy_window":"P90D","recent_window":"P7D","mule_money":"1000.00"}""");
+            case "/v1/rules" -> response.end("{\"flow_min_legs\":2,\"ring_skips_exempt\":false}");
             case "/v1/retention" -> response.end(NO_RETENTION);
             case "/v1/alerts" -> response.end("{\"items\":[],\"next\":\"0\"}");
             case "/v1/transfers" -> approve(request);
@@ -111,7 +109,7 @@ final class BenchCommandTest {
         if (position == TRANSFERS || !holdAnswers) {
             allReceived.complete(null);
         }
-        var _ = allReceived.thenRun(() -> request.response()
-                .end("{\"position\":" + position + ",\"decision\":\"approve\",\"reasons\":[],\"weak_reasons\":[]}"));
+        var _ = allReceived.thenRun(() ->
+                request.response().end("{\"position\":" + position + ",\"decision\":\"approve\",\"reasons\":[]}"));
     }
 }

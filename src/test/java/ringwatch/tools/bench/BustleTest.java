@@ -1,7 +1,7 @@
 package ringwatch.tools.bench;
 
-import static java.time.Duration.ofSeconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.base.config.Blueprint.DEFAULT_CURRENCY;
 
@@ -41,8 +41,8 @@ final class BustleTest {
             .filter(plant -> plant.liveIndexes().size() > 1 && plant.kind() != Plant.Kind.NEAR_MISS)
             .toList();
 
-    private final Answers answers = new Answers(
-            MERIDIAN, new Schedule(0, Share.WHOLE, Meridian.BLOCK, 1, ofSeconds(0), ofSeconds(BLOCKS)));
+    private final Answers answers =
+            new Answers(MERIDIAN, new Schedule(0, Share.WHOLE, Meridian.BLOCK, 1, ofSeconds(0), ofSeconds(BLOCKS)));
 
     @TempDir
     Path scratch;
@@ -90,7 +90,8 @@ final class BustleTest {
     }
 
     private static ShownAlert alert(Plant plant, boolean misgraded) {
-        long judged = plant.liveIndexes().stream().max(Comparator.naturalOrder()).orElseThrow();
+        long judged =
+                plant.liveIndexes().stream().max(Comparator.naturalOrder()).orElseThrow();
         var legs = plant.liveIndexes().stream().map(MERIDIAN::live).toList();
         var accounts = new ArrayList<>(legs.stream().map(Transfer::payer).toList());
         if (plant.kind() == Plant.Kind.CHAIN) {
@@ -111,11 +112,13 @@ final class BustleTest {
     private static void answer(HttpServerRequest request) {
         var path = request.path();
         if (path.startsWith("/v1/transfers/")) {
-            long index = MERIDIAN.liveIndexOf(Name.of(path.substring(path.lastIndexOf('/') + 1))).orElseThrow();
+            long index = MERIDIAN.liveIndexOf(Name.of(path.substring(path.lastIndexOf('/') + 1)))
+                    .orElseThrow();
             var json = new String(Rows.json(MERIDIAN.live(index), DEFAULT_CURRENCY), UTF_8);
             var _ = request.response().end(json.replace("}", ",\"position\":" + JUDGED.position(index) + "}"));
         } else {
-            var _ = request.response().end(path.equals("/v1/retention") ? BenchCommandTest.NO_RETENTION : "{\"country\":\"IR\"}");
+            var _ = request.response()
+                    .end(path.equals("/v1/retention") ? BenchCommandTest.NO_RETENTION : "{\"country\":\"IR\"}");
         }
     }
 }

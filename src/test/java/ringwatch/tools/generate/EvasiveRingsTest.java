@@ -24,7 +24,8 @@ final class EvasiveRingsTest {
     void eachIsARingAndOnlyLargeDecoysWeakenOne() {
         var judged = new Judged(evasive, BLOCKS * Meridian.BLOCK);
 
-        assertThat(rings).allMatch(ring -> judged.reasons(ring.liveIndexes().getLast()).contains(Reason.RING));
+        assertThat(rings)
+                .allMatch(ring -> judged.reasons(ring.liveIndexes().getLast()).contains(Reason.RING));
         var strong = rings.stream()
                 .collect(groupingBy(
                         Plant::variety,

@@ -52,7 +52,8 @@ final class GenerateCommandTest {
             digest.update(Files.readAllBytes(scratch.resolve("all/" + name + ".csv")));
         }
 
-        assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo("b05418cd4e978a674e2df228cb7f47f328f489909ca12e4705a7b79bf5843772");
+        assertThat(HexFormat.of().formatHex(digest.digest()))
+                .isEqualTo("b05418cd4e978a674e2df228cb7f47f328f489909ca12e4705a7b79bf5843772");
     }
 
     @Test
