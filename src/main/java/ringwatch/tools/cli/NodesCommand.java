@@ -27,7 +27,7 @@ import ringwatch.tools.command.NodeReport;
 import ringwatch.tools.command.Printing;
 import ringwatch.tools.command.StatusPoll;
 
-@Command(name = "nodes", description = "Lists, adds and removes nodes, names their sites, and declares one lost.")
+@Command(name = "nodes", description = "Lists, adds and removes nodes, names their sites, and declares them lost.")
 final class NodesCommand extends Printing {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration RETRY_FOR = Duration.ofSeconds(10);
@@ -179,18 +179,20 @@ final class NodesCommand extends Printing {
     @Command(
             name = "lost",
             description =
-                    "Declares a node's disk gone for good, so that nothing waits for it. Works while the log is down.")
-    void lost(@Mixin DirOption dir, @Parameters(paramLabel = "I", description = "The node's number.") int id) {
+                    "Declares the disks of nodes, or of a whole site, gone for good, so that nothing waits for them. Works while the log is down.")
+    void lost(
+            @Mixin DirOption dir,
+            @Parameters(paramLabel = "I", arity = "0..*", description = "A node's number.") @Nullable List<Integer> ids,
+            @Option(names = "--site", paramLabel = "SITE", description = "Instead of numbers: every node of this site.")
+                    @Nullable
+                    String site) {
+        if ((ids == null) == (site == null)) {
+            throw new Failure("Give either the nodes' numbers or --site");
+        }
         var folder = dir.folder();
         var nodes = new StatusPoll(folder).take(PATIENCE);
-        var lost = nodes.stream()
-                .filter(node -> node.id() == id)
-                .findAny()
-                .orElseThrow(() -> new Failure("There is no node " + id));
-        if (lost.pid() != null) {
-            throw new Failure(
-                    "Node " + id + " is still running. Only a node that is gone for good can be declared lost");
-        }
+        var lost = site == null ? Objects.requireNonNull(ids) : nodesOf(site, nodes);
+        lost.forEach(id -> requireDown(id, nodes));
         var running = nodes.stream().filter(node -> node.pid() != null).toList();
         if (running.isEmpty()) {
             throw new Failure("No node answers. Start those that are left first, since each must be told");
@@ -200,11 +202,36 @@ final class NodesCommand extends Printing {
                     .withNodes(List.of(URI.create(node.url())))
                     .withRetryFor(RETRY_FOR);
             try (var client = new RingwatchClient(settings)) {
-                client.call(Call.put("/v1/nodes/" + id + "/lost", Call.JSON, new byte[0]))
-                        .join()
-                        .orThrow();
+                for (int id : lost) {
+                    client.call(Call.put("/v1/nodes/" + id + "/lost", Call.JSON, new byte[0]))
+                            .join()
+                            .orThrow();
+                }
             }
         }
-        out().println("Nodes " + running.stream().map(NodeReport::id).toList() + " no longer wait for node " + id);
+        var told = running.stream().map(NodeReport::id).toList();
+        lost.forEach(id -> out().println("Nodes " + told + " no longer wait for node " + id));
+    }
+
+    private static List<Integer> nodesOf(String site, List<NodeReport> nodes) {
+        var ids = nodes.stream()
+                .filter(node -> site.equalsIgnoreCase(node.site()))
+                .map(NodeReport::id)
+                .toList();
+        if (ids.isEmpty()) {
+            throw new Failure("No node is in site '" + site + "'. `status` shows each node's site");
+        }
+        return ids;
+    }
+
+    private static void requireDown(int id, List<NodeReport> nodes) {
+        var report = nodes.stream()
+                .filter(node -> node.id() == id)
+                .findAny()
+                .orElseThrow(() -> new Failure("There is no node " + id));
+        if (report.pid() != null) {
+            throw new Failure(
+                    "Node " + id + " is still running. Only a node that is gone for good can be declared lost");
+        }
     }
 }

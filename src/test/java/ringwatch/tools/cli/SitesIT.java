@@ -38,9 +38,9 @@ class SitesIT {
                 assertThat(cluster.run("nodes remove", 0, 1, 3).err()).contains("declare each lost");
                 assertThat(cluster.run("status").out()).contains("No node of site 0 answers");
 
-                for (int node : List.of(0, 1, 3)) {
-                    cluster.run("nodes lost", node).succeeded();
-                }
+                assertThat(cluster.run("nodes lost", "--site", "west").err()).contains("No node is in site 'west'");
+                assertThat(cluster.run("nodes lost", 0, 2).err()).contains("Node 2 is still running");
+                cluster.run("nodes lost", "--site", 0).succeeded();
                 cluster.run("nodes remove", 0, 1, 3).succeeded();
             }
 
