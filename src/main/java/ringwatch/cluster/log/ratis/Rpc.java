@@ -74,7 +74,7 @@ final class Rpc implements RaftServerRpc {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new Rpc(context, self, gate, peers, new Inbox(context, gate, peers, trimPoint, server));
+            return new Rpc(context, self, gate, peers, new Inbox(context, gate, peers, trimPoint, server), new Lender(context, server));
         }
 
         @Override
@@ -83,12 +83,12 @@ final class Rpc implements RaftServerRpc {
         }
     }
 
-    private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox) {
+    private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox, Lender lender) {
         this.gate = gate;
         this.peers = peers;
         this.inbox = inbox;
         appenders = new Appenders(context);
-        port = new Port(context, inbox::answer);
+        port = new Port(context, (from, frame) -> frame.message() instanceof Message.Borrow request ? CompletableFuture.completedFuture(lender.lend(from, request)) : inbox.answer(from, frame));
         address = Port.addressOf(self, context);
     }
 

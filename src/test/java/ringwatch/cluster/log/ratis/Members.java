@@ -57,6 +57,7 @@ final class Members implements AutoCloseable {
     private final Map<Integer, Hazards> disks = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> diverted = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private volatile boolean mayBorrow = true;
 
     Members(Path root) throws IOException {
         this(root, SPARE + 1);
@@ -165,6 +166,11 @@ final class Members implements AutoCloseable {
             }
 
             @Override
+            public boolean lendsTo(int borrower) {
+                return mayBorrow && hears(borrower);
+            }
+
+            @Override
             public int listeningPort(int calledPort) {
                 return diverted.getOrDefault(calledPort, calledPort);
             }
@@ -234,6 +240,16 @@ final class Members implements AutoCloseable {
 
     void heal() {
         cuts.clear();
+    }
+
+    /** Heals the links of one node. */
+    void reconnect(int node) {
+        cuts.removeIf(link -> link.contains(node));
+    }
+
+    /** From now on entries pass only from a leader. */
+    void forbidBorrowing() {
+        mayBorrow = false;
     }
 
     /** Plays the part of one member toward another. */

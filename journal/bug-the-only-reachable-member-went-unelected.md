@@ -1,0 +1,29 @@
+# The only member that all could reach went unelected
+
+**Found by** an independent tester (a model), on real nodes behind a firewall.
+
+**How it showed.** Four members reached the leader but not each other, and the cluster served. After 3 of about 30 restarts of that leader, nothing was saved: once for 105 s, and twice until the cut was healed.
+
+**Cause.** A leader sends entries before it has written them itself, so a killed one can return with a shorter log than its followers. They then refuse it their votes.
+None of them can win either, since each reaches only two of five. In Raft only a leader passes entries on, so that state lasts.
+The same follows if that member was a follower that lagged, or has an old or empty disk.
+
+**Fix.** A member without a leader already asks the others for reports, every 600 ms. If a majority answers and one of them has a more advanced log, it now copies that log
+(`Borrower`), and the trim point if it needs that. Then it can win an ordinary election. A member that has a leader lends nothing.
+
+Copying is safe for the reason that a vote is. If a member helped to commit an entry, then any log that is more advanced than its own holds that entry too, so it cuts off nothing that a commit rests on.
+It acknowledges nothing and commits nothing by copying. A member whose disk is in doubt borrows only once it has passed [the guard](old-disks.md).
+
+| Option | Why not |
+| --- | --- |
+| The leader syncs before it sends | Two syncs in a row for every transfer, and no cure for a follower that lagged or a bad disk |
+| Pass votes and entries on through the member in the middle | A second path for all of the log's traffic |
+| Elect first, and let the winner fetch the longest log | Ratis's election and its start of a term would both have to change |
+
+**What was awkward.** Ratis takes entries only from a leader, so the borrower names itself as one until its next election. A real leader of the same term is turned away for that long, at most two of Ratis's time-outs.
+Answers had always been small, so a connection counted as stalled until a whole one had come. Now any bytes count.
+
+**Tests.** `BorrowingTest` has the four ways to be behind. Without the fix each waits out its 30 s with no leader.
+One case of `OldDisksTest` expected no leader while the only holder of an entry could answer but not call. It now forbids borrowing, and a twin shows that borrowing keeps the entry.
+
+**Cost.** None while there is a leader.
