@@ -24,7 +24,9 @@ two nodes' dates, so a skew of over a minute would have saved it twice.
 
 An independent tester (a model) of this fix read that the two medians are taken without a lock, so they could cross and make `Math.clamp` throw on an API thread. It was never seen, and has no test. They may now cross.
 
-## When most clocks step at once (open)
+## When most clocks step at once
+
+This section took for granted that a stamp must be given. [Refusing one](stamps-need-three-clocks.md) has since ended the lasting harm, and dead members vote no more.
 
 Under a bad NTP server the median steps too. We first argued that waiting before a step is believed gains nothing. That was too strong: a wrong step of a day that lasts a minute does harm for a day,
 and waiting that minute out costs a right step only the minute.

@@ -16,7 +16,7 @@ One stamp in that time is enough.
 | Move one seat at a time | Four readings with two behind would still be wrong, and a second dead member would wait |
 | Count a seat that is not heard as the earliest | Never ahead. But with two members dead since the start, one clock that is behind would hold the stamps back for good |
 
-[Two related cases are open](bug-two-wrong-clocks-can-still-win.md).
+[Two related cases](bug-two-wrong-clocks-can-still-win.md) stayed open, until [another rule](stamps-need-three-clocks.md) replaced this fix.
 
 **Test.** `ClocksTest.twoWrongClocksAreOutvotedWhileTheOtherSeatsMove`, with clocks ahead and behind. Both were an hour off before.
 

@@ -1,4 +1,6 @@
-# Two wrong clocks can still decide the stamps (open)
+# Two wrong clocks could still decide the stamps
+
+Both cases have since been [cured and given tests](stamps-need-three-clocks.md).
 
 **Found by** an independent tester (a model) of [the fix for moving seats](bug-seats-moved-past-wrong-clocks.md), on real nodes under libfaketime. In both cases none of ten real rings alerted, and ten that were no rings did.
 
@@ -10,4 +12,4 @@
 The first may come from that fix: the code before it passed, but in only one run. We had seen the mix of readings, and took three wrong machines to be outside the promise. The promise counts members, though.
 The fix stays, since the bug that it mended takes only one or two wrong machines. By the code, the second case is older.
 
-**No fix was tried, and neither has a test.** For the first, the old five readings could stand until every moved seat is heard. In the second, two clocks stand against two, which the readings alone cannot settle.
+**No fix was tried then.** For the first, the old five readings could stand until every moved seat is heard. In the second, two clocks stand against two, which the readings alone cannot settle.

@@ -15,7 +15,8 @@ record Lender(Context context, RaftServer server) {
     Message lend(int borrower, Message.Borrow request) throws IOException {
         var division = server.getDivision(context.group());
         var point = Replica.trimPoint(division);
-        long first = Math.max(point.index() + 1, Math.min(request.from(), request.last().index()));
+        long first = Math.max(
+                point.index() + 1, Math.min(request.from(), request.last().index()));
         var previous = Replica.placeOf(division, first - 1);
         if (previous == null
                 || !Replica.isLeaderless(division.getInfo(), context.node())

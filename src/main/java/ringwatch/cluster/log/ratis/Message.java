@@ -59,7 +59,11 @@ sealed interface Message {
                     .setRequestorId(Seat.id(sender.node()).toByteString())
                     .setReplyId(Seat.id(to).toByteString())
                     .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(sender.group()));
-            return new Install(point.toBuilder().setServerRequest(header).setLeaderTerm(term).build().toByteArray());
+            return new Install(point.toBuilder()
+                    .setServerRequest(header)
+                    .setLeaderTerm(term)
+                    .build()
+                    .toByteArray());
         }
     }
 

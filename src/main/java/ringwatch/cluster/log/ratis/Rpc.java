@@ -74,7 +74,13 @@ final class Rpc implements RaftServerRpc {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new Rpc(context, self, gate, peers, new Inbox(context, gate, peers, trimPoint, server), new Lender(context, server));
+            return new Rpc(
+                    context,
+                    self,
+                    gate,
+                    peers,
+                    new Inbox(context, gate, peers, trimPoint, server),
+                    new Lender(context, server));
         }
 
         @Override
@@ -88,7 +94,11 @@ final class Rpc implements RaftServerRpc {
         this.peers = peers;
         this.inbox = inbox;
         appenders = new Appenders(context);
-        port = new Port(context, (from, frame) -> frame.message() instanceof Message.Borrow request ? CompletableFuture.completedFuture(lender.lend(from, request)) : inbox.answer(from, frame));
+        port = new Port(
+                context,
+                (from, frame) -> frame.message() instanceof Message.Borrow request
+                        ? CompletableFuture.completedFuture(lender.lend(from, request))
+                        : inbox.answer(from, frame));
         address = Port.addressOf(self, context);
     }
 

@@ -124,7 +124,8 @@ final class TrimPoint implements StateMachineStorage {
     synchronized InstallSnapshotRequestProto pack() throws IOException {
         var place = Place.of(Objects.requireNonNull(latest).getTermIndex());
         advance(place);
-        var name = Path.of(RaftStorageDirectory.STATE_MACHINE_DIR_NAME).resolve(file(place).getFileName());
+        var name = Path.of(RaftStorageDirectory.STATE_MACHINE_DIR_NAME)
+                .resolve(file(place).getFileName());
         try (var reader = FileChunkReader.newInstance(new FileInfo(file(place), null), name)) {
             var whole = reader.readFileChunk(Integer.MAX_VALUE);
             return InstallSnapshotRequestProto.newBuilder()
