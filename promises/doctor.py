@@ -34,7 +34,8 @@ def _alter(history: History, path: str, victim: Json, **fields: object) -> Recor
 
 
 def _ring_alert(history: History, index: int = 0) -> Json:
-    return [alert for alert in history.alerts if alert["kind"] == "ring" and ":" not in alert["id"]][index]
+    rings = (alert for alert in history.alerts if (alert["kind"], alert["strength"]) == ("ring", "strong"))
+    return [alert for alert in rings if ":" not in alert["id"]][index]
 
 
 def _ring_row(history: History) -> Json:
@@ -217,6 +218,10 @@ LIES: dict[safety.Check, Lie] = {
     service.stalls_and_hard_searches_did_occur: lambda h: _with_call(h, "/metrics", 200, {}),
 }
 MORE_LIES: dict[safety.Check, list[Lie]] = {
+    safety.decisions_are_right: [
+        lambda h: _alter(h, "/v1/", _ring_row(h), decision="approve", reasons=[], weak_reasons=["ring"])
+    ],
+    safety.one_alert_for_each_reason: [lambda h: _alter(h, "/v1/alerts", _ring_alert(h), strength="weak")],
     safety.saved_needs_three_nodes: [_acknowledged_while_cut_off],
     safety.a_token_works_from_its_making_to_its_revocation: [
         _during("outage", [], 1, PRYING._replace(sender=FRESH, status=status)) for status in (200, 401)

@@ -4,9 +4,24 @@ from itertools import pairwise
 
 from judge import MOST_LEGS, Leg, World
 from record import Json
+from strength import Grader
 
 
 def is_sound(alert: Json, world: World) -> bool:
+    return _proves_reason(alert, world) and (alert["strength"] == "weak" or _is_strong(alert, world))
+
+
+def _is_strong(alert: Json, world: World) -> bool:
+    grader, cited = Grader(world, world.legs[alert["transfer"]]), [world.legs[id] for id in alert["transfers"]]
+    if alert["kind"] == "ring":
+        return grader.is_strong_ring(cited)
+    if alert["kind"] == "high_risk_flow":
+        return grader.is_strong_chain(cited[-2])
+    ways = (steps for steps in grader.ways_along(alert["accounts"]) if {*steps} == {*cited, *alert["links"]})
+    return any(grader.is_strong_path(alert["accounts"], steps) for steps in ways)
+
+
+def _proves_reason(alert: Json, world: World) -> bool:
     if any(id not in world.legs for id in (alert["transfer"], *alert["transfers"])):
         return False
     judged, cited = world.legs[alert["transfer"]], [world.legs[id] for id in alert["transfers"]]

@@ -14,7 +14,7 @@ from bank import answers
 from judge import Change, World, leg_of
 from record import BULK, CALM, FRESH, HARD, NOT_SENT, REVOKED, STAFF, Call, Json, Record
 
-ROW_FIELDS = ("id", "position", "decision", "reasons", "decided_at", "rules_version")
+ROW_FIELDS = ("id", "position", "decision", "reasons", "weak_reasons", "decided_at", "rules_version")
 FLOOD_LINES = 100
 
 

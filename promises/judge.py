@@ -1,6 +1,7 @@
 """The rules of the manual by brute force: every path is tried, and nothing is indexed by amount or time."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from datetime import datetime, timedelta
 from decimal import Decimal
 from typing import NamedTuple
@@ -66,9 +67,9 @@ class World:
 
     def reasons(self, leg: Leg) -> list[str]:
         holds = (
-            leg.payer != leg.payee and self._in_ring([leg], leg.position),
+            leg.payer != leg.payee and any(self.rings([leg], leg.position)),
             self.flagged(leg.payee, "mule", leg.position),
-            self._near_mule(leg.payee, leg.position),
+            any(self.paths_to_mules(leg.payee, leg.position)),
             leg.payer != leg.payee and self._high_risk(leg) and bool(self.extensions([leg], leg.position)),
         )
         return [reason for reason, found in zip(REASONS, holds, strict=True) if found]
@@ -89,30 +90,43 @@ class World:
         held = (i for i in self._ever["identifiers", customer] if self._row((i, customer), at))
         return {f"customer:{customer}", *(i for i in held if not self.flagged(i, "exempt", at))}
 
-    def _in_ring(self, path: list[Leg], at: int) -> bool:
-        payers = {leg.payer for leg in path}
-        earlier = (leg for leg in self._before(path[0], at) if leg.payer not in payers)
-        return self._closes(path, at) or len(path) < MOST_LEGS and any(self._in_ring([e, *path], at) for e in earlier)
+    def holders(self, link: str, at: int) -> int:
+        """How many customers hold an identifier."""
+        return sum(bool(self._row((link, customer), at)) for customer in self._ever["holders", link])
 
-    def _closes(self, path: list[Leg], at: int) -> bool:
-        end = path[-1].payee
-        if any(leg.payer == end for leg in path):
-            return end == path[0].payer and len(path) >= 3
-        later = (leg for leg in self._out.get(end, []) if leg.position <= at and leg.follows(path[-1]))
-        return len(path) < MOST_LEGS and any(self._closes([*path, leg], at) for leg in later)
+    def legs_of(self, account: str, at: int) -> list[Leg]:
+        return [leg for leg in self._out.get(account, []) + self._in.get(account, []) if leg.position <= at]
 
-    def _near_mule(self, payee: str, at: int) -> bool:
+    def steps(self, near: str, far: str, at: int) -> list[Leg | str]:
+        paid = (leg for leg in self.legs_of(near, at) if far in (leg.payer, leg.payee))
+        return [*paid, *(self.links(near, at) & self.links(far, at))]
+
+    def rings(self, path: list[Leg], at: int) -> Iterator[list[Leg]]:
+        """Every ring that holds these legs."""
+        yield from self._closings(path, at)
+        for leg in self._before(path[0], at) if len(path) < MOST_LEGS else []:
+            if all(leg.payer != other.payer for other in path):
+                yield from self.rings([leg, *path], at)
+
+    def paths_to_mules(self, payee: str, at: int) -> Iterator[list[str]]:
         if self.flagged(payee, "mule", at) or self.flagged(payee, "exempt", at):
-            return False
-        near = self._steps(payee, at)
-        far = (
-            account for middle in near if not self.flagged(middle, "exempt", at) for account in self._steps(middle, at)
-        )
-        return any(self.flagged(account, "mule", at) for account in (*near, *far))
+            return
+        for near in self._neighbours(payee, at):
+            beyond = set() if self.flagged(near, "exempt", at) else self._neighbours(near, at)
+            paths = [[payee, near], *([payee, near, far] for far in beyond)]
+            yield from (path for path in paths if self.flagged(path[-1], "mule", at))
 
-    def _steps(self, account: str, at: int) -> set[str]:
-        legs = self._out.get(account, []) + self._in.get(account, [])
-        paid = {end for leg in legs if leg.position <= at for end in (leg.payer, leg.payee)}
+    def _closings(self, path: list[Leg], at: int) -> Iterator[list[Leg]]:
+        end = path[-1].payee
+        if end == path[0].payer and len(path) >= 3:
+            yield path
+        elif len(path) < MOST_LEGS and all(leg.payer != end for leg in path):
+            for leg in self._out.get(end, []):
+                if leg.position <= at and leg.follows(path[-1]):
+                    yield from self._closings([*path, leg], at)
+
+    def _neighbours(self, account: str, at: int) -> set[str]:
+        paid = {end for leg in self.legs_of(account, at) for end in (leg.payer, leg.payee)}
         links = self.links(account, at)
         customers = {customer for link in links for customer in self._ever["holders", link]}
         linked = {other for c in customers for other in self._ever["accounts", c] if links & self.links(other, at)}

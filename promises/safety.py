@@ -12,6 +12,7 @@ from evidence import is_sound
 from history import HighWater, History, describe, row_of
 from judge import decision_for, micros
 from record import FRESH, NO_REPLY, NOT_SENT, OWES_SERVICE, REVOKED, STAFF, Call, Fault, Json
+from strength import Grader
 
 Check = Callable[[History], Iterator[str]]
 
@@ -128,23 +129,27 @@ def stamps_rise_with_position(history: History) -> Iterator[str]:
 
 def decisions_are_right(history: History) -> Iterator[str]:
     for id, leg in history.worlds[0].legs.items():
-        row, truths = history.rows[id], [world.reasons(leg) for world in history.worlds]
-        given = row["reasons"]
-        fits = any(set(given) <= {*truth, "timeout"} for truth in truths) if "timeout" in given else given in truths
+        row, truths = history.rows[id], [Grader(world, leg).findings() for world in history.worlds]
+        given, weak = row["reasons"], row["weak_reasons"]
+        fits = (given, weak) in truths or (
+            "timeout" in given
+            and any({*given} <= {*truth[0], "timeout"} and {*weak} <= {*truth[1]} for truth in truths)
+        )
         if not fits or row["decision"] != decision_for(given):
-            yield f"{history.content(id)} got {row}, but the reasons are {truths[1]}"
+            yield f"{history.content(id)} got {row}, but the strong and the weak reasons are {truths[1]}"
 
 
 def one_alert_for_each_reason(history: History) -> Iterator[str]:
     raised = defaultdict(list)
     for alert in history.alerts:
-        raised[alert["transfer"]].append(alert["kind"])
+        raised[alert["transfer"]].append((alert["kind"], alert["strength"]))
         if alert["transfer"] not in history.rows or alert["id"] != f"{alert['transfer']}/{alert['kind']}":
             yield f"{alert} belongs to no saved transfer"
     for id, leg in history.worlds[0].legs.items():
-        given = history.rows[id]["reasons"]
-        truths = [world.reasons(leg) for world in history.worlds] if "timeout" in given else [given]
-        if sorted(raised[id]) not in map(sorted, truths):
+        given = history.rows[id]["reasons"], history.rows[id]["weak_reasons"]
+        truths = [Grader(world, leg).findings() for world in history.worlds] if "timeout" in given[0] else [given]
+        due = ([(kind, "strong") for kind in strong] + [(kind, "weak") for kind in weak] for strong, weak in truths)
+        if sorted(raised[id]) not in map(sorted, due):
             yield f"{history.rows[id]} raised {raised[id]}, not {truths[-1]}"
 
 
@@ -177,6 +182,10 @@ def committed_never_goes_back(history: History) -> Iterator[str]:
 def one_case_for_each_key(history: History) -> Iterator[str]:
     gathered, cases_of = defaultdict(list), defaultdict(set)
     for alert in history.alerts:
+        if (alert["strength"] == "strong") != ("case" in alert):
+            yield f"{alert} should have a case exactly if it is strong"
+        if "case" not in alert:
+            continue
         kind, accounts = alert["kind"].removeprefix("near_"), alert["accounts"]
         cases_of[kind, *(sorted(accounts) if kind == "ring" else accounts[-1:])].add(alert["case"])
         gathered[alert["case"]].append(alert["id"])

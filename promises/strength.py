@@ -1,0 +1,81 @@
+"""Which findings are strong under a new cluster's rules, by brute force. No story rejects a transfer."""
+
+from collections.abc import Iterator
+from decimal import Decimal
+from itertools import pairwise, product
+from typing import NamedTuple
+
+from judge import Leg, World
+
+HOUR = 3600 * 10**6
+BUSY_LIMIT = 5
+BUSY_WINDOW = 90 * 24 * HOUR
+RECENT_WINDOW = 7 * 24 * HOUR
+MULE_MONEY = Decimal(1000)
+MOST_HOLDERS = 10
+
+Step = Leg | str
+
+
+class Grader(NamedTuple):
+    world: World
+    judged: Leg
+
+    def findings(self) -> tuple[list[str], list[str]]:
+        """The strong reasons and the weak ones."""
+        reasons = self.world.reasons(self.judged)
+        strong = [reason for reason in reasons if self._is_strong(reason)]
+        return strong, [reason for reason in reasons if reason not in strong]
+
+    def is_strong_ring(self, legs: list[Leg]) -> bool:
+        passages = [(legs[0].payer, legs[0], legs[-1]), *((b.payer, a, b) for a, b in pairwise(legs))]
+        busy = [b.time - a.time for account, a, b in passages if self._is_busy(account, a.time, b.time, b.amount, legs)]
+        return len(busy) <= 1 and sum(busy) <= HOUR
+
+    def is_strong_chain(self, before: Leg) -> bool:
+        """Two legs make a chain, so the one before the judged transfer settles it."""
+        return self._is_recent(before) and not self._is_busy_in_period(before.payee, self.judged.amount, [before])
+
+    def is_strong_path(self, accounts: list[str], steps: tuple[Step, ...]) -> bool:
+        legs = [step for step in steps if isinstance(step, Leg)]
+
+        def is_close(step: Step) -> bool:
+            if isinstance(step, str):
+                return self.world.holders(step, self.judged.position) <= MOST_HOLDERS
+            ends = {step.payer, step.payee} - {accounts[-1]}
+            return self._is_recent(step) and not any(self._is_busy_in_period(end, Decimal(0), legs) for end in ends)
+
+        def carries_money(step: Step, receiver: str) -> bool:
+            return (
+                isinstance(step, Leg)
+                and step.payee == receiver
+                and step.amount >= MULE_MONEY
+                and abs(step.time - self.judged.time) <= BUSY_WINDOW
+                and not self._is_busy(receiver, self.judged.time - BUSY_WINDOW, step.time, MULE_MONEY, legs)
+            )
+
+        return all(map(is_close, steps)) or all(map(carries_money, steps, accounts))
+
+    def ways_along(self, accounts: list[str]) -> Iterator[tuple[Step, ...]]:
+        return product(*(self.world.steps(near, far, self.judged.position) for near, far in pairwise(accounts)))
+
+    def _is_strong(self, reason: str) -> bool:
+        world, at = self.world, self.judged.position
+        if reason == "ring":
+            return any(map(self.is_strong_ring, world.rings([self.judged], at)))
+        if reason == "high_risk_flow":
+            return any(map(self.is_strong_chain, world.extensions([self.judged], at)))
+        if reason == "near_mule":
+            paths = world.paths_to_mules(self.judged.payee, at)
+            return any(self.is_strong_path(path, steps) for path in paths for steps in self.ways_along(path))
+        return True
+
+    def _is_recent(self, leg: Leg) -> bool:
+        return abs(leg.time - self.judged.time) <= RECENT_WINDOW
+
+    def _is_busy_in_period(self, account: str, amount: Decimal, tested: list[Leg]) -> bool:
+        return self._is_busy(account, self.judged.time - BUSY_WINDOW, self.judged.time + BUSY_WINDOW, amount, tested)
+
+    def _is_busy(self, account: str, start: int, end: int, amount: Decimal, tested: list[Leg]) -> bool:
+        others = set(self.world.legs_of(account, self.judged.position)) - {self.judged, *tested}
+        return sum(start <= leg.time <= end and 2 * leg.amount >= amount for leg in others) > BUSY_LIMIT
