@@ -19,7 +19,6 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Policy;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
 import ringwatch.store.AccountView;
@@ -79,7 +78,7 @@ final class RecordsAreReadable implements Checker {
 
     private void readReferenceData() {
         var rows = new LinkedHashMap<Name, Event.Account>();
-        var policy = Policy.DEFAULT;
+        var policy = witness.firstPolicy;
         for (var saved : witness.saved) {
             policy = policy.after(saved);
             if (saved.event() instanceof Event.Account row) {

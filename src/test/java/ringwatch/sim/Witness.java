@@ -19,6 +19,7 @@ import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
@@ -53,7 +54,8 @@ final class Witness {
     /** An alert that must be raised. */
     record Owed(String alertId, long savedAtNanos) {}
 
-    final Oracle oracle = new Oracle();
+    final Policy firstPolicy;
+    final Oracle oracle;
 
     /** The ids of transfers that the story knows to have no reason, where the oracle would take minutes to find none. */
     final Set<Name> knownHarmless = new HashSet<>();
@@ -93,6 +95,8 @@ final class Witness {
     Witness(Scheduler scheduler, ClusterConfig config) {
         this.scheduler = scheduler;
         this.ledger = new Ledger(LedgerState.first(config));
+        this.firstPolicy = ledger.policy();
+        this.oracle = new Oracle(firstPolicy.rules());
     }
 
     /** Goes through the log of another cluster, from whose backup this one is restored. */

@@ -12,6 +12,7 @@ import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Since;
 import ringwatch.base.model.Subject;
@@ -78,7 +79,9 @@ public record LedgerState(
     /** The chunks are the bits of a {@link java.util.BitSet}. */
     public record SeenFile(String digest, long[] chunks) {}
 
+    /** An earlier cluster's log may still be replayed from its start, so it begins as it always did. */
     public static LedgerState first(ClusterConfig config) {
+        var rules = config.firstFormat() >= 4 ? Rules.ofNewCluster(config.currency()) : Rules.DEFAULT;
         return new LedgerState(
                 0,
                 0,
@@ -88,7 +91,7 @@ public record LedgerState(
                 List.of(),
                 new Decisions(0, 0, 0, List.of()),
                 Seen.NOTHING,
-                Policy.DEFAULT,
+                new Policy(rules, List.of()),
                 List.of(),
                 Placement.first(config),
                 0,

@@ -150,7 +150,7 @@ class ApiIT {
         for (var node : nodes) {
             assertThat(node.get("/v1/rules").ok()).isEqualTo(tree("""
                     {'version':%s,'ring_window':null,'flow_window':'PT36H','flow_min_legs':2,
-                     'ring_skips_exempt':false,'policy':'strict','strong_min_amount':null,'busy_limit':5,
+                     'ring_skips_exempt':false,'policy':'graded','strong_min_amount':null,'busy_limit':5,
                      'busy_window':'PT2160H','recent_window':'PT168H','mule_money':'1000.00',
                      'high_risk_countries':['KP']}""".formatted(version)));
         }

@@ -3,6 +3,7 @@ package ringwatch.tools.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -139,7 +140,7 @@ final class AuditTest {
     }
 
     private Ran audit() throws IOException {
-        try (var nodes = new FakeNodes(scratch, records::answer)) {
+        try (var nodes = new FakeNodes(Files.createTempDirectory(scratch, "audit"), records::answer)) {
             return Ran.command("audit", "--dir", nodes.dir(), "--wait", 0);
         }
     }

@@ -18,6 +18,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.audit.Records;
@@ -35,7 +36,7 @@ final class MeridianIT {
     private static final String SCALE = "0.0007";
 
     private final Meridian meridian = new Meridian(Long.parseLong(SEED), Double.parseDouble(SCALE));
-    private final Oracle oracle = new Oracle();
+    private final Oracle oracle = new Oracle(Rules.ofNewCluster(Blueprint.DEFAULT_CURRENCY));
 
     /** The oracle's own positions. They keep the cluster's order among live transfers, which is all that matters. */
     private final Map<Name, Long> positions = new HashMap<>();
@@ -78,7 +79,7 @@ final class MeridianIT {
                 lines,
                 "--approvals",
                 50);
-        assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings caught", "3 of 3 near misses", " wrong=0 ");
+        assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings alerted", "3 of 3 near misses", " wrong=0 ");
     }
 
     private void compareWithOracle(List<JsonNode> rows, List<JsonNode> alertItems) {
@@ -88,11 +89,14 @@ final class MeridianIT {
         rows.parallelStream().forEach(row -> {
             var id = Name.of(row.required("id").asString());
             var due = oracle.reasons(positions.get(id));
-            var given = Reasons.list(Reasons.of(row));
-            if (given.contains(Reason.TIMEOUT)) {
-                assertThat(due).as("%s", row).containsAll(given.subList(0, given.size() - 1));
+            int graded = due.stream()
+                    .mapToInt(reason -> Reasons.of(reason, !oracle.isStrong(positions.get(id), reason)))
+                    .sum();
+            int given = Reasons.of(row);
+            if (Reasons.has(given, Reason.TIMEOUT)) {
+                assertThat(given & ~graded).as("%s", row).isEqualTo(Reasons.bit(Reason.TIMEOUT));
             } else {
-                assertThat(given).as("%s", row).isEqualTo(due);
+                assertThat(given).as("%s", row).isEqualTo(graded);
             }
             var raised = alerts.getOrDefault(id, List.of());
             assertThat(raised).as("%s", row).extracting(ShownAlert::kind).containsExactlyInAnyOrderElementsOf(due);
@@ -122,6 +126,6 @@ final class MeridianIT {
     private Evidence evidence(ShownAlert alert) {
         long highest =
                 alert.transfers().stream().mapToLong(positions::get).max().orElse(0);
-        return new Evidence(alert.kind(), alert.transfers(), alert.accounts(), alert.links(), highest);
+        return new Evidence(alert.kind(), alert.transfers(), alert.accounts(), alert.links(), highest, alert.weak());
     }
 }
