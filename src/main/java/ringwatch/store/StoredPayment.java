@@ -1,5 +1,8 @@
 package ringwatch.store;
 
+import ringwatch.base.model.Since;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.KeyInCountry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
@@ -16,13 +19,14 @@ import ringwatch.base.model.Transfer;
 record StoredPayment(
         boolean live,
         boolean stamped,
-        @Nullable String countryAndKey,
+        @Nullable String payeeCountry,
         long timeHigh,
         byte[] id,
         byte[] payer,
         byte[] payee,
         byte[] serials,
-        long amountMinor) {
+        long amountMinor,
+ @Since(4) @Nullable Fingerprint fingerprint) {
     private static final int TIME_LOW_BYTES = 6;
 
     static StoredPayment of(Event.Payment payment) {
@@ -45,16 +49,18 @@ record StoredPayment(
         for (; at < length; time >>>= Byte.SIZE) {
             serials[at++] = (byte) time;
         }
+        // A replay must write the very bytes that were written before.
+        boolean isOld = transfer.print().kind() == Fingerprint.Kind.KEY_ALONE;
         return new StoredPayment(
                 payment instanceof Event.Live,
                 transfer.stamped(),
-                transfer.countryAndKey(),
+                isOld ? KeyInCountry.of(transfer) : transfer.payeeCountry(),
                 time,
                 blanks[0],
                 blanks[1],
                 blanks[2],
                 serials,
-                transfer.amountMinor());
+                transfer.amountMinor(), isOld ? null : transfer.fingerprint());
     }
 
     Event.Payment payment() {
@@ -69,7 +75,7 @@ record StoredPayment(
             time = time << Byte.SIZE | Byte.toUnsignedInt(serials[i]);
         }
         var transfer =
-                new Transfer(names.get(0), names.get(1), names.get(2), amountMinor, time, stamped, countryAndKey);
+                new Transfer(names.get(0), names.get(1), names.get(2), amountMinor, time, stamped, payeeCountry, fingerprint, null);
         return live ? new Event.Live(transfer) : new Event.History(transfer);
     }
 }

@@ -35,8 +35,10 @@ public enum Table {
     /** Keys alone, which {@link StrayIds} lays out: a digest of an id without its prefix, and its transfer's position. */
     STRAY_IDS,
     /** A number in the feed of alerts, to its weak alert. On the shard of the transfer's id. */
+    @Since(4)
     WEAK_ALERTS,
     /** Keys alone: a transfer's position and the number of one of its weak alerts. */
+    @Since(4)
     TRANSFER_WEAK_ALERTS,
     /** A transfer's id, a case, and the number of an alert there that cites it, to that alert's positions. On the case's shard. */
     @Since(4)
@@ -46,5 +48,8 @@ public enum Table {
     OPENED_ALERTS,
     /** A version of graded rules that has raised an alert, to those rules. */
     @Since(4)
-    RULES
+    RULES,
+    /** An account and a position, to a claim on its name. */
+    @Since(4)
+    NUMBERINGS
 }

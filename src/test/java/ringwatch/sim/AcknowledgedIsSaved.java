@@ -54,7 +54,12 @@ final class AcknowledgedIsSaved implements Checker {
                                 .anyMatch(first -> withHistory || !sent.repeats(first.transfer())),
                         "A conflict is with another transfer that was saved first, and still kept",
                         answered);
-            case Outcome.Refused _, Outcome.Unknown _ -> {}
+            case Outcome.PossibleDuplicate _ ->
+                require(
+                        witness.usesSince(answered.sentNanos(), sent.id()).anyMatch(first -> sent.hasValuesOf(first.transfer())),
+                        "A possible duplicate looks like a transfer that was saved first",
+                        answered);
+            case Outcome.Refused _, Outcome.Unknown _, Outcome.NameTaken _, Outcome.BankUnknown _ -> {}
         }
     }
 

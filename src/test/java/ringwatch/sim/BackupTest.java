@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import ringwatch.base.model.Numbering;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,7 +42,7 @@ class BackupTest {
                 .filteredOn(table -> table != Table.STRAY_IDS)
                 .allSatisfy(table -> assertThat(now.get(table))
                         .as("%s", table)
-                        .hasSizeGreaterThan(then.get(table).size()));
+                        .hasSizeGreaterThan(then.getOrDefault(table, List.of()).size()));
     }
 
     @Test
@@ -65,7 +66,7 @@ class BackupTest {
                 cluster.leader(),
                 null,
                 List.of(
-                        new Event.HighRisk("KP", false),
+                        new Event.HighRisk("KP", false), new Event.Numbered(new Numbering(subject, List.of()), Event.Numbered.Verb.ADD),
                         new Event.Flagged(subject, Flag.MULE, false),
                         new Event.Acted(new Action(Action.Target.CASE, subject, Action.Verb.TAKE, "ada", 0, "", 0, 0)),
                         new Event.Acted(

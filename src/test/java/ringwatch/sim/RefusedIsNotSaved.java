@@ -1,5 +1,7 @@
 package ringwatch.sim;
 
+import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Numbering;
 import static ringwatch.sim.Checker.require;
 
 import java.util.HashMap;
@@ -17,6 +19,7 @@ final class RefusedIsNotSaved implements Checker {
     private final Witness witness;
     private final Map<Event, Integer> allowed = new HashMap<>();
     private final Set<Chunk> chunks = new HashSet<>();
+    private final Set<Numbering> numberings = new HashSet<>();
 
     RefusedIsNotSaved(Witness witness) {
         this.witness = witness;
@@ -27,7 +30,7 @@ final class RefusedIsNotSaved implements Checker {
         switch (seen) {
             case Seen.Sent(var events, var chunk) when chunk == null || chunks.add(chunk) -> allow(events, 1);
             case Seen.Answered answered
-            when answered.outcome() instanceof Outcome.Refused ->
+            when answered.outcome() instanceof Outcome.Refused || answered.outcome() instanceof Outcome.NameTaken ->
                 allow(List.of(new Event.Live(answered.transfer())), -1);
             case Seen.Receipted(var _, var events, var chunk, Receipt.Refused _)
             when chunk == null -> allow(events, -1);
@@ -39,15 +42,30 @@ final class RefusedIsNotSaved implements Checker {
     public void atEnd() {
         var left = new HashMap<>(allowed);
         for (var saved : witness.saved) {
+            if (saved.event() instanceof Event.Numbered claim && claim.verb() == Event.Numbered.Verb.CLAIM) {
+                require(numberings.contains(claim.numbering()), "A name is claimed only for an account that was sent", saved);
+                continue;
+            }
             require(
-                    saved.event() instanceof Event.Forgot || left.merge(asSent(saved.event()), -1, Integer::sum) >= 0,
+                    saved.event() instanceof Event.Forgot || left.merge(withoutReading(asSent(saved.event())), -1, Integer::sum) >= 0,
                     "Nothing is saved that was refused, or twice for one request",
                     saved);
         }
     }
 
     private void allow(List<Event> events, int times) {
-        events.forEach(event -> allowed.merge(event, times, Integer::sum));
+        for (var event : events) {
+            allowed.merge(withoutReading(event), times, Integer::sum);
+            if (event instanceof Event.Live(var transfer)) {
+                numberings.addAll(transfer.asRead().numberings());
+            }
+        }
+    }
+
+    private static Event withoutReading(Event event) {
+        return event instanceof Event.Live(var it) && it.reading() != null
+                ? new Event.Live(new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), it.payeeCountry(), it.fingerprint(), null))
+                : event;
     }
 
     static Event asSent(Event event) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Resend;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 
 /** Turns a row into an event in its normal form, or throws {@link BadInput} for its first bad field. */
@@ -24,16 +25,7 @@ public final class EventParser {
     /** The field whose text tells apart two payments that agree in all else. */
     public static final String RESEND_KEY = "resend_key";
 
-    /** Optional: {@code key} if a first transfer with no key is another payment. */
-    public static final String RESEND_MATCH = "resend_match";
-
-    /** Optional: two times with a slash between. A first transfer with no key may also have any time from one to the other. */
-    public static final String RESEND_KEYLESS_TIMES = "resend_keyless_times";
-
     private static final int MAX_DECIMALS = 3;
-
-    /** That of the last transaction of the largest message that a node takes. */
-    private static final int LAST_OFFSET_MICROS = 9_999;
 
     private final Currency currency;
     private final ZoneId zone;
@@ -82,8 +74,7 @@ public final class EventParser {
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
         int offsetMicros = time == null ? 0 : offsetMicros(row);
-        var key = row.get(RESEND_KEY);
-        var transfer = new Transfer(
+        return new Transfer(
                 Name.of(idPrefix.isEmpty() ? id : idPrefix.concat(id)),
                 payer,
                 payee,
@@ -91,8 +82,7 @@ public final class EventParser {
                 time == null ? 0 : Math.min(qualifiers.time(row, time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
-                resend(row, offsetMicros));
-        return key == null || key.isEmpty() ? transfer : transfer.withResendKey(key);
+                fingerprint(row, offsetMicros), reading(row));
     }
 
     private static int offsetMicros(Fields row) {
@@ -108,47 +98,19 @@ public final class EventParser {
         throw new BadInput(TIME_OFFSET, String.valueOf(text), "a whole number of microseconds, from 0");
     }
 
-    private @Nullable Resend resend(Fields row, int offsetMicros) {
+    private static @Nullable Reading reading(Fields row) {
         var text = optional(row, RESEND_TIME, (_, given) -> Names.keyword(given));
-        boolean needsKey = needsKey(row);
-        var keyless = keylessTimes(row);
         return switch (text == null ? "same" : text) {
-            // Release 0.1.0 stored a time without its offset.
-            case "same" ->
-                offsetMicros == 0 && !needsKey && keyless == null
-                        ? null
-                        : new Resend(-offsetMicros, offsetMicros, needsKey, keyless);
-            case "any_offset" ->
-                new Resend(-offsetMicros, Math.max(0, LAST_OFFSET_MICROS - offsetMicros), needsKey, keyless);
-            case "any" -> new Resend(Long.MIN_VALUE, Long.MAX_VALUE, needsKey, keyless);
+            case "same" -> null;
+            case "any_offset" -> Reading.of(Reading.ResendTime.ANY_OFFSET);
+            case "any" -> Reading.of(Reading.ResendTime.ANY);
             default -> throw new BadInput(RESEND_TIME, String.valueOf(text), "same, any_offset or any");
         };
     }
 
-    private Resend.@Nullable Stretch keylessTimes(Fields row) {
-        var text = optional(row, RESEND_KEYLESS_TIMES, (_, given) -> given);
-        if (text == null) {
-            return null;
-        }
-        int slash = text.indexOf('/');
-        try {
-            long firstMicros = Times.parse(text.substring(0, Math.max(0, slash)), zone);
-            long lastMicros = Times.parse(text.substring(slash + 1), zone);
-            if (firstMicros <= lastMicros) {
-                return new Resend.Stretch(firstMicros, lastMicros);
-            }
-        } catch (BadInput _) {
-            // Refused below, under this field's name.
-        }
-        throw new BadInput(RESEND_KEYLESS_TIMES, text, "two RFC 3339 times with a slash between, the earlier first");
-    }
-
-    private static boolean needsKey(Fields row) {
-        var text = optional(row, RESEND_MATCH, (_, given) -> Names.keyword(given));
-        if (text != null && !text.equals("key")) {
-            throw new BadInput(RESEND_MATCH, text, "key");
-        }
-        return text != null;
+    private static @Nullable Fingerprint fingerprint(Fields row, int offsetMicros) {
+        long key = Fingerprint.digest(requireNonNullElse(row.get(RESEND_KEY), ""));
+        return key == 0 && offsetMicros == 0 ? null : new Fingerprint(Fingerprint.Kind.OWN_ID, key, 0, 0, offsetMicros);
     }
 
     public Event.History history(Fields row) {

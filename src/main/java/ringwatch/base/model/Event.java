@@ -64,6 +64,19 @@ public sealed interface Event {
     /** All of a file's chunks are saved, so its own changes need no longer be told from others. */
     record ImportEnded(String fileDigest) implements Event {}
 
+    /** Says which of the accounts that could have a name does have it. */
+    @Since(4)
+    record Numbered(Numbering numbering, Verb verb) implements Event {
+        /** The order is part of the stored format. */
+        public enum Verb {
+            /** By a transaction. It counts only if nothing before it contradicts it. */
+            CLAIM,
+            /** By an admin, as is a removal. */
+            ADD,
+            REMOVE
+        }
+    }
+
     default boolean isReferenceData() {
         return this instanceof Account
                 || this instanceof Identifier
@@ -76,6 +89,7 @@ public sealed interface Event {
             case Identifier link -> link.remove;
             case Flagged flagged -> flagged.remove;
             case HighRisk change -> change.remove;
+            case Numbered numbered -> numbered.verb == Numbered.Verb.REMOVE;
             default -> false;
         };
     }

@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param id as the hub sees it: {@code NAME:T1} for bank NAME's {@code T1}
  * @param timeMicros since 1970 UTC. If {@code stamped}, it is 0 until the transfer is saved
  * @param stamped the sender gave no time, so the cluster does
- * @param countryAndKey the payee's country, if any, and then perhaps a space and the {@linkplain #withResendKey resend key}.
- *     The stored format has no other room for that
- * @param resend how the first transfer may differ, if this is a resend. Null if only by having no key
+ * @param fingerprint null for {@link Fingerprint#NONE}
+ * @param reading null for {@link Reading#PLAIN}
  */
 public record Transfer(
         Name id,
@@ -24,23 +23,26 @@ public record Transfer(
         long amountMinor,
         long timeMicros,
         boolean stamped,
-        @Nullable String countryAndKey,
-        @Unstored @Nullable Resend resend) {
+        @Nullable String payeeCountry,
+        @Since(4) @Nullable Fingerprint fingerprint,
+        @Unstored @Nullable Reading reading) {
     /** Amounts lie below 10^15 in a currency of at most three decimals, so five times one fits a long. */
     public static final long MAX_AMOUNT_MINOR = 999_999_999_999_999_999L;
 
     /** The last microsecond of 2199. */
     public static final long MAX_TIME_MICROS = 7_258_118_399_999_999L;
 
-    private static final int KEY_BYTES = 6;
-
     public Transfer {
         if (amountMinor <= 0 || amountMinor > MAX_AMOUNT_MINOR || timeMicros < 0 || timeMicros > MAX_TIME_MICROS) {
             throw new IllegalArgumentException("Amount or time out of range: " + amountMinor + ", " + timeMicros);
         }
+        if (payeeCountry != null && KeyInCountry.isIn(payeeCountry)) {
+            fingerprint = KeyInCountry.fingerprint(payeeCountry);
+            payeeCountry = KeyInCountry.country(payeeCountry);
+        }
     }
 
-    /** One whose resend must give the same time. */
+    /** One that is no more than its fields. */
     public Transfer(
             Name id,
             Name payer,
@@ -49,76 +51,66 @@ public record Transfer(
             long timeMicros,
             boolean stamped,
             @Nullable String payeeCountry) {
-        this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, null);
+        this(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, null, null);
     }
 
-    public @Nullable String payeeCountry() {
-        int space = countryAndKey == null ? -1 : countryAndKey.indexOf(' ');
-        return countryAndKey == null || space < 0
-                ? countryAndKey
-                : space == 0 ? null : countryAndKey.substring(0, space);
+    public Fingerprint print() {
+        return fingerprint == null ? Fingerprint.NONE : fingerprint;
     }
 
-    /** Two transfers that both have such a text are the same only if it is equal. Only a digest of it is kept. */
-    public Transfer withResendKey(String text) {
-        var digest = Arrays.copyOf(Digests.sha256().digest(text.getBytes(UTF_8)), KEY_BYTES);
-        var both = Objects.requireNonNullElse(payeeCountry(), "") + " "
-                + Base64.getEncoder().encodeToString(digest);
-        return new Transfer(id, payer, payee, amountMinor, timeMicros, stamped, both, resend);
+    public Reading asRead() {
+        return reading == null ? Reading.PLAIN : reading;
     }
 
-    private @Nullable String key() {
-        int space = countryAndKey == null ? -1 : countryAndKey.indexOf(' ');
-        return countryAndKey == null || space < 0 ? null : countryAndKey.substring(space + 1);
+    public Transfer with(Fingerprint print, Reading asRead) {
+        return new Transfer(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, print.equals(Fingerprint.NONE) ? null : print, asRead);
     }
 
     public Transfer stampedAt(long micros) {
-        return new Transfer(id, payer, payee, amountMinor, micros, true, countryAndKey);
+        return new Transfer(id, payer, payee, amountMinor, micros, true, payeeCountry, fingerprint, null);
     }
 
     public Transfer between(Name otherPayer, Name otherPayee) {
-        return new Transfer(id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, countryAndKey, resend);
+        return new Transfer(id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
     }
 
-    /** Whether this is the transfer {@code first} sent again, rather than another one under its id. */
+    public Transfer under(Name otherId) {
+        return new Transfer(otherId, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
+    }
+
+    /** Whether this is surely the transfer {@code first} sent again. */
     public boolean repeats(Transfer first) {
+        return match(first) == Match.SAME;
+    }
+
+    public Match match(Transfer first) {
+        // A first transfer with no key fits all of a message's payments that look alike, but is at most one of them.
+        boolean isTaken = asRead().followsItsLike() && !first.print().hasKey();
+        return hasValuesOf(first) && hasTimeOf(first) && !isTaken ? print().match(first.print()) : Match.OTHER;
+    }
+
+    /** All of its fields but the time. */
+    public boolean hasValuesOf(Transfer first) {
         return id.equals(first.id)
                 && payer.equals(first.payer)
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
-                && (hasTimeOf(first) || hasKeylessTimeOf(first))
-                && Objects.equals(payeeCountry(), first.payeeCountry())
-                && hasKeyOf(first);
+                && Objects.equals(payeeCountry, first.payeeCountry);
     }
 
-    private boolean hasKeyOf(Transfer first) {
-        if (key() == null) {
-            return true;
-        }
-        return first.key() == null ? resend == null || !resend.needsKey() : Objects.equals(key(), first.key());
-    }
-
+    /** With no key, it may also be a copy of what the API shows of the first. */
     private boolean hasTimeOf(Transfer first) {
-        return stamped
-                ? first.stamped
-                : first.timeMicros >= earliestFirstMicros() && first.timeMicros <= latestFirstMicros();
+        if (stamped) {
+            return first.stamped;
+        }
+        return asRead().resendTime() == Reading.ResendTime.ANY
+                || givenMicros() == first.givenMicros()
+                || (timeMicros == first.timeMicros && !print().hasKey());
     }
 
-    private boolean hasKeylessTimeOf(Transfer first) {
-        var times = resend == null ? null : resend.keylessTimes();
-        return times != null && first.key() == null && times.includes(first.timeMicros);
-    }
-
-    /** No transfer that this one repeats has an earlier time, but for {@link Resend#keylessTimes}. */
-    public long earliestFirstMicros() {
-        return stamped ? 0 : timeMicros + (resend == null ? 0 : Math.max(resend.fromMicros(), -MAX_TIME_MICROS));
-    }
-
-    /** No transfer that this one repeats has a later time, but for {@link Resend#keylessTimes}. */
-    public long latestFirstMicros() {
-        return stamped
-                ? MAX_TIME_MICROS
-                : timeMicros + (resend == null ? 0 : Math.min(resend.toMicros(), MAX_TIME_MICROS));
+    /** Its time as its sender wrote it, without what its place in a message added. */
+    public long givenMicros() {
+        return timeMicros - print().offsetMicros();
     }
 
     /** A payment to the payer's own account is valid, but is no leg and no step. */

@@ -44,7 +44,8 @@ final class WriteSet {
         ACTED_ON,
         ACTIONS,
         ANY_CASE,
-        ANY_CONFIRMATION
+        ANY_CONFIRMATION,
+        QUALIFIER
     }
 
     /** Of accounts and identifiers, which come by the million. */
@@ -139,6 +140,11 @@ final class WriteSet {
             case Event.Flagged(var subject, var flag, boolean remove) -> put(flag(subject, flag), value(remove));
             case Event.HighRisk(var country, boolean remove) ->
                 put(thing(Kind.COUNTRY).putString(country).getAsLong(), value(remove));
+            case Event.Numbered row -> {
+                for (var qualifier : row.numbering().qualifiers()) {
+                    put(rows, thing(Kind.QUALIFIER, row.numbering().account()).putInt(qualifier.kind().ordinal()).putString(qualifier.value()).getAsLong(), value(row.isRemoval()));
+                }
+            }
             case Event.RulesChanged(var rules, var fields) ->
                 fields.forEach(
                         field -> put(thing(Kind.RULE).putInt(field.ordinal()).getAsLong(), value(rules.get(field))));

@@ -97,7 +97,7 @@ public final class LogTail {
                     Event.RetentionChanged _,
                     Event.Condition _,
                     Event.ImportBegan _,
-                    Event.ImportEnded _,
+                    Event.ImportEnded _, Event.Numbered _,
                     Event.Traced _ -> false;
         };
     }

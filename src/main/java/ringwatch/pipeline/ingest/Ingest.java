@@ -39,6 +39,7 @@ public final class Ingest implements Intake {
     private final Pacer pacer;
     private final Revocations revocations;
     private final Replies replies;
+    private final Identification identification;
     private final ImportQueue importer;
     private final TransferLookup lookup;
 
@@ -69,6 +70,7 @@ public final class Ingest implements Intake {
         this.pacer = new Pacer(admission, loop.nowNanos());
         this.revocations = new Revocations(ledger);
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
+        this.identification = new Identification(ledger, outbox, lookup, this::onIdentified, replies::answer);
         this.importer = new ImportQueue(loop, ledger, outbox, amendments, headroom, lookup);
         outbox.addSource(this::gather);
     }
@@ -167,6 +169,7 @@ public final class Ingest implements Intake {
         if (pacer.canLetIn()) {
             outbox.wake();
         }
+        identification.tick(now);
         replies.tick();
         amendments.tick();
         importer.tick();
@@ -245,13 +248,30 @@ public final class Ingest implements Intake {
     private void letIn(Submission submission, int lines, long now) {
         for (int i = 0; i < lines; i++) {
             var ticket = submission.letInNext(now);
-            if (!batch.isEmpty() && Math.abs(ticket.arrivedNanos - batch.getFirst().arrivedNanos) > MAX_SPREAD_NANOS) {
-                send();
+            if (!identification.holds(ticket)) {
+                add(ticket);
             }
-            batch.add(ticket);
             replies.expect(ticket);
             admission.onLetIn(submission.sender);
         }
+        identification.advance(submission);
+        sendIfFull();
+    }
+
+    private void add(Ticket ticket) {
+        if (!batch.isEmpty() && Math.abs(ticket.arrivedNanos - batch.getFirst().arrivedNanos) > MAX_SPREAD_NANOS) {
+            send();
+        }
+        batch.add(ticket);
+    }
+
+    private void onIdentified(Ticket ticket) {
+        add(ticket);
+        sendIfFull();
+        outbox.wake();
+    }
+
+    private void sendIfFull() {
         if (batch.size() >= MAX_TRANSFERS_PER_BATCH) {
             send();
         }
@@ -284,7 +304,7 @@ public final class Ingest implements Intake {
             if (ticket.lacksStamp(fate.unstamped())) {
                 replies.onUnstamped(ticket);
             } else if (fate.size() == 0) {
-                ticket.submission.refuseRest(GIVEN_UP);
+                identification.refuse(ticket.submission, GIVEN_UP);
             } else {
                 replies.onSaved(ticket, fate.firstPosition() + saved++);
             }

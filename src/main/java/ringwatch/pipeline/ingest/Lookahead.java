@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.model.Match;
 import java.util.function.Consumer;
 import ringwatch.base.model.Event;
 import ringwatch.cluster.reads.Job;
@@ -18,12 +19,14 @@ final class Lookahead {
 
     private final Submission submission;
     private final TransferLookup lookup;
+    private final Resends resends;
     private final Job job = new Job(0);
     private int unanswered;
 
     private Lookahead(Submission submission, TransferLookup lookup) {
         this.submission = submission;
         this.lookup = lookup;
+ this.resends = new Resends(lookup);
     }
 
     static void begin(Submission submission, TransferLookup lookup) {
@@ -61,7 +64,7 @@ final class Lookahead {
     private void ask(int line, Consumer<Boolean> then) {
         var transfer = submission.transfers.get(line);
         lookup.find(transfer.id(), Question.Lane.QUERY, job, found -> {
-            var row = found.filter(first -> first.payment() instanceof Event.Live(var saved) && transfer.repeats(saved))
+            var row = found.filter(first -> Inquiry.wouldFind(transfer, first)).filter(first -> resends.match(transfer, first) == Match.SAME)
                     .map(StoredTransfer::row);
             row.ifPresent(decided -> submission.answerOutOfTurn(line, new Outcome.Decided(decided)));
             then.accept(row.isPresent());

@@ -1,5 +1,7 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Row;
 
 /** What became of one transfer that was sent. */
@@ -12,6 +14,15 @@ public sealed interface Outcome {
 
     /** Another transfer has the id. */
     record Conflict(boolean withHistory) implements Outcome {}
+
+    /** A transfer that looks the same has the id. This may be its resend or a second payment, and is not checked. */
+    record PossibleDuplicate() implements Outcome {}
+
+    /** Not saved, since one of its accounts is not the one that has that name. */
+    record NameTaken(boolean isPayee, Numbering holder, Numbering.Qualifier given) implements Outcome {}
+
+    /** Not saved, since an earlier release stored the account's number without a bank, and nobody has said whose it is. */
+    record BankUnknown(boolean isPayee, Name account) implements Outcome {}
 
     /** Certainly not saved by this request. */
     record Refused(String cause) implements Outcome {}

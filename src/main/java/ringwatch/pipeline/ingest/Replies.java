@@ -26,6 +26,7 @@ final class Replies {
     private final Loop loop;
     private final Ledger ledger;
     private final TransferLookup lookup;
+    private final Resends resends;
     private final BiConsumer<Ticket, Outcome> onAnswered;
 
     /** In the order that they were let in. */
@@ -37,6 +38,7 @@ final class Replies {
         this.loop = loop;
         this.ledger = ledger;
         this.lookup = lookup;
+ this.resends = new Resends(lookup);
         this.onAnswered = onAnswered;
     }
 
@@ -118,22 +120,19 @@ final class Replies {
                                 : new Outcome.Refused(ticket.unstamped.cause()));
                 return;
             }
-            var first = found.get();
-            boolean withHistory = first.payment() instanceof Event.History;
-            if (withHistory || !ticket.transfer.repeats(first.payment().transfer())) {
-                answer(ticket, new Outcome.Conflict(withHistory));
-            } else if (first.row() != null) {
-                answer(ticket, new Outcome.Decided(first.row()));
-            } else {
-                ticket.firstPosition = first.position();
-                // The wait grows with the ticket's age, so that an outage does not fill the network with these.
-                loop.after(
-                        Math.max(ASK_AGAIN_NANOS, (loop.nowNanos() - ticket.arrivedNanos) / 8), () -> ask(ticket, job));
-            }
+            resends.answer(ticket.transfer, found.get(), job, outcome -> {
+                if (outcome instanceof Outcome.Undecided(long first)) {
+                    ticket.firstPosition = first;
+                    // The wait grows with the ticket's age, so that an outage does not fill the network with these.
+                    loop.after(Math.max(ASK_AGAIN_NANOS, (loop.nowNanos() - ticket.arrivedNanos) / 8), () -> ask(ticket, job));
+                } else {
+                    answer(ticket, outcome);
+                }
+            });
         });
     }
 
-    private void answer(Ticket ticket, Outcome outcome) {
+    void answer(Ticket ticket, Outcome outcome) {
         if (ticket.answered) {
             return;
         }

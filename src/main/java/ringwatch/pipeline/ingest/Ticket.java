@@ -9,8 +9,10 @@ import ringwatch.cluster.reads.Job;
 final class Ticket {
     final Submission submission;
     final int line;
-    final Transfer transfer;
     final long arrivedNanos;
+
+    /** An {@link Inquiry} may find that it is stored under another id. */
+    Transfer transfer;
 
     /** Where it was saved, or 0 until that is known. */
     long position;

@@ -41,7 +41,7 @@ public final class Kept implements Facts {
                     COUNTRIES,
                     CITATIONS,
                     OPENED_ALERTS,
-                    RULES -> 0;
+                    RULES, NUMBERINGS -> 0;
         };
     }
 

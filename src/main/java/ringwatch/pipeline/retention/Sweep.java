@@ -62,7 +62,7 @@ final class Sweep {
             case OPENED_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.alerts() + 1));
             case SELF_PAYERS, STRAY_IDS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
             case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
-            case REFERENCE, ACTIONS, COUNTRIES, RULES -> true;
+            case REFERENCE, ACTIONS, COUNTRIES, RULES, NUMBERINGS -> true;
         };
     }
 

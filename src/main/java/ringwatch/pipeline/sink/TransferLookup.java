@@ -1,5 +1,7 @@
 package ringwatch.pipeline.sink;
 
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Numbering;
 import java.util.Optional;
 import java.util.function.Consumer;
 import ringwatch.base.model.Event;
@@ -11,7 +13,7 @@ import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Router;
 
-/** Finds the first transfer with an id, and its row if the ledger has given it one. Owned by the front loop. */
+/** Finds the first transfer with an id, and its row if the ledger has given it one, and what else identifies a transfer. Owned by the front loop. */
 public final class TransferLookup {
     private final Keys keys;
     private final Ledger ledger;
@@ -29,10 +31,33 @@ public final class TransferLookup {
                 || ledger.policy().cutoff().records() > 0;
     }
 
+    /** Whether it may have come with more that identifies it than an earlier release kept. */
+    public boolean predatesFingerprints(StoredTransfer first) {
+        return predates(3, first)
+                || first.payment().transfer().print().kind() == Fingerprint.Kind.KEY_ALONE;
+    }
+
+    public boolean predates(int format, StoredTransfer first) {
+        return first.position() <= ledger.savedBefore(format);
+    }
+
+    /** That of the account which has the name, as of the ledger now. */
+    public void numbering(Name account, Job job, Consumer<Numbering> then) {
+        ask(account, new AccountQuestions.NumberingOf(account, ledger.lastPosition(), Question.Lane.QUICK), job, then);
+    }
+
+    public void isMule(Name account, Job job, Consumer<Boolean> then) {
+        ask(account, new AccountQuestions.IsMule(account, ledger.lastPosition()), job, then);
+    }
+
+    private <A> void ask(Name name, Question<A> question, Job job, Consumer<A> then) {
+        router.reads(job.asOf(ledger.index())).ask(keys.shard(name), question, then);
+    }
+
     /** Answers as of the ledger now or later, unless {@code job} is called off. */
     public void find(Name id, Question.Lane lane, Job job, Consumer<Optional<StoredTransfer>> then) {
         var question = new RowSink.Find(id, ledger.lastPosition(), lane);
-        router.reads(job.asOf(ledger.index())).ask(keys.shard(id), question, finding -> {
+        ask(id, question, job, finding -> {
             var stored = finding.stored();
             if (stored == null || stored.row() != null || stored.payment() instanceof Event.History) {
                 then.accept(Optional.ofNullable(stored));

@@ -4,17 +4,27 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** A status and one JSON object, which becomes either a whole reply or one line of it. */
-record Answer(int status, Json.Members members) {
+/**
+ * A status and one JSON object, which becomes either a whole reply or one line of it.
+ *
+ * @param hasId the object has its {@code id} already, and keeps it
+ */
+record Answer(int status, Json.Members members, boolean hasId) {
     private static final Map<String, String> RETRY_SOON = Map.of("retry-after", "1");
 
+    Answer(int status, Json.Members members) {
+        this(status, members, false);
+    }
+
     Answer withId(@Nullable String id) {
-        return id == null
-                ? this
-                : new Answer(status, json -> {
-                    json.writeStringProperty("id", id);
-                    members.write(json);
-                });
+        if (id == null || hasId) {
+            return this;
+        }
+        Json.Members all = json -> {
+            json.writeStringProperty("id", id);
+            members.write(json);
+        };
+        return new Answer(status, all, true);
     }
 
     Reply reply() {

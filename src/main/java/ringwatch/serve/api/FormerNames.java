@@ -1,5 +1,13 @@
 package ringwatch.serve.api;
 
+import java.util.Set;
+import java.util.IdentityHashMap;
+import java.util.stream.Collectors;
+import io.vertx.core.http.HttpMethod;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.store.AccountView;
+import ringwatch.base.model.Numbering;
+import ringwatch.base.input.NumberingParser;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,11 +31,12 @@ import ringwatch.serve.query.Read;
  * Leads to an account that is stored under its {@linkplain Accounts#formerName former name}, so that it keeps its transfers
  * and flags. What is stored does not tell its bank, so it cannot be renamed.
  *
- * <p>The former name counts if an earlier release stored something under it, and nothing is stored under today's.
- * A retention can change that, so a resend takes the names of the transfer that is stored under its id.
+ * <p>Accounts of several banks may have been stored under it. So an id with a bank leads there only once an admin has named
+ * that bank, and until any is named, nothing is saved for the id. A resend takes the names of the transfer that is stored.
  */
 final class FormerNames {
     private static final int LOOKUPS_AT_ONCE = 256;
+    private static final int MAX_NAMED = 100;
 
     private final Service service;
     private final boolean mayHaveAny;
@@ -42,27 +51,50 @@ final class FormerNames {
         return mayHaveAny;
     }
 
-    /** Goes on with the account's stored name, or fails with 503. */
+    /** Goes on with the account's stored name, or fails with 503. A reader is shown an account whose bank is not named yet. */
     <R> CompletionStage<R> ofAccount(Call call, Name account, Function<Name, CompletionStage<R>> next) {
-        return resolve(
-                call, Stream.of(account), Stream.of(), Problem::unavailable, stored -> next.apply(stored.of(account)));
+        return resolve(call, Stream.of(account), Stream.of(), Problem::unavailable, stored -> {
+            if (stored.bankless.contains(account) && !call.request().method().equals(HttpMethod.GET)) {
+                throw refusal("id", List.of(account));
+            }
+            return next.apply(stored.of(account));
+        });
     }
 
-    /** Goes on with the transfers as they are to be saved, or fails with 429. */
-    <R> CompletionStage<R> ofTransfers(
-            Call call, List<Transfer> transfers, Function<List<Transfer>, CompletionStage<R>> next) {
-        if (!mayHaveAny) {
-            return next.apply(transfers);
+    /** Submits the transfers under their stored names, and gives an outcome for each. Fails with 429 if they cannot be looked up. */
+    CompletionStage<List<Outcome>> ofTransfers(
+            Call call, List<Transfer> transfers, Function<List<Transfer>, CompletionStage<List<Outcome>>> submit) {
+        if (!mayHaveAny || transfers.stream().flatMap(FormerNames::accountsOf).noneMatch(this::isDoubtful)) {
+            return submit.apply(transfers);
         }
-        return resolve(
-                call,
-                transfers.stream().flatMap(FormerNames::accountsOf),
-                transfers.stream(),
-                Problem::refused,
-                stored -> next.apply(transfers.stream().map(stored::of).toList()));
+        return resolve(call, transfers.stream().flatMap(FormerNames::accountsOf), transfers.stream(), Problem::refused, stored -> {
+            var named = transfers.stream().filter(it -> stored.refusalOf(it).isEmpty()).map(stored::of);
+            return submit.apply(named.toList()).thenApply(outcomes -> {
+                var next = outcomes.iterator();
+                return transfers.stream().map(it -> stored.refusalOf(it).orElseGet(next::next)).toList();
+            });
+        });
     }
 
-    /** Goes on with history and reference data as they are to be saved, or fails with 429. */
+    /** As {@link #ofEvents}, but a row whose account's bank is not named becomes a fault, and spoils no other. */
+    <R> CompletionStage<R> ofRows(Call call, RequestRows<Event> rows, Function<List<Event>, CompletionStage<R>> next) {
+        return resolve(call, rows.values().stream().flatMap(FormerNames::accountsOf), Stream.of(), Problem::refused, stored -> {
+            var faults = new IdentityHashMap<Event, Problem>();
+            for (var row : rows.values()) {
+                stored.banklessIn(row).forEach(it -> faults.put(row, refusal(row instanceof Event.Flagged ? "subject" : "account", List.of(it))));
+            }
+            rows.refuse(faults);
+            return next.apply(rows.values().stream().map(stored::of).toList());
+        });
+    }
+
+    static Problem refusal(String field, List<Name> accounts) {
+        var named = accounts.stream().limit(MAX_NAMED).map(it -> it + " as " + Accounts.formerName(it).orElseThrow());
+        return new Problem(400, field + ": an earlier release may have stored " + named.collect(Collectors.joining(", "))
+                + ", without its bank, or that may be another bank's account. An admin must name the bank at /v1/numberings");
+    }
+
+    /** Goes on with history and reference data as they are to be saved. Fails with 400 if a bank is not named, or with 429. */
     <R> CompletionStage<R> ofEvents(Call call, List<Event> events, Function<List<Event>, CompletionStage<R>> next) {
         if (!mayHaveAny) {
             return next.apply(events);
@@ -74,7 +106,13 @@ final class FormerNames {
                         .flatMap(event ->
                                 event instanceof Event.History(var transfer) ? Stream.of(transfer) : Stream.of()),
                 Problem::refused,
-                stored -> next.apply(events.stream().map(stored::of).toList()));
+                stored -> {
+                    var bankless = events.stream().flatMap(stored::banklessIn).distinct().toList();
+                    if (!bankless.isEmpty()) {
+                        throw refusal("body", bankless);
+                    }
+                    return next.apply(events.stream().map(stored::of).toList());
+                });
     }
 
     private <R> CompletionStage<R> resolve(
@@ -125,6 +163,11 @@ final class FormerNames {
     private final class Stored {
         private final Function<String, Problem> failure;
         private final Map<Name, Name> formerNames = new ConcurrentHashMap<>();
+
+        /** Those with a former name whose bank nobody has named. */
+        private final Set<Name> bankless = ConcurrentHashMap.newKeySet();
+
+        private final Set<Name> mules = ConcurrentHashMap.newKeySet();
         private final Map<Name, Transfer> firsts = new ConcurrentHashMap<>();
 
         Stored(Function<String, Problem> failure) {
@@ -133,12 +176,42 @@ final class FormerNames {
 
         CompletableFuture<Void> lookUp(Name account) {
             var former = Accounts.formerName(account).orElseThrow();
-            return found(service.results().formerAccount(former))
-                    .thenAcceptBoth(found(service.results().account(account)), (old, own) -> {
-                        if (old.isPresent() && own.isEmpty()) {
-                            formerNames.put(account, former);
-                        }
-                    });
+            var bank = NumberingParser.bankOf(account.toString());
+            var old = found(service.results().formerAccount(former));
+            var own = found(service.results().account(account));
+            var holder = found(service.results().numbering(former));
+            return CompletableFuture.allOf(old, own, holder).thenRun(() -> {
+                var banks = holder.join().orElseThrow().values(Numbering.Kind.BANK);
+                if (banks.contains(bank)) {
+                    formerNames.put(account, former);
+                } else if ((banks.isEmpty() || bank.isEmpty()) && own.join().isEmpty()) {
+                    old.join().ifPresent(view -> mayBe(account, view, !bank.isEmpty()));
+                }
+            });
+        }
+
+        private void mayBe(Name account, AccountView old, boolean hasBank) {
+            formerNames.put(account, old.account());
+            if (hasBank) {
+                bankless.add(account);
+            }
+            if (old.flags().contains(Flag.MULE)) {
+                mules.add(account);
+            }
+        }
+
+        /** A payment to what may be a mule is saved as one, so that it is held and an analyst sees it. */
+        Optional<Outcome> refusalOf(Transfer transfer) {
+            return banklessIn(new Event.History(transfer))
+                    .filter(account -> account.equals(transfer.payer()) || !mules.contains(account))
+                    .findFirst()
+                    .map(account -> new Outcome.BankUnknown(account.equals(transfer.payee()), account));
+        }
+
+        Stream<Name> banklessIn(Event event) {
+            // With an id that is taken, a transfer is not saved again under any name.
+            boolean isTaken = event instanceof Event.History(var transfer) && firsts.containsKey(transfer.id());
+            return isTaken ? Stream.of() : accountsOf(event).filter(bankless::contains);
         }
 
         CompletableFuture<Void> lookUp(Transfer transfer) {

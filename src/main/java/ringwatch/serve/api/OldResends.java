@@ -1,5 +1,14 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.model.Reading;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import ringwatch.base.model.Flag;
+import ringwatch.pipeline.ingest.Resends;
+import ringwatch.serve.query.Results;
+import ringwatch.base.model.Match;
+import ringwatch.base.legacy.EarlierTransfers;
+import ringwatch.serve.iso.Transaction;
+import ringwatch.serve.iso.Relayed;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.IdentityHashMap;
@@ -37,18 +46,30 @@ final class OldResends {
         this.idPrefix = idPrefix;
     }
 
-    Transfer parse(Fields row) {
+    Transfer parse(Fields line) {
+        var row = Relayed.orItself(line);
         try {
-            return parser.transfer(row, idPrefix);
+            return identified(row, parser.transfer(row, idPrefix));
         } catch (BadInput refusal) {
             if (faults.size() == maxLookups) {
                 throw refusal;
             }
-            var transfer = parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal);
+            var transfer = identified(row, parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal));
             faults = faults.isEmpty() ? new IdentityHashMap<>() : faults;
             faults.put(transfer, new Problem(400, String.valueOf(refusal.getMessage())));
             return transfer;
         }
+    }
+
+    private Transfer identified(Fields row, Transfer parsed) {
+        if (row instanceof Transaction transaction) {
+            return transaction.identify(parsed, parser, idPrefix);
+        } else if (maxLookups == 0 || !row.qualifiers().hasZone()) {
+            return parsed;
+        }
+        // Earlier releases ignored the zone.
+        var misread = parser.transferWithAnyNames(row, idPrefix).orElse(null);
+        return parsed.with(parsed.print(), new Reading(parsed.asRead().resendTime(), false, misread, List.of(), List.of()));
     }
 
     /**
@@ -66,9 +87,9 @@ final class OldResends {
         var submitted = submit.apply(batch.values().stream()
                 .filter(value -> !faults.containsKey(value))
                 .toList());
-        var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<StoredTransfer>>>();
+        var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<Outcome>>>();
         faults.keySet()
-                .forEach(transfer -> reads.put(transfer, service.results().transfer(transfer.id())));
+                .forEach(transfer -> reads.put(transfer, asResend(service.results(), transfer)));
         var all = CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new));
         return submitted.thenCombineAsync(
                 all,
@@ -84,14 +105,35 @@ final class OldResends {
                 call.executor());
     }
 
-    private void judge(Transfer transfer, Read<StoredTransfer> read, Map<Transfer, Outcome> resends) {
-        if (read instanceof Read.Found<StoredTransfer>(var first)
-                && first.payment() instanceof Event.Live(var saved)
-                && transfer.repeats(saved)) {
-            var row = first.row();
+    /** An earlier release saved it under its id as that was written. It is missing unless that one may be this payment. */
+    private static CompletableFuture<Read<Outcome>> asResend(Results results, Transfer transfer) {
+        var again = transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
+        return ifFound(results.transfer(again.id()), first -> {
+            var match = first.payment() instanceof Event.Live(var saved) ? EarlierTransfers.match(again, saved) : Match.OTHER;
+            if (match == Match.OTHER) {
+                return completedFuture(new Read.Missing<>());
+            } else if (!Resends.presumesApproval(match, first)) {
+                return completedFuture(new Read.Found<>(Resends.outcome(match, first)));
+            }
+            return ifFound(results.account(again.payee()), payee -> completedFuture(
+                    new Read.Found<>(Resends.outcome(payee.flags().contains(Flag.MULE) ? Match.UNSURE : match, first))));
+        });
+    }
+
+    private static <T> CompletableFuture<Read<Outcome>> ifFound(
+            CompletableFuture<Read<T>> query, Function<T, CompletableFuture<Read<Outcome>>> next) {
+        return query.thenCompose(read -> switch (read) {
+            case Read.Found<T>(T value) -> next.apply(value);
+            case Read.Missing<T> _ -> completedFuture(new Read.Missing<>());
+            case Read.Unavailable<T>(String cause) -> completedFuture(new Read.Unavailable<>(cause));
+        });
+    }
+
+    private void judge(Transfer transfer, Read<Outcome> read, Map<Transfer, Outcome> resends) {
+        if (read instanceof Read.Found<Outcome>(var outcome)) {
             faults.remove(transfer);
-            resends.put(transfer, row == null ? new Outcome.Undecided(first.position()) : new Outcome.Decided(row));
-        } else if (read instanceof Read.Unavailable<StoredTransfer>(String cause)) {
+            resends.put(transfer, outcome);
+        } else if (read instanceof Read.Unavailable<Outcome>(String cause)) {
             faults.put(transfer, Problem.refused("whether this is a resend cannot be told now. " + cause));
         }
     }

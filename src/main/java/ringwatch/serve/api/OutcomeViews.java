@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.model.Decision;
@@ -11,6 +12,8 @@ import ringwatch.serve.iso.Status;
 
 /** What a sender is told of each outcome, in JSON and in a pacs.002. */
 final class OutcomeViews {
+    private static final String POSSIBLE_DUPLICATE = "id: a possible duplicate of the transfer that has it, so not saved or checked. If it is another payment, give it an id of its own";
+
     private OutcomeViews() {}
 
     static Answer answer(Outcome outcome) {
@@ -18,6 +21,9 @@ final class OutcomeViews {
             case Outcome.Decided(Row row) -> new Answer(200, Views.row(row));
             case Outcome.Undecided(long position) -> new Answer(202, Views.position(position));
             case Outcome.Conflict conflict -> new Problem(409, detail(conflict)).answer();
+            case Outcome.PossibleDuplicate _ -> new Problem(409, POSSIBLE_DUPLICATE).answer();
+            case Outcome.NameTaken taken -> refusal(taken).answer();
+            case Outcome.BankUnknown unknown -> refusal(unknown).answer();
             case Outcome.Refused(String cause) -> Problem.refused(cause).answer();
             case Outcome.Unknown _ -> Problem.unknown().answer();
         };
@@ -36,6 +42,9 @@ final class OutcomeViews {
                                 .collect(Collectors.joining(" ")));
             case Outcome.Undecided _ -> new Status(Status.Code.PDNG, "undecided", "Saved, and not decided yet.");
             case Outcome.Conflict conflict -> new Status(Status.Code.RJCT, "conflict", detail(conflict));
+            case Outcome.PossibleDuplicate _ -> new Status(Status.Code.PDNG, "possible_duplicate", POSSIBLE_DUPLICATE);
+            case Outcome.NameTaken taken -> status(refusal(taken));
+            case Outcome.BankUnknown unknown -> status(refusal(unknown));
             case Outcome.Refused(String cause) -> new Status(Status.Code.RJCT, "refused", "Send it again: " + cause);
             case Outcome.Unknown _ -> new Status(Status.Code.PDNG, "unknown", "Perhaps not saved. Send it again.");
         };
@@ -65,6 +74,26 @@ final class OutcomeViews {
             case Receipt.Outdated _ -> Problem.refused("others keep changing the same thing");
             default -> Problem.unknown();
         };
+    }
+
+    private static Problem refusal(Outcome.NameTaken taken) {
+        var kind = taken.given().kind();
+        var element = switch (kind) {
+            case ISSUER, AGENT_ISSUER -> "Issr";
+            case SCHEME -> "SchmeNm";
+            case CLEARING_SYSTEM -> "ClrSysId or SchmeNm";
+            case BANK -> "FinInstnId";
+        };
+        return new Problem(400, "%s: %s names an account whose %s (%s) is %s, and this one's is %s. Give it a number of its own. If the two are one account, an admin can say so at /v1/numberings"
+                .formatted(side(taken.isPayee()), taken.holder().account(), kind.label(), element, String.join(" or ", taken.holder().values(kind)), taken.given().value()));
+    }
+
+    private static Problem refusal(Outcome.BankUnknown unknown) {
+        return FormerNames.refusal(side(unknown.isPayee()), List.of(unknown.account()));
+    }
+
+    private static String side(boolean isPayee) {
+        return isPayee ? "payee" : "payer";
     }
 
     private static String detail(Outcome.Conflict conflict) {

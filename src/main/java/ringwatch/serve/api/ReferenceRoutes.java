@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.input.NumberingParser;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -13,7 +14,7 @@ import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ChangeRequest.Fate;
 import ringwatch.serve.Service;
 
-/** Accounts, identifiers, flags and high-risk countries. */
+/** Accounts, identifiers, flags, numberings and high-risk countries. */
 final class ReferenceRoutes {
     private final Service service;
     private final Changes changes;
@@ -32,12 +33,13 @@ final class ReferenceRoutes {
         routes.add("POST", "/v1/identifiers", Access.ADMIN, call -> save(call, parser::identifier));
         routes.add("POST", "/v1/flags", Access.ADMIN, call -> save(call, parser::flag));
         routes.add("POST", "/v1/high-risk", Access.ADMIN, call -> save(call, parser::highRisk));
+        routes.add("POST", "/v1/numberings", Access.ADMIN, call -> save(call, NumberingParser::row));
         routes.add("GET", "/v1/accounts/{id}", Access.ANALYST, changes.showing(this::show));
     }
 
     private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
-        return names.ofEvents(call, batch.values(), events -> changes.save(call, events))
+        return names.ofRows(call, batch, events -> changes.save(call, events))
                 .thenApply(fates -> {
                     refuseWholeIfNoneIsSaved(fates);
                     return batch.reply(fates.stream()

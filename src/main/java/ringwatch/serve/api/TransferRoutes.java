@@ -1,5 +1,9 @@
 package ringwatch.serve.api;
 
+import ringwatch.serve.query.Read;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.iso.References;
+import ringwatch.base.model.Fingerprint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.vertx.core.http.HttpHeaders;
@@ -66,8 +70,8 @@ final class TransferRoutes {
         var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
         List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            inJson(RequestRows.read(BodyType.JSON, json, parser::transfer), outcomes);
-            var _ = readXml(xml, RequestRows.of(parser::transfer)).apply(outcomes);
+            inJson(RequestRows.read(BodyType.JSON, json, parser::transfer), outcomes, "");
+            var _ = readXml(xml, RequestRows.of(new OldResends(parser, "", false)::parse)).apply(outcomes);
         }
     }
 
@@ -83,10 +87,10 @@ final class TransferRoutes {
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(parse);
             var inXml = readXml(call.body().take(), batch);
-            return decide(call, resends, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes));
+            return decide(call, resends, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes, call.idPrefix()));
         }
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
-        return decide(call, resends, batch, outcomes -> inJson(batch, outcomes));
+        return decide(call, resends, batch, outcomes -> inJson(batch, outcomes, call.idPrefix()));
     }
 
     private CompletionStage<Reply> decide(
@@ -129,7 +133,7 @@ final class TransferRoutes {
             throw Problem.unavailable(status.problem());
         }
         return call.read(
-                service.results().transfer(Name.of(call.idPrefix() + id)),
+                find(call.idPrefix(), id),
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id)),
                 stored -> {
                     boolean undecided = stored.row() == null && stored.payment() instanceof Event.Live;
@@ -139,9 +143,32 @@ final class TransferRoutes {
                 });
     }
 
-    private static Reply inJson(RequestRows<Transfer> batch, List<Outcome> outcomes) {
+    /** A UETR is saved in small letters, and found in any. */
+    private CompletableFuture<Read<StoredTransfer>> find(String idPrefix, String id) {
+        var uetr = References.uetr(id);
+        return service.results().transfer(Name.of(idPrefix + id)).thenCompose(exact -> {
+            if (uetr.equals(id) || !(exact instanceof Read.Missing)) {
+                return CompletableFuture.completedFuture(exact);
+            }
+            return service.results().transfer(Name.of(idPrefix + uetr)).thenApply(read -> hasOwnId(read) ? exact : read);
+        });
+    }
+
+    private static boolean hasOwnId(Read<StoredTransfer> read) {
+        return read instanceof Read.Found<StoredTransfer>(var stored)
+                && stored.payment().transfer().print().kind() != Fingerprint.Kind.UETR;
+    }
+
+    private static Reply inJson(RequestRows<Transfer> batch, List<Outcome> outcomes, String idPrefix) {
         var answers = new ArrayList<Answer>(outcomes.size());
-        outcomes.forEach(outcome -> answers.add(OutcomeViews.answer(outcome)));
+        for (int i = 0; i < outcomes.size(); i++) {
+            var answer = OutcomeViews.answer(outcomes.get(i));
+            // A row never changes, so one that is stored under another spelling of the id shows that.
+            if (outcomes.get(i) instanceof Outcome.Decided(Row row) && batch.values().get(i).asRead().otherIds().contains(row.id())) {
+                answer = answer.withId(row.id().toString().substring(idPrefix.length()));
+            }
+            answers.add(answer);
+        }
         return batch.reply(answers);
     }
 

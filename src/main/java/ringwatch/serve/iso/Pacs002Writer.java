@@ -26,7 +26,7 @@ public final class Pacs002Writer {
      * @param version that of the pacs.008
      */
     public record Report(String id, long createdMicros, int version, List<Item> items) {
-        /** The report that schemes pair with the message: SEPA's old one, that of CBPR+ and the Fed, or a newer. */
+        /** The version that is usually paired with the message's. The report is plain ISO 20022, in no scheme's profile. */
         String ownVersion() {
             // SEPA's can answer only one message.
             return version <= 2 && isOfOneMessage() ? "03" : version < 10 ? "10" : "12";
@@ -98,8 +98,8 @@ public final class Pacs002Writer {
         element("OrgnlInstrId", reference(parts.first(Part.INSTRUCTION_ID)));
         element("OrgnlEndToEndId", reference(parts.first(Part.END_TO_END_ID)));
         element("OrgnlTxId", reference(parts.first(Part.TRANSACTION_ID)));
-        var uetr = parts.first(Part.UETR);
-        if (report.hasUetr() && uetr != null && UETR.matcher(uetr).matches()) {
+        var uetr = References.uetr(Objects.requireNonNullElse(parts.first(Part.UETR), ""));
+        if (report.hasUetr() && UETR.matcher(uetr).matches()) {
             element("OrgnlUETR", uetr);
         }
     }

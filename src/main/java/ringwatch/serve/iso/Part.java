@@ -29,7 +29,18 @@ enum Part {
     PAYEE_BIC("CdtrAgt/FinInstnId/BICFI", "CdtrAgt/FinInstnId/BIC"),
     PAYEE_MEMBER("CdtrAgt/FinInstnId/ClrSysMmbId/MmbId"),
     PAYEE_AGENT_OTHER("CdtrAgt/FinInstnId/Othr/Id"),
+    PAYER_ISSUER("DbtrAcct/Id/Othr/Issr"),
+    PAYER_SCHEME("DbtrAcct/Id/Othr/SchmeNm/Cd", "DbtrAcct/Id/Othr/SchmeNm/Prtry"),
+    PAYER_CLEARING_SYSTEM("DbtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Cd"),
+    PAYER_PRIVATE_SYSTEM("DbtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Prtry"),
+    PAYER_AGENT_ISSUER("DbtrAgt/FinInstnId/Othr/Issr"),
+    PAYER_AGENT_SCHEME("DbtrAgt/FinInstnId/Othr/SchmeNm/Cd", "DbtrAgt/FinInstnId/Othr/SchmeNm/Prtry"),
+    PAYEE_ISSUER("CdtrAcct/Id/Othr/Issr"),
+    PAYEE_SCHEME("CdtrAcct/Id/Othr/SchmeNm/Cd", "CdtrAcct/Id/Othr/SchmeNm/Prtry"),
     PAYEE_CLEARING_SYSTEM("CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Cd"),
+    PAYEE_PRIVATE_SYSTEM("CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Prtry"),
+    PAYEE_AGENT_ISSUER("CdtrAgt/FinInstnId/Othr/Issr"),
+    PAYEE_AGENT_SCHEME("CdtrAgt/FinInstnId/Othr/SchmeNm/Cd", "CdtrAgt/FinInstnId/Othr/SchmeNm/Prtry"),
     PAYEE_AGENT_COUNTRY("CdtrAgt/FinInstnId/PstlAdr/Ctry");
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

@@ -1,5 +1,7 @@
 package ringwatch.serve.iso;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,6 +53,26 @@ final class Parts {
         return texts.get(part);
     }
 
+    /** Each part's name and text in turn. A fault has its part's name with an exclamation mark. */
+    List<String> asTexts() {
+        var all = new ArrayList<String>();
+        texts.forEach((part, text) -> all.addAll(List.of(part.name(), text)));
+        faults.forEach((part, text) -> all.addAll(List.of(part.name() + "!", text)));
+        return all;
+    }
+
+    static Parts ofTexts(List<String> all) {
+        var parts = new Parts();
+        for (int i = 0; i < all.size(); i += 2) {
+            var text = all.get(i + 1);
+            if (text.isBlank() || text.length() > XmlEvents.MAX_VALUE_CHARS) {
+                throw new IllegalArgumentException("No element gives such a text");
+            }
+            (all.get(i).endsWith("!") ? parts.faults : parts.texts).put(Part.valueOf(all.get(i).replace("!", "")), text);
+        }
+        return parts;
+    }
+
     Parts without(Part part) {
         var rest = new Parts();
         rest.texts.putAll(texts);
@@ -78,7 +100,9 @@ final class Parts {
     }
 
     private void put(Part part, @Nullable String text) {
-        if (text != null && !text.isBlank() && texts.putIfAbsent(part, text.strip()) != null) {
+        if (text != null && text.length() > XmlEvents.MAX_VALUE_CHARS) {
+            faults.put(part, NO_VALUE);
+        } else if (text != null && !text.isBlank() && texts.putIfAbsent(part, text.strip()) != null) {
             faults.put(part, "came twice, expected it once");
         }
     }

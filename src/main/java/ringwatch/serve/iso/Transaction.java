@@ -1,5 +1,6 @@
 package ringwatch.serve.iso;
 
+import ringwatch.base.model.Transfer;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -15,19 +16,6 @@ import ringwatch.base.input.Times;
 
 /** One transaction of a pacs.008, under the names of a transfer's fields. Asking for one that it lacks throws {@link BadInput}. */
 public final class Transaction implements Item {
-    /** Where one side's account is named. The agent's ids are in the order of preference. */
-    private record Party(String tag, Part iban, Part other, List<Part> agent) {}
-
-    private static final Party PAYER = new Party(
-            "Dbtr",
-            Part.PAYER_IBAN,
-            Part.PAYER_OTHER,
-            List.of(Part.PAYER_BIC, Part.PAYER_MEMBER, Part.PAYER_AGENT_OTHER));
-    private static final Party PAYEE = new Party(
-            "Cdtr",
-            Part.PAYEE_IBAN,
-            Part.PAYEE_OTHER,
-            List.of(Part.PAYEE_BIC, Part.PAYEE_MEMBER, Part.PAYEE_AGENT_OTHER));
     private static final String END_OF_DAY = "T24:00:00";
     private static final int DATE_CHARS = 10;
 
@@ -58,39 +46,36 @@ public final class Transaction implements Item {
         return new Transaction(message, header, parts, number, amongTwins);
     }
 
-    /** As the releases that saved no keys read it, if that gave it the message's time in place of its own. */
+    /** Empty unless it has a time of its own that the releases before format 3 did not read. */
     Optional<Transaction> asMisread() {
-        return hasOwnTime() && parts.get(Part.ACCEPTED) == null
-                ? Optional.of(new Transaction(message, header, parts.without(Part.NESTED_ACCEPTED), number))
+        return ownTime() != null && parts.get(Part.ACCEPTED) == null
+                ? Optional.of(withoutOwnTime())
                 : Optional.empty();
     }
 
-    /** What its place in the message adds to its time. */
-    int offsetMicros() {
-        return hasOwnTime() ? 0 : number - 1;
-    }
-
-    boolean hasUetr() {
-        return parts.get(Part.UETR) != null;
+    Transaction withoutOwnTime() {
+        return new Transaction(message, header, parts.without(Part.ACCEPTED).without(Part.NESTED_ACCEPTED), number);
     }
 
     @Override
     public @Nullable String get(String name) {
         return switch (name) {
             case "id" -> id();
-            case "payer" -> account(name, PAYER);
-            case "payee" -> account(name, PAYEE);
+            case "payer" -> Party.PAYER.account(parts);
+            case "payee" -> Party.PAYEE.account(parts);
             case "amount" -> required(parts.get(Part.AMOUNT), name, "IntrBkSttlmAmt");
             case "currency" -> required(parts.get(Part.CURRENCY), name, "the attribute Ccy of IntrBkSttlmAmt");
             case "time" -> asRfc3339(either(ownTime(), header.get(Part.CREATED)));
-            case EventParser.TIME_OFFSET -> offsetMicros() == 0 ? null : Integer.toString(offsetMicros());
+            case EventParser.TIME_OFFSET -> ownTime() != null || number == 1 ? null : Integer.toString(number - 1);
             case EventParser.RESEND_TIME -> resendTime();
-            case EventParser.RESEND_KEY -> resendKey();
-            case EventParser.RESEND_MATCH -> place.needsKey() ? "key" : null;
-            case EventParser.RESEND_KEYLESS_TIMES -> keylessTimes();
             case "payee_country" -> payeeCountry();
             default -> null;
         };
+    }
+
+    /** Takes what the parser made of these fields, and adds all that tells the payment and its accounts from others. */
+    public Transfer identify(Transfer parsed, EventParser parser, String idPrefix) {
+        return Identity.of(this, parsed, parser, idPrefix);
     }
 
     @Override
@@ -98,13 +83,44 @@ public final class Transaction implements Item {
         return message;
     }
 
+    Parts header() {
+        return header;
+    }
+
     Parts parts() {
         return parts;
     }
 
+    int number() {
+        return number;
+    }
+
+    Twins.Place place() {
+        return place;
+    }
+
+    @Nullable
+    String uetr() {
+        return References.unlessFiller(parts.get(Part.UETR));
+    }
+
+    @Nullable
+    String txId() {
+        return References.unlessFiller(parts.get(Part.TRANSACTION_ID));
+    }
+
     /** Never the end-to-end id: the payer chooses that, and it is often the same for all of their payments. */
-    private String id() {
-        var own = either(parts.get(Part.UETR), parts.get(Part.TRANSACTION_ID));
+    String id() {
+        var uetr = uetr();
+        return orPlace(uetr != null ? References.uetr(uetr) : txId());
+    }
+
+    /** Earlier releases took it as it was written, even if it was a filler. */
+    String formerId() {
+        return orPlace(either(parts.get(Part.UETR), parts.get(Part.TRANSACTION_ID)));
+    }
+
+    private String orPlace(@Nullable String own) {
         return own != null
                 ? own
                 : required(header.get(Part.MESSAGE_ID), "id", "PmtId/UETR, PmtId/TxId or GrpHdr/MsgId") + ":" + number;
@@ -112,55 +128,16 @@ public final class Transaction implements Item {
 
     /** With an id of its own, a transaction may be sent again without its neighbours, and so at another place. */
     private @Nullable String resendTime() {
-        if (hasOwnTime()) {
+        if (ownTime() != null) {
             return null;
         }
-        return hasUetr() ? "any" : parts.get(Part.TRANSACTION_ID) != null ? "any_offset" : null;
+        return uetr() != null ? "any" : txId() != null ? "any_offset" : null;
     }
 
-    /**
-     * No resend changes the end-to-end id or drops its own time, while it may well have a new {@code MsgId}. No value begins
-     * with a space, so a marked key is no other's.
-     */
-    String resendKey() {
-        var endToEnd = Objects.requireNonNullElse(parts.firstValue(Part.END_TO_END_ID), "NOTPROVIDED");
-        var mark =
-                (place.earlierTwins() == 0 ? "" : Integer.toString(place.earlierTwins())) + (hasOwnTime() ? "t" : "");
-        return mark.isEmpty() ? endToEnd : " " + mark + " " + endToEnd;
-    }
-
-    private @Nullable String keylessTimes() {
-        var times = place.keylessTimes();
-        return times == null ? null : Times.format(times.firstMicros()) + "/" + Times.format(times.lastMicros());
-    }
-
-    boolean hasOwnTime() {
-        return ownTime() != null;
-    }
-
-    private @Nullable String ownTime() {
+    @Nullable
+    String ownTime() {
         var accepted = parts.get(Part.ACCEPTED);
         return accepted != null ? accepted : parts.get(Part.NESTED_ACCEPTED);
-    }
-
-    /** A number that is no IBAN means something only at its own bank. */
-    private String account(String field, Party party) {
-        var international = parts.get(party.iban);
-        if (international != null) {
-            return international;
-        }
-        var local = required(parts.get(party.other), field, party.tag + "Acct with an IBAN or an Othr/Id");
-        if (Accounts.isIban(local)) {
-            return local;
-        }
-        for (var id : party.agent) {
-            var agent = parts.get(id);
-            if (agent != null) {
-                return agent + ":" + local;
-            }
-        }
-        throw BadInput.missing(
-                field, party.tag + "Agt with a BIC, a member id or an Othr/Id, as the account has no IBAN");
     }
 
     /** From the agent's BIC, else its address, else its clearing system, whose code starts with its country's. */

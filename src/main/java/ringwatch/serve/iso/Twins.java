@@ -1,35 +1,35 @@
 package ringwatch.serve.iso;
 
+import java.util.List;
+import java.util.stream.Stream;
+import ringwatch.base.legacy.EarlierTransfers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Resend.Stretch;
 import ringwatch.base.model.Transfer;
 
 /**
  * Sees to it that no saved transfer answers two payments of one message. A {@code TxId} may be a shop's fixed code, so equal
- * transactions are several payments, and each needs a resend key of its own. Only exact copies under a UETR are one.
+ * transactions are several payments, and each needs a fingerprint of its own. Only exact copies under a UETR are one.
  *
- * <p>Twins are those that only their place tells apart. Others do not count: correcting or dropping them must change no key.
- *
- * <p>A transfer that was saved with no key fits every payment whose values it has and whose times include its own. So of
- * payments whose times overlap, only the first may match such a transfer.
+ * <p>Twins are those that only their place tells apart. Others do not count: correcting or dropping them must change no fingerprint.
  */
 final class Twins {
-    /** All that a resend must repeat exactly, but for its time and key. */
-    private record Values(
-            Name id,
-            Name payer,
-            Name payee,
-            long amountMinor,
-            @Nullable String country) {}
+    // These stand for a time, in a payment that has none of its own.
+    private static final long ANY_TIME = -1;
+    private static final long MESSAGES_TIME = -2;
+
+    private record Values(String id, Name payer, Name payee, long amountMinor, @Nullable String country) {
+        Values(String id, Transfer it) {
+            this(id, it.payer(), it.payee(), it.amountMinor(), it.payeeCountry());
+        }
+    }
 
     /** Equal for twins. The key says whether there is an own time. */
     private record Likeness(Values values, long ownMicros, String key, boolean isValid) {}
@@ -37,23 +37,20 @@ final class Twins {
     private record UnderUetr(Likeness likeness, @Nullable String txId) {}
 
     /**
-     * @param needsKey a saved transfer with no key could be an earlier payment's
-     * @param keylessTimes those that an earlier release may have saved it with in place of its own
+     * @param followsItsLike a saved transfer with no key that fits this payment could be an earlier one of the message
+     * @param followsIfMisread likewise, for one that fits it {@linkplain Transaction#asMisread as misread}
      */
-    record Place(
-            int earlierTwins, boolean needsKey, @Nullable Stretch keylessTimes) {
-        static final Place FIRST = new Place(0, false, null);
+    record Place(int earlierTwins, boolean followsItsLike, boolean followsIfMisread) {
+        static final Place FIRST = new Place(0, false, false);
     }
 
     private final EventParser parser;
     private final IntPredicate mayRecur;
     private final Map<Likeness, Integer> counts = new HashMap<>();
     private final Map<UnderUetr, Place> originals = new HashMap<>();
+    private final Map<Values, Set<Long>> times = new HashMap<>();
 
-    /** Stretches of time that do not overlap, each from its first microsecond to its last. */
-    private final Map<Values, NavigableMap<Long, Long>> claims = new HashMap<>();
-
-    /** @param mayRecur is asked once for each payment, with a hash of its values. One that it denies is not remembered */
+    /** @param mayRecur is given a hash of each payment's values. One that it denies is not remembered */
     Twins(EventParser parser, IntPredicate mayRecur) {
         this.parser = parser;
         this.mayRecur = mayRecur;
@@ -62,72 +59,50 @@ final class Twins {
     /** Takes the message's transactions in order. */
     Transaction toldApart(Transaction transaction) {
         try {
-            return toldApart(transaction, parser.transfer(transaction), true);
+            return transaction.at(placeOf(transaction, parser.transfer(transaction), true));
         } catch (BadInput _) {
             // It takes no id, but an earlier release may have saved it.
             return parser.transferWithAnyNames(transaction, "")
-                    .map(it -> toldApart(transaction, it, false))
+                    .map(it -> transaction.at(placeOf(transaction, it, false)))
                     .orElse(transaction);
         }
     }
 
-    private Transaction toldApart(Transaction transaction, Transfer it, boolean isValid) {
-        var values = new Values(it.id(), it.payer(), it.payee(), it.amountMinor(), it.payeeCountry());
-        long ownMicros = transaction.hasOwnTime() ? it.timeMicros() : 0;
-        var likeness = new Likeness(values, ownMicros, transaction.resendKey(), isValid);
-        if (!mayRecur.test(values.hashCode())) {
-            return transaction.at(claim(0, new TreeMap<>(), transaction, it));
+    private Place placeOf(Transaction transaction, Transfer it, boolean isValid) {
+        var values = new Values(transaction.id(), it);
+        // Payments with one filler have ids of their own now, but an earlier release saved one of them under the filler.
+        var former = transaction.uetr() == null ? new Values(transaction.formerId(), it) : values;
+        boolean recurs = mayRecur.test(values.hashCode());
+        boolean formerRecurs = !former.equals(values) && mayRecur.test(former.hashCode());
+        if (!recurs && !formerRecurs) {
+            return Place.FIRST;
         }
-        if (!transaction.hasUetr()) {
-            return transaction.at(nextPlace(likeness, transaction, it));
+        long ownMicros = transaction.ownTime() == null ? ANY_TIME : it.timeMicros();
+        var likeness = new Likeness(values, ownMicros, Identity.key(transaction), isValid);
+        if (transaction.uetr() == null) {
+            return nextPlace(likeness, former, transaction);
         }
-        var copy = new UnderUetr(likeness, transaction.parts().get(Part.TRANSACTION_ID));
-        return transaction.at(originals.computeIfAbsent(copy, _ -> nextPlace(likeness, transaction, it)));
+        var copy = new UnderUetr(likeness, transaction.parts().firstValue(Part.TRANSACTION_ID));
+        return originals.computeIfAbsent(copy, _ -> nextPlace(likeness, former, transaction));
     }
 
-    private Place nextPlace(Likeness likeness, Transaction transaction, Transfer it) {
-        int earlierTwins = counts.merge(likeness, 1, Integer::sum) - 1;
-        return claim(earlierTwins, claims.computeIfAbsent(likeness.values, _ -> new TreeMap<>()), transaction, it);
+    private Place nextPlace(Likeness likeness, Values former, Transaction transaction) {
+        long byMessage = transaction.uetr() != null || transaction.get("time") == null ? ANY_TIME : MESSAGES_TIME;
+        long time = transaction.ownTime() == null ? byMessage : orMessagesTime(likeness.ownMicros, transaction);
+        var earlier = Stream.of(likeness.values, former).map(it -> times.computeIfAbsent(it, _ -> new HashSet<>())).toList();
+        var place = new Place(counts.merge(likeness, 1, Integer::sum) - 1, isAmong(time, earlier), isAmong(byMessage, earlier));
+        for (var taken : earlier) {
+            taken.addAll(transaction.asMisread().isPresent() ? List.of(time, byMessage) : List.of(time));
+        }
+        return place;
     }
 
-    /** Takes the times that its first transfer may have, unless an earlier payment has one of them. */
-    private Place claim(int earlierTwins, NavigableMap<Long, Long> taken, Transaction transaction, Transfer it) {
-        var own = new Stretch(it.earliestFirstMicros(), it.latestFirstMicros());
-        if (!isFree(own, taken)) {
-            return new Place(earlierTwins, true, null);
-        }
-        var misread = transaction
-                .asMisread()
-                .flatMap(old -> misreadTimes(old, it.timeMicros()))
-                .filter(times -> isFree(times, taken))
-                .orElse(null);
-        if (misread != null) {
-            taken.put(misread.firstMicros(), misread.lastMicros());
-        }
-        // With a misread time, its own stretch is a single microsecond.
-        if (misread == null || !misread.includes(own.firstMicros())) {
-            taken.put(own.firstMicros(), own.lastMicros());
-        }
-        return new Place(earlierTwins, false, misread);
+    private long orMessagesTime(long ownMicros, Transaction transaction) {
+        var plain = parser.transferWithAnyNames(transaction.withoutOwnTime(), "");
+        return plain.filter(it -> EarlierTransfers.mayBeAnOffset(ownMicros - it.givenMicros())).isPresent() ? MESSAGES_TIME : ownMicros;
     }
 
-    /**
-     * The times that it would match with no time of its own, less those of other messages that were made before it was accepted.
-     * Those held another payment.
-     */
-    private Optional<Stretch> misreadTimes(Transaction misread, long acceptedMicros) {
-        return parser.transferWithAnyNames(misread, "")
-                .filter(old -> !old.stamped())
-                .map(old -> {
-                    long createdMicros = old.timeMicros() - misread.offsetMicros();
-                    return new Stretch(
-                            Math.max(old.earliestFirstMicros(), Math.min(acceptedMicros, createdMicros)),
-                            Math.min(old.latestFirstMicros(), Transfer.MAX_TIME_MICROS));
-                });
-    }
-
-    private static boolean isFree(Stretch times, NavigableMap<Long, Long> taken) {
-        var before = taken.floorEntry(times.lastMicros());
-        return before == null || before.getValue() < times.firstMicros();
+    private static boolean isAmong(long time, List<Set<Long>> earlier) {
+        return earlier.stream().anyMatch(taken -> time == ANY_TIME ? !taken.isEmpty() : taken.contains(time) || taken.contains(ANY_TIME));
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.serve.query;
 
+import ringwatch.pipeline.sink.AccountQuestions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class AccountLookup {
     }
 
     public void serve(Answers answers) {
+        AccountQuestions.serve(keys, facts, answers);
         answers.serve(HasTransfers.class, Boolean.class, (_, q) -> hasTransfers(q.account(), q.position()));
         answers.serve(
                 StateOf.class, AccountState.class, (_, q) -> reference.account(q.account(), Span.at(q.position())));

@@ -40,14 +40,18 @@ public final class ConflictQueries {
 
     CompletableFuture<Read<Conflicts>> find(List<Event> events, SenderView view) {
         var distinct = events.stream().distinct().toList();
-        var rows = distinct.stream().filter(Event::isReferenceData).toList();
+        var rows = distinct.stream().filter(ConflictQueries::isOnAShard).toList();
         var settings =
-                distinct.stream().filter(event -> !event.isReferenceData()).toList();
+                distinct.stream().filter(event -> !isOnAShard(event)).toList();
         return rows.isEmpty()
                 ? inquiries.ofLedger(ledger -> ofSettings(ledger, settings, view))
                 : inquiries.<Conflicts, Conflicts>ofShards(
                         ledger -> ofSettings(ledger, settings, view),
                         found -> (_, reads, done) -> addRows(found, rows, view, reads, done));
+    }
+
+    private static boolean isOnAShard(Event event) {
+        return event.isReferenceData() || event instanceof Event.Numbered;
     }
 
     private static Conflicts ofSettings(Ledger ledger, List<Event> events, SenderView view) {
@@ -84,6 +88,7 @@ public final class ConflictQueries {
             case Event.Identifier _ -> "this identifier";
             case Event.Flagged _ -> "this flag";
             case Event.HighRisk _ -> "this country";
+            case Event.Numbered _ -> "this qualifier";
             default -> "this row";
         };
     }

@@ -1,5 +1,7 @@
 package ringwatch.serve.query;
 
+import ringwatch.pipeline.sink.AccountQuestions;
+import ringwatch.base.model.Numbering;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +96,14 @@ public final class Queries implements Results {
                         ? ledger.savedBefore(3)
                         : Long.MAX_VALUE,
                 through -> accountThrough(account, through));
+    }
+
+    @Override
+    public CompletableFuture<Read<Numbering>> numbering(Name account) {
+        return inquiries.ofShards((moment, reads, done) -> reads.ask(
+                keys.shard(account),
+                new AccountQuestions.NumberingOf(account, moment.lastPosition(), Question.Lane.QUERY),
+                holder -> done.accept(new Read.Found<>(holder))));
     }
 
     private Inquiries.OfShards<AccountView> accountThrough(Name account, long through) {

@@ -1,5 +1,6 @@
 package ringwatch.serve.query;
 
+import ringwatch.base.model.Numbering;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Alert;
@@ -54,6 +55,9 @@ public interface Results {
 
     /** The account as an earlier release left it. */
     CompletableFuture<Read<AccountView>> formerAccount(Name account);
+
+    /** That of the account which has this name. It has no qualifier if nothing has claimed the name. */
+    CompletableFuture<Read<Numbering>> numbering(Name account);
 
     CompletableFuture<Read<Long>> announcedThrough();
 

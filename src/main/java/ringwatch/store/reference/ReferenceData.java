@@ -1,5 +1,6 @@
 package ringwatch.store.reference;
 
+import ringwatch.store.Numberings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,13 +61,19 @@ public final class ReferenceData {
                 maker.ofIdentifier(identifier, new Topic(Kind.HOLDER, customer), valueOf(remove));
             }
             case Event.Flagged flagged -> maker.flag(flagged);
+            case Event.Numbered numbered -> {
+                if (wanted.test(keys.shard(numbered.numbering().account()))) {
+                    facts.add(Numberings.factOf(keys, saved.position(), numbered));
+                }
+            }
             case Event.HighRisk change -> {
                 var fact = Countries.factOf(saved.position(), change);
                 if (wanted.test(fact.shard())) {
                     facts.add(fact);
                 }
             }
-            default -> {}
+            // The writer or the ledger keeps these.
+            case Event.Payment _, Event.RulesChanged _, Event.TokenGranted _, Event.TokenRevoked _, Event.Acted _, Event.RetentionChanged _, Event.Forgot _, Event.Condition _, Event.Traced _, Event.ImportBegan _, Event.ImportEnded _ -> {}
         }
     }
 

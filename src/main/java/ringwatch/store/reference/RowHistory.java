@@ -1,5 +1,6 @@
 package ringwatch.store.reference;
 
+import ringwatch.store.Numberings;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Keys;
@@ -9,8 +10,8 @@ import ringwatch.store.Countries;
 import ringwatch.store.Facts;
 
 /**
- * Compares a row of reference data with the versions of its thing: an account's row, a customer's identifier, a flag or a
- * country. A transfer has none. Safe from any thread.
+ * Compares a row of reference data with the versions of its thing: an account's row, a customer's identifier, a flag, a
+ * qualifier or a country. A transfer has none. Safe from any thread.
  */
 public final class RowHistory {
     private final Keys keys;
@@ -29,6 +30,7 @@ public final class RowHistory {
             case Event.Account account -> keys.shard(account.account());
             case Event.Identifier link -> keys.shard(link.customer());
             case Event.Flagged flagged -> keys.shard(flagged.subject());
+            case Event.Numbered numbered -> keys.shard(numbered.numbering().account());
             default -> Countries.SHARD;
         };
     }
@@ -72,7 +74,15 @@ public final class RowHistory {
 
     /** The position of the newest version, through a position, that matches. It is 0 for none. */
     private long newest(Event row, long through, Versions.Match match) {
-        if (row instanceof Event.HighRisk change) {
+        if (row instanceof Event.Numbered numbered) {
+            return Numberings.changesThrough(keys, facts, numbered.numbering().account(), through).reversed().stream()
+                    .filter(saved -> saved.event() instanceof Event.Numbered other
+                            && other.numbering().includes(numbered.numbering())
+                            && match.test(saved.position(), other.isRemoval() == numbered.isRemoval()))
+                    .mapToLong(Saved::position)
+                    .findFirst()
+                    .orElse(0);
+        } else if (row instanceof Event.HighRisk change) {
             return Countries.changesThrough(facts, through).reversed().stream()
                     .filter(saved -> saved.event() instanceof Event.HighRisk other
                             && other.country().equals(change.country())

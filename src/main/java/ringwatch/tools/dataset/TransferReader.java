@@ -17,7 +17,9 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
+import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs008Reader;
+import ringwatch.serve.iso.Relayed;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads a file of live transfers as JSON: CSV, NDJSON or pacs.008, told apart by its name or first character. */
@@ -30,9 +32,7 @@ final class TransferReader {
                     Stream.of(
                             EventParser.TIME_OFFSET,
                             EventParser.RESEND_TIME,
-                            EventParser.RESEND_KEY,
-                            EventParser.RESEND_MATCH,
-                            EventParser.RESEND_KEYLESS_TIMES))
+                            EventParser.RESEND_KEY))
             .toList();
     private static final String UTF8_MARK = "\357\273\277";
     private static final List<String> UTF16_MARKS = List.of("\377\376", "\376\377");
@@ -182,8 +182,15 @@ final class TransferReader {
                     in,
                     parser,
                     mayRecur,
-                    fields -> each.accept(
-                            entry(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", fields)));
+                    item -> each.accept(relayed(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", item)));
+        }
+    }
+
+    private static Entry relayed(String place, Item item) {
+        try {
+            return entry(place, JsonMapper.shared().writeValueAsBytes(Relayed.fieldsOf(item)));
+        } catch (BadInput e) {
+            return invalid(place, "", String.valueOf(e.getMessage()));
         }
     }
 

@@ -67,7 +67,7 @@ public final class Oracle {
                     Event.TokenRevoked _,
                     Event.Condition _,
                     Event.ImportBegan _,
-                    Event.ImportEnded _,
+                    Event.ImportEnded _, Event.Numbered _,
                     Event.Traced _,
                     Event.RetentionChanged _,
                     Event.Forgot _ -> {}

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.model.Numbering;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -259,6 +260,11 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public CompletableFuture<Read<Conflicts>> conflicts(List<Event> events, SenderView view) {
         return found(new Conflicts(lastPosition(), Map.of()));
+    }
+
+    @Override
+    public CompletableFuture<Read<Numbering>> numbering(Name account) {
+        return found(new Numbering(account, List.of()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.model.Numbering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
@@ -29,6 +30,8 @@ class FormerNamesTest {
 
     private final Set<String> known = ConcurrentHashMap.newKeySet();
     private volatile boolean isCutOff;
+    private volatile List<Flag> flags = List.of();
+    private volatile List<Numbering.Qualifier> named = List.of(new Numbering.Qualifier(Numbering.Kind.BANK, "AAAAINBB"));
     private final Map<Name, Transfer> firsts = new ConcurrentHashMap<>();
     private final FakeService node = new FakeService() {
         @Override
@@ -38,8 +41,13 @@ class FormerNamesTest {
         }
 
         @Override
+        public CompletableFuture<Read<Numbering>> numbering(Name account) {
+            return CompletableFuture.completedFuture(new Read.Found<>(new Numbering(account, named)));
+        }
+
+        @Override
         public CompletableFuture<Read<AccountView>> account(Name account) {
-            var view = Optional.of(new AccountView(account, null, List.of(), List.of()));
+            var view = Optional.of(new AccountView(account, null, flags, List.of()));
             return CompletableFuture.completedFuture(
                     isCutOff
                             ? new Read.Unavailable<>("cut off")
@@ -51,7 +59,7 @@ class FormerNamesTest {
     private final Served restored = Served.restored(node);
 
     @Test
-    void anAccountThatWasStoredWithoutItsBankKeepsThatName() {
+    void anAccountThatWasStoredWithoutItsBankKeepsThatNameOnceItsBankIsNamed() {
         known.add(NUMBER);
 
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(NUMBER);
@@ -69,6 +77,7 @@ class FormerNamesTest {
 
     @Test
     void anyOtherKeepsItsBank() {
+ named = List.of();
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(AT_ONE_BANK);
 
         known.addAll(List.of(AT_ONE_BANK, NUMBER));
@@ -81,10 +90,12 @@ class FormerNamesTest {
     @ParameterizedTest
     @ValueSource(strings = {NUMBER, AT_ONE_BANK})
     void aResendHasTheNameOfItsFirstThoughTheAccountIsForgotten(String stored) {
+        named = stored.equals(NUMBER) ? named : List.of();
         known.addAll(List.of(stored, NUMBER));
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(stored);
         firsts.put(node.transfers().getLast().id(), node.transfers().getLast());
         known.remove(stored);
+ named = List.of();
 
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(stored);
     }
@@ -108,8 +119,26 @@ class FormerNamesTest {
     }
 
     @Test
-    @KnownBug(
-            "a local number that an earlier release took for an IBAN and stored without its bank stays one account for all banks")
+    void untilItsBankIsNamedNothingIsSavedForSuchANumber() {
+        known.add(NUMBER);
+        named = List.of();
+
+        restored.admin.submit(transfer("T", AT_ANOTHER, "B", "5")).isProblem(400, "payer: an earlier release");
+        restored.admin.post("/v1/flags", "{\"subject\":\"" + AT_ANOTHER + "\",\"flag\":\"exempt\"}").isProblem(400, "/v1/numberings");
+        assertThat(node.saved).isEmpty();
+        assertThat(restored.admin.submitLines(transfer("T", "A", AT_ONE_BANK, "5"), transfer("U")).statuses()).containsExactly(400, 200);
+    }
+
+    @Test
+    void aPaymentToWhatMayBeAMuleIsSavedAsOneToIt() {
+        known.add(NUMBER);
+        named = List.of();
+        flags = List.of(Flag.MULE);
+
+        assertThat(payeeOfTransferTo(restored, AT_ANOTHER)).isEqualTo(NUMBER);
+    }
+
+    @Test
     void anotherBanksAccountIsNotTheOneThatWasStoredWithoutItsBank() {
         known.add(NUMBER);
 

@@ -3,6 +3,9 @@ package ringwatch.serve.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
+import java.util.List;
+import ringwatch.base.model.Flag;
+import ringwatch.store.AccountView;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -17,13 +20,33 @@ class OldResendsTest {
 
     private volatile CompletableFuture<Boolean> readsMayEnd = CompletableFuture.completedFuture(true);
 
+    private volatile List<Flag> flags = List.of();
+
     @AutoClose
     private final Served served = Served.restored(new FakeService() {
         @Override
         public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
             return readsMayEnd.thenCompose(_ -> super.transfer(id));
         }
+
+        @Override
+        public CompletableFuture<Read<AccountView>> account(Name account) {
+            return CompletableFuture.completedFuture(new Read.Found<>(new AccountView(account, null, flags, List.of())));
+        }
     });
+
+    @Test
+    void whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsAMule() {
+        var old = new Transfer(Name.of("old"), Name.of(ROUNDED), Name.of("B"), 500, 1, true, null);
+        served.node.stored = new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
+        var same = transfer("old", ROUNDED, "B", "5");
+        var keyed = same.replace("}", ",\"resend_key\":\"INVOICE-2\"}");
+        assertThat(served.admin.submitLines(same, keyed).statuses()).containsExactly(200, 200);
+
+        flags = List.of(Flag.MULE);
+
+        assertThat(served.admin.submitLines(same, keyed).statuses()).containsExactly(200, 409);
+    }
 
     @Test
     void aValueThatIsNowRefusedPassesOnlyInTheResendOfATransferThatStands() {

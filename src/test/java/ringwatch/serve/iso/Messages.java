@@ -1,10 +1,36 @@
 package ringwatch.serve.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.time.ZoneOffset;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.model.Transfer;
 import java.util.List;
 
 /** Builds small pacs.008 messages. */
 public final class Messages {
+    private static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+
     private Messages() {}
+
+    /** As a node reads them. */
+    public static List<Transfer> transfers(String xml) {
+        var all = new ArrayList<Transfer>();
+        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), PARSER, item -> all.add(transfer(item)));
+        return all;
+    }
+
+    static Transfer transfer(Item item) {
+        var parsed = PARSER.transfer(item);
+        return ((Transaction) item).identify(parsed, PARSER, "");
+    }
+
+    /** To a number at the usual agent. */
+    public static String toAccount(String id, String number, String issuer) {
+        return transaction(id, "5").replace("<Id>4711</Id>", "<Id>" + number + "</Id><Issr>" + issuer + "</Issr>");
+    }
 
     public static String document(String messageId, String... transactions) {
         return """

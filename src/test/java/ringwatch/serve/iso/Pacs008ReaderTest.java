@@ -1,5 +1,11 @@
 package ringwatch.serve.iso;
 
+import static ringwatch.serve.iso.Stored.stored;
+import static ringwatch.serve.iso.Stored.withNoKey;
+import static ringwatch.serve.iso.Stored.asJson;
+import static ringwatch.serve.iso.Stored.inFormat3;
+import ringwatch.base.model.Match;
+import ringwatch.base.model.Numbering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,12 +37,12 @@ class Pacs008ReaderTest {
     private static final String MESSAGE = document("M", transaction("T1", "12.50"));
 
     static List<Transfer> read(String xml) {
-        return transactions(xml).stream().map(PARSER::transfer).toList();
+        return Messages.transfers(xml);
     }
 
     private static List<Transfer> readValid(String xml) {
         return transactions(xml).stream()
-                .flatMap(row -> PARSER.transferWithAnyNames(row, "").stream())
+                .flatMap(row -> PARSER.transferWithAnyNames(row, "").map(it -> ((Transaction) row).identify(it, PARSER, "")).stream())
                 .toList();
     }
 
@@ -61,8 +67,8 @@ class Pacs008ReaderTest {
                 false,
                 "FR");
         assertThat(read(MESSAGE))
-                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("resend")
-                .containsExactly(expected.withResendKey("NOTPROVIDED"));
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("fingerprint", "reading")
+                .containsExactly(expected);
         assertThat(Messages.spellings(MESSAGE))
                 .allSatisfy(xml -> assertThat(read(xml)).isEqualTo(read(MESSAGE)));
     }
@@ -111,7 +117,7 @@ class Pacs008ReaderTest {
         var last = transfers.getLast();
 
         assertThat(transfers).map(Transfer::timeMicros).containsExactly(created, created + 1, created + 2);
-        assertThat(last.repeats(new Transfer(last.id(), last.payer(), last.payee(), 90_000, created, false, "FR")))
+        assertThat(withNoKey(new Transfer(last.id(), last.payer(), last.payee(), 90_000, created, false, "FR")).answers(last))
                 .as("as 0.1.0 stored it")
                 .isTrue();
     }
@@ -191,17 +197,15 @@ class Pacs008ReaderTest {
     }
 
     @Test
-    void theStoredFirstTellsAResendByItsEndToEndIdUnlessItCameWithNone() {
-        var invoice = MESSAGE.replace("NOTPROVIDED", "INVOICE-1");
-        var first = stored(read(invoice).getFirst());
-        var older = new Transfer(first.id(), first.payer(), first.payee(), 1250, first.timeMicros(), false, "FR");
+    void theStoredFirstTellsAResendByItsEndToEndId() {
+        var invoice = read(MESSAGE.replace("NOTPROVIDED", "INVOICE-1")).getFirst();
 
-        assertThat(first.payeeCountry()).isEqualTo("FR");
-        assertThat(read(invoice.replace(">M<", ">M2<")).getFirst().repeats(first))
-                .isTrue();
-        assertThat(read(MESSAGE).getFirst().repeats(first)).isFalse();
-        assertThat(read(invoice).getFirst().repeats(older)).isTrue();
-        assertThat(older.repeats(first)).isTrue();
+        for (var first : List.of(stored(invoice), inFormat3(invoice, "INVOICE-1"))) {
+            assertThat(first.transfer().payeeCountry()).isEqualTo("FR");
+            assertThat(first.answers(invoice)).isTrue();
+            assertThat(first.match(read(MESSAGE).getFirst())).isEqualTo(Match.OTHER);
+            assertThat(first.answers(asJson(invoice).transfer())).isTrue();
+        }
     }
 
     @Test
@@ -219,10 +223,10 @@ class Pacs008ReaderTest {
                         document("M", withUetr, withUetr.replace("NOTPROVIDED", "INVOICE-2"))))
                 .map(Pacs008ReaderTest::readValid)
                 .allSatisfy(both -> assertThat(both)
-                        .map(again -> again.repeats(withNoKey(both.getFirst())))
+                        .map(again -> withNoKey(both.getFirst()).answers(again))
                         .containsExactly(true, false));
         var repeated = read(document("M", withUetr, withUetr));
-        assertThat(repeated).allMatch(again -> again.repeats(withNoKey(repeated.getFirst())));
+        assertThat(repeated).allMatch(again -> withNoKey(repeated.getFirst()).answers(again));
     }
 
     @Test
@@ -231,39 +235,89 @@ class Pacs008ReaderTest {
         var saved = stored(read(document("M", second)).getFirst());
 
         assertThat(read(document("M", transaction("SHOP", "900"), second)))
-                .map(again -> again.repeats(saved))
+                .map(again -> saved.answers(again))
                 .containsExactly(false, true);
     }
 
     @Test
-    @KnownBug("a transfer that was saved with no key is taken for an equal payment of another pacs.008")
     void aTransferThatWasSavedWithNoKeyIsNotAnotherMessagesPayment() {
-        var saved = withNoKey(read(MESSAGE.replace("NOTPROVIDED", "INVOICE-1")).getFirst());
+        var first = read(MESSAGE.replace("NOTPROVIDED", "INVOICE-1")).getFirst();
+        var second = read(MESSAGE.replace("NOTPROVIDED", "INVOICE-2")).getFirst();
 
-        assertThat(read(MESSAGE.replace("NOTPROVIDED", "INVOICE-2")).getFirst().repeats(saved))
-                .isFalse();
-    }
-
-    /** As an earlier release saved it, or as JSON gives it. */
-    static Transfer withNoKey(Transfer it) {
-        return new Transfer(
-                it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), it.payeeCountry());
-    }
-
-    static Transfer stored(Transfer transfer) {
-        var codec = Codec.of(Transfer.class);
-        var logged = new Event.Live(codec.decode(codec.encode(transfer)));
-        return Transfers.paymentIn(Transfers.factsOf(0, 1, logged).getLast().value())
-                .transfer();
+        assertThat(asJson(first).match(second)).isEqualTo(Match.UNSURE);
+        assertThat(withNoKey(first).match(second)).isEqualTo(Match.PRESUMED);
     }
 
     @Test
-    @KnownBug("equal payments in two pacs.008 messages with one TxId, EndToEndId and CreDtTm are taken for one")
-    void equalPaymentsThatDifferOnlyInTheirMessagesIdAreTwo() {
-        assertThat(read(MESSAGE.replace(">M<", ">M2<"))
-                        .getFirst()
-                        .repeats(read(MESSAGE).getFirst()))
-                .isFalse();
+    void equalPaymentsThatDifferOnlyInTheirMessagesIdAreNotTakenForOne() {
+        var onADate = MESSAGE.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T00:00:00+01:00</AccptncDtTm><DbtrAcct>");
+
+        assertThat(List.of(MESSAGE, MESSAGE.replace("NOTPROVIDED", "INVOICE-1"), onADate))
+                .map(xml -> stored(read(xml).getFirst()).match(read(xml.replace(">M<", ">M2<")).getFirst()))
+                .containsOnly(Match.UNSURE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"09:59:59.999Z", "10:00:00.001Z"})
+    void aMessageThatWasMadeAMillisecondApartHoldsAnotherPayment(String created) {
+        var all = IntStream.range(0, 1001).mapToObj(i -> transaction("T" + i, "5")).toArray(String[]::new);
+        var other = read(document("M", all[1000]).replace("10:00:00Z", created)).getFirst();
+
+        assertThat(stored(read(document("M", all)).getLast()).match(other)).isEqualTo(Match.OTHER);
+    }
+
+    @Test
+    void whatFormat3SavedIsInDoubtAtTheSamePlaceOfAMessageAMillisecondEarlier() {
+        var saved = inFormat3(read(MESSAGE).getFirst(), "NOTPROVIDED");
+
+        assertThat(saved.match(read(MESSAGE.replace("10:00:00Z", "09:59:59.999Z")).getFirst())).isEqualTo(Match.UNSURE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NONREF", "nonref", "/NONREF/", "NO REF", "NOT PROVIDED", "***", "NA", "0000000000", "XXXX",
+            "00000000-0000-0000-0000-000000000000", "00000000-0000-4000-8000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff"})
+    void aFillerIsNoId(String filler) {
+        var withUetr = transaction("T2", "2").replace("</PmtId>", "<UETR>" + filler + "</UETR></PmtId>");
+
+        assertThat(read(document("M", transaction(filler, "1"), withUetr, transaction("0", "3"))))
+                .map(it -> it.id().toString())
+                .containsExactly("M:1", "T2", "0");
+    }
+
+    @Test
+    void whatFormat3SavedIsInDoubtAtAnyPlaceOfAMessageThatWasMadeJustBefore() {
+        var saved = inFormat3(read(document("M", transaction("T0", "1"), transaction("T1", "5"))).getLast(), "NOTPROVIDED");
+        var alone = document("M", transaction("T1", "5"));
+
+        assertThat(List.of("10:00:00Z", "09:59:59.999Z", "09:59:59.9995Z", "09:59:59.995123Z"))
+                .map(created -> saved.match(read(alone.replace("10:00:00Z", created)).getFirst()))
+                .containsExactly(Match.PRESUMED, Match.UNSURE, Match.UNSURE, Match.UNSURE);
+    }
+
+    @Test
+    void aUetrWhoseFirstHasNoKeyIsOnlyPresumedToBeThatPayment() {
+        var again = read(MESSAGE.replace("</PmtId>", "<UETR>8a562c67-ca16-48ba-b074-65581be6f011</UETR></PmtId>")).getFirst();
+
+        assertThat(List.of(asJson(again), withNoKey(again))).map(first -> first.match(again)).containsOnly(Match.PRESUMED);
+    }
+
+    @Test
+    void aUetrHasNoLetterCase() {
+        var small = MESSAGE.replace("</PmtId>", "<UETR>8a562c67-ca16-48ba-b074-65581be6f011</UETR></PmtId>");
+
+        assertThat(stored(read(small).getFirst()).match(read(small.replace("8a562c67", "8A562C67")).getFirst()))
+                .isEqualTo(Match.SAME);
+    }
+
+    @Test
+    void aTransactionThatSubmitRelaysIsReadAlike() {
+        var odd = transaction("SHOP", "1").replace("4711</Id>", "4711</Id><Issr>Nörth</Issr>");
+        var items = transactions(document("M", odd, odd, transaction("NONREF", "2"), odd.replace("4711", "<b/>")));
+        var relayed = items.stream().map(it -> (Item) Relayed.orItself(Relayed.fieldsOf(it)::get)).toList();
+
+        assertThat(relayed.subList(0, 3)).map(Messages::transfer).isEqualTo(items.stream().limit(3).map(Messages::transfer).toList());
+        assertThatThrownBy(() -> Messages.transfer(relayed.getLast())).hasMessageContaining("got an element");
+        assertThatThrownBy(() -> Relayed.orItself(_ -> "AAAA")).isInstanceOf(BadInput.class);
     }
 
     @Test
@@ -272,7 +326,7 @@ class Pacs008ReaderTest {
         var saved = stored(read(first).getFirst());
 
         assertThat(List.of(first.replace(">E1<", ">E2<"), first.replace(">M<", ">M2<")))
-                .map(xml -> read(xml).getFirst().repeats(saved))
+                .map(xml -> saved.answers(read(xml).getFirst()))
                 .containsExactly(false, true);
     }
 
@@ -281,8 +335,8 @@ class Pacs008ReaderTest {
         var xml = document("M", transaction("SHOP", "0"), transaction("SHOP", "900"), transaction("SHOP", "900.00"));
         var saved = stored(readValid(xml).getFirst());
 
-        assertThat(readValid(xml)).map(again -> again.repeats(saved)).containsExactly(true, false);
-        assertThat(read(document("M", transaction("SHOP", "900"))).getFirst().repeats(saved))
+        assertThat(readValid(xml)).map(again -> saved.answers(again)).containsExactly(true, false);
+        assertThat(saved.answers(read(document("M", transaction("SHOP", "900"))).getFirst()))
                 .isTrue();
     }
 
@@ -294,7 +348,7 @@ class Pacs008ReaderTest {
         var saved = stored(readValid(xml).getFirst());
 
         assertThat(read(xml.replace("10.001", "10")))
-                .map(again -> again.repeats(saved))
+                .map(again -> saved.answers(again))
                 .containsExactly(false, true);
     }
 
@@ -305,7 +359,7 @@ class Pacs008ReaderTest {
         var saved = stored(read(document("M", timed.formatted("11"))).getFirst());
 
         assertThat(read(document("M", timed.formatted("09"), timed.formatted("11"), timed.formatted("11"))))
-                .map(again -> again.repeats(saved))
+                .map(again -> saved.answers(again))
                 .containsExactly(false, true, false);
     }
 
@@ -316,7 +370,7 @@ class Pacs008ReaderTest {
 
         assertThat(all)
                 .allSatisfy(saved -> assertThat(all)
-                        .filteredOn(again -> again.repeats(stored(saved)))
+                        .filteredOn(again -> stored(saved).answers(again))
                         .containsExactly(saved));
     }
 
@@ -378,17 +432,34 @@ class Pacs008ReaderTest {
     @ValueSource(
             strings = {
                 "<MmbId>7</MmbId>|<ClrSysId><Cd>GBDSC</Cd></ClrSysId>|<ClrSysId><Cd>AUBSB</Cd></ClrSysId>",
+                "<MmbId>7</MmbId>|<ClrSysId><Cd>GBDSC</Cd></ClrSysId>|<ClrSysId><Prtry>OURS</Prtry></ClrSysId>",
+                "<Id>7</Id>|<Issr>North</Issr>|<Issr>South</Issr>",
+                "<Id>7</Id>|<SchmeNm><Prtry>A</Prtry></SchmeNm>|<SchmeNm><Prtry>B</Prtry></SchmeNm>",
                 "<Id>4711</Id>|<Issr>North</Issr>|<Issr>South</Issr>",
                 "<Id>4711</Id>|<SchmeNm><Cd>BBAN</Cd></SchmeNm>|<SchmeNm><Cd>CUID</Cd></SchmeNm>"
             })
-    @KnownBug("in a pacs.008, accounts that differ only in clearing system, Issr or SchmeNm are one")
-    void accountsThatDifferOnlyInWhoNumberedThemAreTwo(String placeAndBoth) {
+    void accountsThatDifferOnlyInWhoNumberedThemContradictEachOther(String placeAndBoth) {
         var words = placeAndBoth.split("\\|", -1);
-        var xml = MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", "<ClrSysMmbId><MmbId>7</MmbId></ClrSysMmbId>");
+        var agent = words[0].equals("<Id>7</Id>") ? "<Othr><Id>7</Id></Othr>" : "<ClrSysMmbId><MmbId>7</MmbId></ClrSysMmbId>";
+        var xml = MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", agent);
+        var first = numbering(xml.replace(words[0], words[0] + words[1]));
 
-        assertThat(read(xml.replace(words[0], words[0] + words[1])).getFirst().payee())
-                .isNotEqualTo(read(xml.replace(words[0], words[0] + words[2]))
-                        .getFirst()
-                        .payee());
+        assertThat(first.account()).hasToString("7:4711");
+        assertThat(first.contradictionIn(numbering(xml.replace(words[0], words[0] + words[2])))).isPresent();
+        assertThat(numbering(xml.replace(words[0], words[0] + words[1].replace("North", " NORTH")))).isEqualTo(first);
+    }
+
+    @Test
+    void onlyTheIdsInAnAccountsNameAreQualified() {
+        var issued = MESSAGE.replace("4711</Id>", "DE29100000000000000088</Id><Issr>North</Issr>");
+        var member = "</BICFI><ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>7</MmbId></ClrSysMmbId>";
+
+        assertThat(List.of(issued, MESSAGE.replace("</BICFI>", member)))
+                .flatMap(xml -> read(xml).getFirst().asRead().numberings())
+                .isEmpty();
+    }
+
+    private static Numbering numbering(String xml) {
+        return read(xml).getFirst().asRead().numberings().getFirst();
     }
 }

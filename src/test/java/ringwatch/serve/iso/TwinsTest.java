@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Pacs008ReaderTest.PARSER;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
-import static ringwatch.serve.iso.Pacs008ReaderTest.stored;
-import static ringwatch.serve.iso.Pacs008ReaderTest.withNoKey;
+import static ringwatch.serve.iso.Stored.stored;
+import static ringwatch.serve.iso.Stored.withNoKey;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -52,7 +52,7 @@ class TwinsTest {
             var payments = somePayments(random);
             var message = sent(payments);
             var candidates = Stream.concat(message.stream(), sent(somePayments(random)).stream())
-                    .flatMap(it -> Stream.of(stored(it), withNoKey(it)));
+                    .flatMap(it -> Stream.of(stored(it), withNoKey(it), Stored.asJson(it)));
 
             for (var saved : candidates.toList()) {
                 assertThat(answered(payments, message, saved))
@@ -72,12 +72,12 @@ class TwinsTest {
             for (int i = 0; i < message.size(); i++) {
                 var it = message.get(i);
                 var story = "seed " + seed + ": number " + i + " of " + payments;
-                assertThat(it.repeats(stored(it))).as(story).isTrue();
+                assertThat(stored(it).answers(it)).as(story).isTrue();
                 if (ids.indexOf(it.id()) == i) {
                     var alone = payments.get(i).hasId() ? alone(payments.get(i)) : it;
                     assertThat(List.of(it, alone))
                             .as(story)
-                            .allMatch(again -> again.repeats(stored(it)) && again.repeats(withNoKey(it)));
+                            .allMatch(again -> stored(it).answers(again) && withNoKey(it).answers(again));
                 }
             }
         }
@@ -90,9 +90,9 @@ class TwinsTest {
             var plain = new Payment(uetr, "X", "E1", "");
             var saved = stored(alone(timed));
 
-            assertThat(sent(List.of(timed, plain))).map(it -> it.repeats(saved)).containsExactly(true, false);
-            assertThat(sent(List.of(plain, timed))).map(it -> it.repeats(saved)).containsExactly(false, true);
-            assertThat(alone(plain).repeats(saved)).isFalse();
+            assertThat(sent(List.of(timed, plain))).map(it -> saved.answers(it)).containsExactly(true, false);
+            assertThat(sent(List.of(plain, timed))).map(it -> saved.answers(it)).containsExactly(false, true);
+            assertThat(saved.answers(alone(plain))).isFalse();
         }
     }
 
@@ -102,7 +102,7 @@ class TwinsTest {
         var saved = withNoKey(alone(plain));
 
         assertThat(sent(List.of(new Payment("", "X", "E1", "00.01"), plain)))
-                .map(it -> it.repeats(saved))
+                .map(it -> saved.answers(it))
                 .containsExactly(false, true);
     }
 
@@ -112,9 +112,9 @@ class TwinsTest {
         var second = new Payment("U", "Y", "E1", "");
         var saved = stored(alone(first));
 
-        assertThat(alone(second).repeats(saved)).isTrue();
+        assertThat(saved.answers(alone(second))).isTrue();
         assertThat(sent(List.of(first, second, first, second)))
-                .map(it -> it.repeats(saved))
+                .map(it -> saved.answers(it))
                 .containsExactly(true, false, true, false);
     }
 
@@ -127,7 +127,7 @@ class TwinsTest {
             var readEarlier = read(document(payments).replaceAll(OWN_TIME, ""));
             var candidates = Stream.of(message, readEarlier, sentAs13(somePayments(random)))
                     .flatMap(List::stream)
-                    .flatMap(it -> Stream.of(stored(it), withNoKey(it)));
+                    .flatMap(it -> Stream.of(stored(it), withNoKey(it), Stored.asJson(it)));
 
             for (var saved : candidates.toList()) {
                 assertThat(answered(payments, message, saved))
@@ -137,7 +137,7 @@ class TwinsTest {
             var ids = message.stream().map(Transfer::id).toList();
             for (var id : ids) {
                 int first = ids.indexOf(id);
-                assertThat(message.get(first).repeats(withNoKey(readEarlier.get(first))))
+                assertThat(withNoKey(readEarlier.get(first)).answers(message.get(first)))
                         .as("seed %d: number %d of %s", seed, first, payments)
                         .isTrue();
             }
@@ -154,7 +154,7 @@ class TwinsTest {
                     stream(xml),
                     PARSER,
                     Pacs008Reader.survey(stream(xml), PARSER),
-                    it -> surveyed.add(PARSER.transfer(it)));
+                    it -> surveyed.add(Messages.transfer(it)));
 
             assertThat(surveyed).as("seed %d", seed).isEqualTo(read(xml));
         }
@@ -180,9 +180,9 @@ class TwinsTest {
     }
 
     /** Exact copies under a UETR are one payment. */
-    private static List<Object> answered(List<Payment> payments, List<Transfer> message, Transfer saved) {
+    private static List<Object> answered(List<Payment> payments, List<Transfer> message, Stored saved) {
         return IntStream.range(0, message.size())
-                .filter(i -> message.get(i).repeats(saved))
+                .filter(i -> saved.answers(message.get(i)))
                 .<Object>mapToObj(i -> payments.get(i).uetr.isEmpty() ? i : payments.get(i))
                 .distinct()
                 .toList();

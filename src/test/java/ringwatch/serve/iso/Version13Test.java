@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static ringwatch.serve.iso.Messages.document;
 import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
-import static ringwatch.serve.iso.Pacs008ReaderTest.stored;
+import static ringwatch.serve.iso.Stored.stored;
 
 import java.time.ZoneOffset;
 import java.util.Currency;
@@ -25,8 +25,8 @@ class Version13Test {
     void aPaymentHasItsOwnTimeAndIsAResendInALaterMessage() {
         var saved = stored(last("10:00:00", OTHER, payment("T1", "09:00:00")));
 
-        assertThat(Times.format(saved.timeMicros())).startsWith("2027-01-05T09:00:00");
-        assertThat(last("12:00:00", payment("T1", "09:00:00")).repeats(saved)).isTrue();
+        assertThat(Times.format(saved.transfer().timeMicros())).startsWith("2027-01-05T09:00:00");
+        assertThat(saved.answers(last("12:00:00", payment("T1", "09:00:00")))).isTrue();
     }
 
     @Test
@@ -34,8 +34,7 @@ class Version13Test {
         for (var uetr : List.of("", "U")) {
             var saved = stored(last("10:00:00", withUetr(uetr, payment("T1", "10:00:00"))));
 
-            assertThat(last("10:00:00", withUetr(uetr, payment("T1", "09:00:00")))
-                            .repeats(saved))
+            assertThat(saved.answers(last("10:00:00", withUetr(uetr, payment("T1", "09:00:00")))))
                     .isFalse();
         }
     }
@@ -47,11 +46,11 @@ class Version13Test {
                     List.of(payment("", accepted), payment("T1", accepted), withUetr("U", payment("T1", accepted)))) {
                 var again = last("10:00:00", OTHER, it);
 
-                assertThat(again.repeats(savedEarlier("10:00:00.000001", again)))
+                assertThat(savedEarlier("10:00:00.000001", again).answers(again))
                         .as(it)
                         .isTrue();
                 // Release 0.1.0 added nothing for the place.
-                assertThat(again.repeats(savedEarlier("10:00:00", again)))
+                assertThat(savedEarlier("10:00:00", again).answers(again))
                         .as(it)
                         .isTrue();
             }
@@ -63,23 +62,23 @@ class Version13Test {
         var plain = last("12:00:00", payment("T1", "09:00:00"));
         var unique = last("12:00:00", withUetr("U", payment("T1", "09:00:00")));
 
-        assertThat(plain.repeats(savedEarlier("10:00:00", plain))).isFalse();
-        assertThat(unique.repeats(savedEarlier("10:00:00", unique))).isTrue();
+        assertThat(savedEarlier("10:00:00", plain).answers(plain)).isFalse();
+        assertThat(savedEarlier("10:00:00", unique).answers(unique)).isTrue();
     }
 
     @Test
     void aPaymentThatWasAcceptedAfterTheSavedMessageWasMadeIsAnother() {
         var second = last("12:00:00", withUetr("U", payment("T1", "10:00:00.000001")));
 
-        assertThat(second.repeats(savedEarlier("10:00:00", second))).isFalse();
+        assertThat(savedEarlier("10:00:00", second).answers(second)).isFalse();
     }
 
     @Test
     void whatAnEarlierReleaseSavedIsOnlyTheFirstOfEqualPayments() {
         var both = sent("10:00:00", payment("T1", "09:00:00"), payment("T1", "09:30:00"));
 
-        assertThat(both).map(it -> it.repeats(savedEarlier("10:00:00", it))).containsExactly(true, false);
-        assertThat(both).map(it -> it.repeats(savedEarlier("09:30:00", it))).containsExactly(false, true);
+        assertThat(both).map(it -> savedEarlier("10:00:00", it).answers(it)).containsExactly(true, false);
+        assertThat(both).map(it -> savedEarlier("09:30:00", it).answers(it)).containsExactly(false, true);
     }
 
     @Test
@@ -87,19 +86,6 @@ class Version13Test {
         var it = payment("T1", "09:00:00");
 
         assertThat(stored(last("noon", it))).isEqualTo(stored(last("10:00:00", it)));
-    }
-
-    @Test
-    void keylessTimesAreTwoTimesInOrder() {
-        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
-        var early = "2027-01-05T09:00:00Z";
-        for (var text : List.of(early, "/", early + "/", "/" + early, "2027-01-05T09:00:01Z/" + early)) {
-            var row = Map.of("id", "T", "payer", "A", "payee", "B", "amount", "1", "resend_keyless_times", text);
-
-            assertThatThrownBy(() -> parser.transfer(row::get))
-                    .isInstanceOf(BadInput.class)
-                    .hasMessageStartingWith("resend_keyless_times");
-        }
     }
 
     private static String payment(String txId, String accepted) {
@@ -124,8 +110,8 @@ class Version13Test {
     }
 
     /** With no key, and at this time. */
-    private static Transfer savedEarlier(String time, Transfer it) {
+    private static Stored savedEarlier(String time, Transfer it) {
         long micros = last(time, OTHER).timeMicros();
-        return new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), micros, false, it.payeeCountry());
+        return Stored.withNoKey(new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), micros, false, it.payeeCountry()));
     }
 }

@@ -1,0 +1,56 @@
+package ringwatch.base.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What tells a payment from another with the same id, accounts, amount and time. It is worked out where the request is read,
+ * and stored with the transfer. Each digest is 0 if the payment has no such thing.
+ *
+ * @param key a digest of the sender's own reference, which no resend changes
+ * @param message a digest of the message's id, for a payment that only this tells from its like in another message
+ * @param numbering a digest of its accounts' {@link Numbering}s
+ * @param offsetMicros what its place in a message added to its time
+ */
+public record Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros) {
+    /** That of a transfer which is no more than its fields. It takes no stored byte. */
+    public static final Fingerprint NONE = new Fingerprint(Kind.OWN_ID, 0, 0, 0, 0);
+
+    static final int DIGEST_BYTES = 6;
+
+    /** The order is part of the stored format. */
+    public enum Kind {
+        /** The sender chose the id, and may have used it twice. */
+        OWN_ID,
+        /** The id is a UETR, which names one payment in the world. */
+        UETR,
+        /** Format 3 stored it, and so only its key is known. */
+        KEY_ALONE
+    }
+
+    /** It is short, as it only has to differ among one sender's payments under one id. */
+    public static long digest(String text) {
+        return text.isEmpty() ? 0 : firstOf(Digests.sha256(text.getBytes(UTF_8)));
+    }
+
+    static long firstOf(byte[] bytes) {
+        return ByteBuffer.allocate(Long.BYTES).put(Long.BYTES - DIGEST_BYTES, bytes, 0, DIGEST_BYTES).getLong();
+    }
+
+    public boolean hasKey() {
+        return key != 0;
+    }
+
+    /** For two transfers that agree in their fields. One that is sent with no key claims to be no more than those. */
+    Match match(Fingerprint first) {
+        if (!hasKey()) {
+            return Match.SAME;
+        } else if (!first.hasKey()) {
+            return kind == Kind.UETR ? Match.PRESUMED : Match.UNSURE;
+        } else if (key != first.key) {
+            return Match.OTHER;
+        }
+        return message == 0 || message == first.message ? Match.SAME : Match.UNSURE;
+    }
+}

@@ -1,0 +1,53 @@
+package ringwatch.pipeline.ingest;
+
+import java.util.function.Consumer;
+import ringwatch.base.legacy.EarlierTransfers;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Match;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.reads.Job;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.pipeline.sink.TransferLookup;
+
+/** Says what a transfer gets whose id is taken. Only a resend gets the first one's row. Owned by the front loop. */
+public final class Resends {
+    private final TransferLookup lookup;
+
+    Resends(TransferLookup lookup) {
+        this.lookup = lookup;
+    }
+
+    Match match(Transfer again, StoredTransfer first) {
+        if (!(first.payment() instanceof Event.Live(var saved))) {
+            return Match.OTHER;
+        }
+        // In format 3 only JSON had no key. That is no doubt about a key, but its time may have been read otherwise.
+        boolean isEarlier = lookup.predatesFingerprints(first) || (lookup.predates(4, first) && !again.print().hasKey());
+        return isEarlier ? EarlierTransfers.match(again, saved) : again.match(saved);
+    }
+
+    void answer(Transfer again, StoredTransfer first, Job job, Consumer<Outcome> then) {
+        var match = match(again, first);
+        if (presumesApproval(match, first)) {
+            lookup.isMule(again.payee(), job, isMule -> then.accept(outcome(isMule ? Match.UNSURE : match, first)));
+        } else {
+            then.accept(outcome(match, first));
+        }
+    }
+
+    /** Then the payee must be looked up: on a presumption, no money may go to an account that has been flagged since. */
+    public static boolean presumesApproval(Match match, StoredTransfer first) {
+        var row = first.row();
+        return match == Match.PRESUMED && row != null && row.decision() == Decision.APPROVE;
+    }
+
+    public static Outcome outcome(Match match, StoredTransfer first) {
+        var row = first.row();
+        return switch (match) {
+            case OTHER -> new Outcome.Conflict(first.payment() instanceof Event.History);
+            case UNSURE -> new Outcome.PossibleDuplicate();
+            case SAME, PRESUMED -> row == null ? new Outcome.Undecided(first.position()) : new Outcome.Decided(row);
+        };
+    }
+}

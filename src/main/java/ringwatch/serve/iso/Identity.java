@@ -1,0 +1,70 @@
+package ringwatch.serve.iso;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Reading;
+import ringwatch.base.model.Transfer;
+
+/** Works out a transaction's {@link Fingerprint} and {@link Reading}. The texts that are digested are part of the stored format. */
+final class Identity {
+    private Identity() {}
+
+    static Transfer of(Transaction transaction, Transfer parsed, EventParser parser, String idPrefix) {
+        var numberings = Stream.of(
+                        new Numbering(parsed.payer(), Party.PAYER.qualifiers(transaction.parts())),
+                        new Numbering(parsed.payee(), Party.PAYEE.qualifiers(transaction.parts())))
+                .filter(it -> !it.qualifiers().isEmpty())
+                .toList();
+        var print = new Fingerprint(
+                transaction.uetr() == null ? Fingerprint.Kind.OWN_ID : Fingerprint.Kind.UETR,
+                Fingerprint.digest(key(transaction)),
+                Fingerprint.digest(message(transaction)),
+                Fingerprint.digest(text(numberings)),
+                parsed.print().offsetMicros());
+        var misread = transaction.asMisread().filter(_ -> !transaction.place().followsIfMisread()).flatMap(it -> parser.transferWithAnyNames(it, idPrefix));
+        return parsed.with(
+                print,
+                new Reading(
+                        parsed.asRead().resendTime(),
+                        transaction.place().followsItsLike(),
+                        misread.orElse(null),
+                        otherIds(transaction).map(id -> Name.of(idPrefix + id)).toList(),
+                        numberings));
+    }
+
+    /** No resend changes the end-to-end id or drops its own time. No value begins with a space, so a marked key is no other's. */
+    static String key(Transaction transaction) {
+        var endToEnd = Objects.requireNonNullElse(transaction.parts().firstValue(Part.END_TO_END_ID), "NOTPROVIDED");
+        int twins = transaction.place().earlierTwins();
+        var mark = (twins == 0 ? "" : Integer.toString(twins)) + (transaction.ownTime() != null ? "t" : "");
+        return mark.isEmpty() ? endToEnd : " " + mark + " " + endToEnd;
+    }
+
+    /** Empty for a payment that its UETR, or the moment of its acceptance, identifies in any message. Midnight is only a date. */
+    private static String message(Transaction transaction) {
+        boolean hasMoment = transaction.ownTime() != null && !String.valueOf(transaction.get("time")).matches(".{11}00:00:00(\\.0+)?([Z+-].*)?");
+        return transaction.uetr() != null || hasMoment ? "" : "MsgId " + transaction.header().first(Part.MESSAGE_ID);
+    }
+
+    private static String text(List<Numbering> numberings) {
+        return numberings.stream()
+                .flatMap(it -> it.qualifiers().stream().map(given -> it.account() + " " + given.kind().label() + " " + given.value()))
+                .collect(Collectors.joining(" "));
+    }
+
+    /** An earlier release may have saved both spellings of a UETR, and then each keeps its own row. */
+    private static Stream<String> otherIds(Transaction transaction) {
+        var written = transaction.formerId();
+        if (transaction.uetr() == null) {
+            return Stream.of(written).filter(id -> !id.equals(transaction.id()));
+        }
+        return Stream.of(written, written.toLowerCase(Locale.ROOT), written.toUpperCase(Locale.ROOT)).distinct();
+    }
+}
