@@ -1,6 +1,5 @@
 package ringwatch.store;
 
-import ringwatch.base.model.Saved;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Saved;
 import ringwatch.base.wire.Codec;
 
 /** The facts that say which of the accounts that could have a name does have it. They stand on the account's shard, for good. */
@@ -34,7 +34,9 @@ public final class Numberings {
             if (event.verb() == Event.Numbered.Verb.REMOVE) {
                 given.qualifiers().forEach(held::remove);
             } else if (event.verb() == Event.Numbered.Verb.ADD
-                    || new Numbering(account, List.copyOf(held)).contradictionIn(given).isEmpty()) {
+                    || new Numbering(account, List.copyOf(held))
+                            .contradictionIn(given)
+                            .isEmpty()) {
                 held.addAll(given.qualifiers());
             }
         }
@@ -44,7 +46,13 @@ public final class Numberings {
     /** The oldest first, and with the claims that lost. */
     public static List<Saved> changesThrough(Keys keys, Facts facts, Name account, long position) {
         var changes = new ArrayList<Saved>();
-        facts.scanNumbers(keys.shard(account), Table.NUMBERINGS, prefix(account), 0, position, (key, value) -> changes.add(new Saved(FactKey.number(key), EVENT.decode(value))));
+        facts.scanNumbers(
+                keys.shard(account),
+                Table.NUMBERINGS,
+                prefix(account),
+                0,
+                position,
+                (key, value) -> changes.add(new Saved(FactKey.number(key), EVENT.decode(value))));
         return changes;
     }
 

@@ -1,12 +1,12 @@
 package ringwatch.store;
 
-import ringwatch.base.model.Since;
-import ringwatch.base.model.Fingerprint;
-import ringwatch.base.model.KeyInCountry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.KeyInCountry;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
 
 /**
@@ -26,7 +26,7 @@ record StoredPayment(
         byte[] payee,
         byte[] serials,
         long amountMinor,
- @Since(4) @Nullable Fingerprint fingerprint) {
+        @Since(4) @Nullable Fingerprint fingerprint) {
     private static final int TIME_LOW_BYTES = 6;
 
     static StoredPayment of(Event.Payment payment) {
@@ -60,7 +60,8 @@ record StoredPayment(
                 blanks[1],
                 blanks[2],
                 serials,
-                transfer.amountMinor(), isOld ? null : transfer.fingerprint());
+                transfer.amountMinor(),
+                isOld ? null : transfer.fingerprint());
     }
 
     Event.Payment payment() {
@@ -74,8 +75,8 @@ record StoredPayment(
         for (int i = serials.length - 1; i >= at; i--) {
             time = time << Byte.SIZE | Byte.toUnsignedInt(serials[i]);
         }
-        var transfer =
-                new Transfer(names.get(0), names.get(1), names.get(2), amountMinor, time, stamped, payeeCountry, fingerprint, null);
+        var transfer = new Transfer(
+                names.get(0), names.get(1), names.get(2), amountMinor, time, stamped, payeeCountry, fingerprint, null);
         return live ? new Event.Live(transfer) : new Event.History(transfer);
     }
 }

@@ -25,7 +25,8 @@ class AccountNamesTest {
         var cluster = SimulatedCluster.withSeed(seed);
         var races = new ArrayList<List<Transfer>>();
         for (int number = 100; number < 140; number++) {
-            var rivals = List.of(payment("N", number, "North"), payment("S", number, "South"), payment("E", number, "East"));
+            var rivals =
+                    List.of(payment("N", number, "North"), payment("S", number, "South"), payment("E", number, "East"));
             rivals.forEach(it -> cluster.clients.submit(cluster.scheduler.pick(cluster.hosts), List.of(it)));
             races.add(rivals);
             cluster.runFor(ofMillis(3));
@@ -39,16 +40,21 @@ class AccountNamesTest {
         var rows = cluster.rows().stream().map(row -> row.id()).toList();
         assertThat(races).allSatisfy(rivals -> {
             assertThat(rivals).filteredOn(it -> rows.contains(it.id())).hasSize(1);
-            assertThat(rivals).filteredOn(it -> last(cluster, it) instanceof Outcome.NameTaken).hasSize(2);
+            assertThat(rivals)
+                    .filteredOn(it -> last(cluster, it) instanceof Outcome.NameTaken)
+                    .hasSize(2);
         });
     }
 
     @Test
     void inALargeMessageTheFirstKeepsTheNameAndAllStayInOrder() {
         var cluster = SimulatedCluster.withSeed(1);
-        var message = transfers(document("M", IntStream.range(0, 600)
-                .mapToObj(i -> i % 2 == 0 ? toAccount("T" + i, "A" + i % 150, "I" + i) : transaction("T" + i, "5"))
-                .toArray(String[]::new)));
+        var message = transfers(document(
+                "M",
+                IntStream.range(0, 600)
+                        .mapToObj(i ->
+                                i % 2 == 0 ? toAccount("T" + i, "A" + i % 150, "I" + i) : transaction("T" + i, "5"))
+                        .toArray(String[]::new)));
 
         cluster.clients.submitOnce(cluster.leader(), message, _ -> {});
         cluster.runUntil("it is answered", cluster.clients::areIdle);
@@ -77,7 +83,8 @@ class AccountNamesTest {
     }
 
     private static Transfer payment(String letter, int number, String issuer) {
-        return transfers(document("M", toAccount(letter + number, "A" + number, issuer))).getFirst();
+        return transfers(document("M", toAccount(letter + number, "A" + number, issuer)))
+                .getFirst();
     }
 
     private static Outcome last(SimulatedCluster cluster, Transfer transfer) {

@@ -56,7 +56,8 @@ final class AcknowledgedIsSaved implements Checker {
                         answered);
             case Outcome.PossibleDuplicate _ ->
                 require(
-                        witness.usesSince(answered.sentNanos(), sent.id()).anyMatch(first -> sent.hasValuesOf(first.transfer())),
+                        witness.usesSince(answered.sentNanos(), sent.id())
+                                .anyMatch(first -> sent.hasValuesOf(first.transfer())),
                         "A possible duplicate looks like a transfer that was saved first",
                         answered);
             case Outcome.Refused _, Outcome.Unknown _, Outcome.NameTaken _, Outcome.BankUnknown _ -> {}

@@ -1,6 +1,5 @@
 package ringwatch.sim;
 
-import ringwatch.base.model.Numbering;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Horizon;
@@ -66,7 +66,8 @@ class BackupTest {
                 cluster.leader(),
                 null,
                 List.of(
-                        new Event.HighRisk("KP", false), new Event.Numbered(new Numbering(subject, List.of()), Event.Numbered.Verb.ADD),
+                        new Event.HighRisk("KP", false),
+                        new Event.Numbered(new Numbering(subject, List.of()), Event.Numbered.Verb.ADD),
                         new Event.Flagged(subject, Flag.MULE, false),
                         new Event.Acted(new Action(Action.Target.CASE, subject, Action.Verb.TAKE, "ada", 0, "", 0, 0)),
                         new Event.Acted(

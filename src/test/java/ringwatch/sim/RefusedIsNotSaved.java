@@ -1,7 +1,5 @@
 package ringwatch.sim;
 
-import ringwatch.base.model.Transfer;
-import ringwatch.base.model.Numbering;
 import static ringwatch.sim.Checker.require;
 
 import java.util.HashMap;
@@ -11,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
 
@@ -43,11 +43,15 @@ final class RefusedIsNotSaved implements Checker {
         var left = new HashMap<>(allowed);
         for (var saved : witness.saved) {
             if (saved.event() instanceof Event.Numbered claim && claim.verb() == Event.Numbered.Verb.CLAIM) {
-                require(numberings.contains(claim.numbering()), "A name is claimed only for an account that was sent", saved);
+                require(
+                        numberings.contains(claim.numbering()),
+                        "A name is claimed only for an account that was sent",
+                        saved);
                 continue;
             }
             require(
-                    saved.event() instanceof Event.Forgot || left.merge(withoutReading(asSent(saved.event())), -1, Integer::sum) >= 0,
+                    saved.event() instanceof Event.Forgot
+                            || left.merge(withoutReading(asSent(saved.event())), -1, Integer::sum) >= 0,
                     "Nothing is saved that was refused, or twice for one request",
                     saved);
         }
@@ -64,7 +68,16 @@ final class RefusedIsNotSaved implements Checker {
 
     private static Event withoutReading(Event event) {
         return event instanceof Event.Live(var it) && it.reading() != null
-                ? new Event.Live(new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), it.payeeCountry(), it.fingerprint(), null))
+                ? new Event.Live(new Transfer(
+                        it.id(),
+                        it.payer(),
+                        it.payee(),
+                        it.amountMinor(),
+                        it.timeMicros(),
+                        it.stamped(),
+                        it.payeeCountry(),
+                        it.fingerprint(),
+                        null))
                 : event;
     }
 

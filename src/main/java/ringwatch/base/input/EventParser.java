@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 
@@ -82,7 +82,8 @@ public final class EventParser {
                 time == null ? 0 : Math.min(qualifiers.time(row, time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
-                fingerprint(row, offsetMicros), reading(row));
+                fingerprint(row, offsetMicros),
+                reading(row));
     }
 
     private static int offsetMicros(Fields row) {

@@ -15,7 +15,8 @@ public final class NumberingParser {
     /** Like an account's id, it has no letter case and no spaces. */
     public static Numbering.Qualifier qualifier(String field, Numbering.Kind kind, String text) {
         var normal = Names.anyId(field, Names.composed(Names.upperCaseWithoutSpaces(Names.text(field, text))));
-        return new Numbering.Qualifier(kind, kind == Numbering.Kind.BANK ? bankOf(Names.anyAccount(field, normal + ":1")) : normal);
+        return new Numbering.Qualifier(
+                kind, kind == Numbering.Kind.BANK ? bankOf(Names.anyAccount(field, normal + ":1")) : normal);
     }
 
     /** Empty for an account whose name has none. */
@@ -35,10 +36,13 @@ public final class NumberingParser {
         }
         if (qualifiers.size() != 1) {
             var kinds = Arrays.stream(Numbering.Kind.values()).map(Numbering.Kind::label);
-            throw new BadInput(kinds.collect(Collectors.joining(", ")) + ": got " + qualifiers.size() + " of these, expected one");
+            throw new BadInput(
+                    kinds.collect(Collectors.joining(", ")) + ": got " + qualifiers.size() + " of these, expected one");
         }
         var remove = row.get("remove");
-        var verb = remove != null && EventParser.bool("remove", remove) ? Event.Numbered.Verb.REMOVE : Event.Numbered.Verb.ADD;
+        var verb = remove != null && EventParser.bool("remove", remove)
+                ? Event.Numbered.Verb.REMOVE
+                : Event.Numbered.Verb.ADD;
         return new Event.Numbered(new Numbering(Name.of(account), qualifiers), verb);
     }
 }

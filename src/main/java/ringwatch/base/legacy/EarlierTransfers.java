@@ -22,7 +22,10 @@ public final class EarlierTransfers {
     public static Match match(Transfer again, Transfer first) {
         var print = again.print();
         boolean isKeyed = first.print().hasKey();
-        boolean hasKey = !print.hasKey() || (isKeyed ? print.key() == first.print().key() : !again.asRead().followsItsLike());
+        boolean hasKey = !print.hasKey()
+                || (isKeyed
+                        ? print.key() == first.print().key()
+                        : !again.asRead().followsItsLike());
         if (!again.hasValuesOf(first) || !hasKey) {
             return Match.OTHER;
         }
@@ -70,7 +73,10 @@ public final class EarlierTransfers {
     /** Format 3 misread no pacs.008, and so such a reading has no key. Another message that was made before this payment was accepted held another payment. */
     private static Match byMisreadTime(Transfer again, Transfer first) {
         var misread = again.asRead().misread();
-        return misread == null || misread.stamped() || misread.print().hasKey() != first.print().hasKey() || first.timeMicros() < Math.min(again.timeMicros(), misread.givenMicros())
+        return misread == null
+                        || misread.stamped()
+                        || misread.print().hasKey() != first.print().hasKey()
+                        || first.timeMicros() < Math.min(again.timeMicros(), misread.givenMicros())
                 ? Match.OTHER
                 : byTime(misread, first);
     }

@@ -35,7 +35,9 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
     }
 
     static long firstOf(byte[] bytes) {
-        return ByteBuffer.allocate(Long.BYTES).put(Long.BYTES - DIGEST_BYTES, bytes, 0, DIGEST_BYTES).getLong();
+        return ByteBuffer.allocate(Long.BYTES)
+                .put(Long.BYTES - DIGEST_BYTES, bytes, 0, DIGEST_BYTES)
+                .getLong();
     }
 
     public boolean hasKey() {

@@ -27,8 +27,10 @@ public final class KeyInCountry {
 
     /** The text that such a transfer was read from. */
     public static String of(Transfer transfer) {
-        var key = ByteBuffer.allocate(Long.BYTES).putLong(transfer.print().key()).array();
+        var key =
+                ByteBuffer.allocate(Long.BYTES).putLong(transfer.print().key()).array();
         return Objects.requireNonNullElse(transfer.payeeCountry(), "") + " "
-                + Base64.getEncoder().encodeToString(Arrays.copyOfRange(key, Long.BYTES - Fingerprint.DIGEST_BYTES, Long.BYTES));
+                + Base64.getEncoder()
+                        .encodeToString(Arrays.copyOfRange(key, Long.BYTES - Fingerprint.DIGEST_BYTES, Long.BYTES));
     }
 }

@@ -28,7 +28,10 @@ public record Numbering(Name account, List<Qualifier> qualifiers) {
     public record Qualifier(Kind kind, String value) {}
 
     public List<String> values(Kind kind) {
-        return qualifiers.stream().filter(it -> it.kind == kind).map(Qualifier::value).toList();
+        return qualifiers.stream()
+                .filter(it -> it.kind == kind)
+                .map(Qualifier::value)
+                .toList();
     }
 
     /** One of the other's qualifiers that shows it to be another account. */

@@ -1,9 +1,5 @@
 package ringwatch.base.model;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +59,16 @@ public record Transfer(
     }
 
     public Transfer with(Fingerprint print, Reading asRead) {
-        return new Transfer(id, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, print.equals(Fingerprint.NONE) ? null : print, asRead);
+        return new Transfer(
+                id,
+                payer,
+                payee,
+                amountMinor,
+                timeMicros,
+                stamped,
+                payeeCountry,
+                print.equals(Fingerprint.NONE) ? null : print,
+                asRead);
     }
 
     public Transfer stampedAt(long micros) {
@@ -71,11 +76,13 @@ public record Transfer(
     }
 
     public Transfer between(Name otherPayer, Name otherPayee) {
-        return new Transfer(id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
+        return new Transfer(
+                id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
     }
 
     public Transfer under(Name otherId) {
-        return new Transfer(otherId, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
+        return new Transfer(
+                otherId, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
     }
 
     /** Whether this is surely the transfer {@code first} sent again. */

@@ -142,7 +142,13 @@ final class WriteSet {
                 put(thing(Kind.COUNTRY).putString(country).getAsLong(), value(remove));
             case Event.Numbered row -> {
                 for (var qualifier : row.numbering().qualifiers()) {
-                    put(rows, thing(Kind.QUALIFIER, row.numbering().account()).putInt(qualifier.kind().ordinal()).putString(qualifier.value()).getAsLong(), value(row.isRemoval()));
+                    put(
+                            rows,
+                            thing(Kind.QUALIFIER, row.numbering().account())
+                                    .putInt(qualifier.kind().ordinal())
+                                    .putString(qualifier.value())
+                                    .getAsLong(),
+                            value(row.isRemoval()));
                 }
             }
             case Event.RulesChanged(var rules, var fields) ->

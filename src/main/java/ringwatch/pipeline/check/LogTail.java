@@ -97,7 +97,8 @@ public final class LogTail {
                     Event.RetentionChanged _,
                     Event.Condition _,
                     Event.ImportBegan _,
-                    Event.ImportEnded _, Event.Numbered _,
+                    Event.ImportEnded _,
+                    Event.Numbered _,
                     Event.Traced _ -> false;
         };
     }

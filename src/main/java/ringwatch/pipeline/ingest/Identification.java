@@ -1,8 +1,5 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.model.Precondition;
-import ringwatch.cluster.ledger.Ledger;
-import ringwatch.cluster.uplink.Outbox;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +8,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.sink.TransferLookup;
 
 /**
@@ -35,9 +35,20 @@ final class Identification {
     private final BiConsumer<Ticket, Outcome> onAnswered;
     private final Map<Submission, ArrayDeque<Inquiry>> open = new LinkedHashMap<>();
 
-    Identification(Ledger ledger, Outbox outbox, TransferLookup lookup, Consumer<Ticket> onIdentified, BiConsumer<Ticket, Outcome> onAnswered) {
+    Identification(
+            Ledger ledger,
+            Outbox outbox,
+            TransferLookup lookup,
+            Consumer<Ticket> onIdentified,
+            BiConsumer<Ticket, Outcome> onAnswered) {
         this.lookup = lookup;
-        this.log = (events, then) -> outbox.send(null, events, ledger.permit(GIVE_UP_NANOS / 1000, null), Precondition.at(ledger.lastPosition()), _ -> then.run(), then);
+        this.log = (events, then) -> outbox.send(
+                null,
+                events,
+                ledger.permit(GIVE_UP_NANOS / 1000, null),
+                Precondition.at(ledger.lastPosition()),
+                _ -> then.run(),
+                then);
         this.onIdentified = onIdentified;
         this.onAnswered = onAnswered;
     }
@@ -48,7 +59,9 @@ final class Identification {
             return false;
         }
         var inquiries = open.computeIfAbsent(ticket.submission, _ -> new ArrayDeque<>());
-        if (inquiries.isEmpty() || inquiries.getLast().hasBegun() || inquiries.getLast().tickets.size() == MAX_TICKETS) {
+        if (inquiries.isEmpty()
+                || inquiries.getLast().hasBegun()
+                || inquiries.getLast().tickets.size() == MAX_TICKETS) {
             inquiries.add(new Inquiry(lookup, log, () -> advance(ticket.submission)));
         }
         inquiries.getLast().tickets.add(ticket);
@@ -76,7 +89,8 @@ final class Identification {
     void tick(long nowNanos) {
         if (!open.isEmpty()) {
             open.values().stream()
-                    .filter(inquiries -> nowNanos - inquiries.element().tickets.getFirst().arrivedNanos >= GIVE_UP_NANOS)
+                    .filter(inquiries ->
+                            nowNanos - inquiries.element().tickets.getFirst().arrivedNanos >= GIVE_UP_NANOS)
                     .toList()
                     .forEach(inquiries -> refuse(inquiries.element().tickets.getFirst().submission, UNANSWERED));
         }

@@ -55,14 +55,16 @@ final class Inquiry {
 
     static boolean isNeededBy(Transfer transfer) {
         var reading = transfer.reading();
-        return reading != null && !(reading.otherIds().isEmpty() && reading.numberings().isEmpty());
+        return reading != null
+                && !(reading.otherIds().isEmpty() && reading.numberings().isEmpty());
     }
 
     /** Whether the transfer under its own id is that which an inquiry would compare it with, and has the very same accounts. */
     static boolean wouldFind(Transfer transfer, StoredTransfer first) {
         var ids = transfer.asRead().otherIds();
         return (ids.isEmpty() || ids.getFirst().equals(transfer.id()))
-                && first.payment().transfer().print().numbering() == transfer.print().numbering();
+                && first.payment().transfer().print().numbering()
+                        == transfer.print().numbering();
     }
 
     boolean hasBegun() {
@@ -163,14 +165,16 @@ final class Inquiry {
     /** It was saved before numberings were kept, or before an admin gave the name away. */
     private boolean mayHaveHadItsAccounts(StoredTransfer first, Transfer again) {
         return lookup.predatesFingerprints(first)
-                || first.payment().transfer().print().numbering() == again.print().numbering();
+                || first.payment().transfer().print().numbering()
+                        == again.print().numbering();
     }
 
     private Transfer underStoredId(Transfer transfer) {
         for (var id : transfer.asRead().otherIds()) {
             var first = stored.get(id);
             if (first != null
-                    && (id.toString().equalsIgnoreCase(transfer.id().toString()) || isItself(transfer.under(id), first))) {
+                    && (id.toString().equalsIgnoreCase(transfer.id().toString())
+                            || isItself(transfer.under(id), first))) {
                 return transfer.under(id);
             }
         }
@@ -193,7 +197,8 @@ final class Inquiry {
             var holder = holderOf(given);
             var contradiction = holder.contradictionIn(given);
             if (contradiction.isPresent()) {
-                return Optional.of(new Outcome.NameTaken(given.account().equals(transfer.payee()), holder, contradiction.get()));
+                return Optional.of(
+                        new Outcome.NameTaken(given.account().equals(transfer.payee()), holder, contradiction.get()));
             }
         }
         return Optional.empty();

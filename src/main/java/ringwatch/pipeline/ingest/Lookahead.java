@@ -1,8 +1,7 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.model.Match;
 import java.util.function.Consumer;
-import ringwatch.base.model.Event;
+import ringwatch.base.model.Match;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.sink.StoredTransfer;
@@ -26,7 +25,7 @@ final class Lookahead {
     private Lookahead(Submission submission, TransferLookup lookup) {
         this.submission = submission;
         this.lookup = lookup;
- this.resends = new Resends(lookup);
+        this.resends = new Resends(lookup);
     }
 
     static void begin(Submission submission, TransferLookup lookup) {
@@ -64,7 +63,8 @@ final class Lookahead {
     private void ask(int line, Consumer<Boolean> then) {
         var transfer = submission.transfers.get(line);
         lookup.find(transfer.id(), Question.Lane.QUERY, job, found -> {
-            var row = found.filter(first -> Inquiry.wouldFind(transfer, first)).filter(first -> resends.match(transfer, first) == Match.SAME)
+            var row = found.filter(first -> Inquiry.wouldFind(transfer, first))
+                    .filter(first -> resends.match(transfer, first) == Match.SAME)
                     .map(StoredTransfer::row);
             row.ifPresent(decided -> submission.answerOutOfTurn(line, new Outcome.Decided(decided)));
             then.accept(row.isPresent());

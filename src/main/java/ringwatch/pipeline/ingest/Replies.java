@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Row;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Ledger;
@@ -38,7 +37,7 @@ final class Replies {
         this.loop = loop;
         this.ledger = ledger;
         this.lookup = lookup;
- this.resends = new Resends(lookup);
+        this.resends = new Resends(lookup);
         this.onAnswered = onAnswered;
     }
 
@@ -124,7 +123,9 @@ final class Replies {
                 if (outcome instanceof Outcome.Undecided(long first)) {
                     ticket.firstPosition = first;
                     // The wait grows with the ticket's age, so that an outage does not fill the network with these.
-                    loop.after(Math.max(ASK_AGAIN_NANOS, (loop.nowNanos() - ticket.arrivedNanos) / 8), () -> ask(ticket, job));
+                    loop.after(
+                            Math.max(ASK_AGAIN_NANOS, (loop.nowNanos() - ticket.arrivedNanos) / 8),
+                            () -> ask(ticket, job));
                 } else {
                     answer(ticket, outcome);
                 }

@@ -23,7 +23,8 @@ public final class Resends {
             return Match.OTHER;
         }
         // In format 3 only JSON had no key. That is no doubt about a key, but its time may have been read otherwise.
-        boolean isEarlier = lookup.predatesFingerprints(first) || (lookup.predates(4, first) && !again.print().hasKey());
+        boolean isEarlier = lookup.predatesFingerprints(first)
+                || (lookup.predates(4, first) && !again.print().hasKey());
         return isEarlier ? EarlierTransfers.match(again, saved) : again.match(saved);
     }
 

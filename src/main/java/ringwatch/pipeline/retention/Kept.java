@@ -41,7 +41,8 @@ public final class Kept implements Facts {
                     COUNTRIES,
                     CITATIONS,
                     OPENED_ALERTS,
-                    RULES, NUMBERINGS -> 0;
+                    RULES,
+                    NUMBERINGS -> 0;
         };
     }
 

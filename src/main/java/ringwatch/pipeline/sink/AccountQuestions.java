@@ -24,6 +24,10 @@ public final class AccountQuestions {
     public static void serve(Keys keys, Facts facts, Answers answers) {
         var reference = new ReferenceData(keys, facts);
         answers.serve(NumberingOf.class, Numbering.class, (_, q) -> Numberings.of(keys, facts, q.account, q.position));
-        answers.serve(IsMule.class, Boolean.class, (_, q) -> reference.account(q.account, Span.at(q.position)).mule().set());
+        answers.serve(
+                IsMule.class,
+                Boolean.class,
+                (_, q) ->
+                        reference.account(q.account, Span.at(q.position)).mule().set());
     }
 }

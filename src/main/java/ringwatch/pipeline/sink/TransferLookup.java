@@ -1,12 +1,12 @@
 package ringwatch.pipeline.sink;
 
-import ringwatch.base.model.Fingerprint;
-import ringwatch.base.model.Numbering;
 import java.util.Optional;
 import java.util.function.Consumer;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Job;
@@ -33,8 +33,7 @@ public final class TransferLookup {
 
     /** Whether it may have come with more that identifies it than an earlier release kept. */
     public boolean predatesFingerprints(StoredTransfer first) {
-        return predates(3, first)
-                || first.payment().transfer().print().kind() == Fingerprint.Kind.KEY_ALONE;
+        return predates(3, first) || first.payment().transfer().print().kind() == Fingerprint.Kind.KEY_ALONE;
     }
 
     public boolean predates(int format, StoredTransfer first) {

@@ -1,31 +1,31 @@
 package ringwatch.serve.api;
 
-import java.util.Set;
-import java.util.IdentityHashMap;
-import java.util.stream.Collectors;
 import io.vertx.core.http.HttpMethod;
-import ringwatch.pipeline.ingest.Outcome;
-import ringwatch.store.AccountView;
-import ringwatch.base.model.Numbering;
-import ringwatch.base.input.NumberingParser;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.Accounts;
+import ringwatch.base.input.NumberingParser;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
+import ringwatch.store.AccountView;
 
 /**
  * Leads to an account that is stored under its {@linkplain Accounts#formerName former name}, so that it keeps its transfers
@@ -67,31 +67,52 @@ final class FormerNames {
         if (!mayHaveAny || transfers.stream().flatMap(FormerNames::accountsOf).noneMatch(this::isDoubtful)) {
             return submit.apply(transfers);
         }
-        return resolve(call, transfers.stream().flatMap(FormerNames::accountsOf), transfers.stream(), Problem::refused, stored -> {
-            var named = transfers.stream().filter(it -> stored.refusalOf(it).isEmpty()).map(stored::of);
-            return submit.apply(named.toList()).thenApply(outcomes -> {
-                var next = outcomes.iterator();
-                return transfers.stream().map(it -> stored.refusalOf(it).orElseGet(next::next)).toList();
-            });
-        });
+        return resolve(
+                call,
+                transfers.stream().flatMap(FormerNames::accountsOf),
+                transfers.stream(),
+                Problem::refused,
+                stored -> {
+                    var named = transfers.stream()
+                            .filter(it -> stored.refusalOf(it).isEmpty())
+                            .map(stored::of);
+                    return submit.apply(named.toList()).thenApply(outcomes -> {
+                        var next = outcomes.iterator();
+                        return transfers.stream()
+                                .map(it -> stored.refusalOf(it).orElseGet(next::next))
+                                .toList();
+                    });
+                });
     }
 
     /** As {@link #ofEvents}, but a row whose account's bank is not named becomes a fault, and spoils no other. */
     <R> CompletionStage<R> ofRows(Call call, RequestRows<Event> rows, Function<List<Event>, CompletionStage<R>> next) {
-        return resolve(call, rows.values().stream().flatMap(FormerNames::accountsOf), Stream.of(), Problem::refused, stored -> {
-            var faults = new IdentityHashMap<Event, Problem>();
-            for (var row : rows.values()) {
-                stored.banklessIn(row).forEach(it -> faults.put(row, refusal(row instanceof Event.Flagged ? "subject" : "account", List.of(it))));
-            }
-            rows.refuse(faults);
-            return next.apply(rows.values().stream().map(stored::of).toList());
-        });
+        return resolve(
+                call,
+                rows.values().stream().flatMap(FormerNames::accountsOf),
+                Stream.of(),
+                Problem::refused,
+                stored -> {
+                    var faults = new IdentityHashMap<Event, Problem>();
+                    for (var row : rows.values()) {
+                        stored.banklessIn(row)
+                                .forEach(it -> faults.put(
+                                        row,
+                                        refusal(row instanceof Event.Flagged ? "subject" : "account", List.of(it))));
+                    }
+                    rows.refuse(faults);
+                    return next.apply(rows.values().stream().map(stored::of).toList());
+                });
     }
 
     static Problem refusal(String field, List<Name> accounts) {
-        var named = accounts.stream().limit(MAX_NAMED).map(it -> it + " as " + Accounts.formerName(it).orElseThrow());
-        return new Problem(400, field + ": an earlier release may have stored " + named.collect(Collectors.joining(", "))
-                + ", without its bank, or that may be another bank's account. An admin must name the bank at /v1/numberings");
+        var named = accounts.stream()
+                .limit(MAX_NAMED)
+                .map(it -> it + " as " + Accounts.formerName(it).orElseThrow());
+        return new Problem(
+                400,
+                field + ": an earlier release may have stored " + named.collect(Collectors.joining(", "))
+                        + ", without its bank, or that may be another bank's account. An admin must name the bank at /v1/numberings");
     }
 
     /** Goes on with history and reference data as they are to be saved. Fails with 400 if a bank is not named, or with 429. */
@@ -107,7 +128,10 @@ final class FormerNames {
                                 event instanceof Event.History(var transfer) ? Stream.of(transfer) : Stream.of()),
                 Problem::refused,
                 stored -> {
-                    var bankless = events.stream().flatMap(stored::banklessIn).distinct().toList();
+                    var bankless = events.stream()
+                            .flatMap(stored::banklessIn)
+                            .distinct()
+                            .toList();
                     if (!bankless.isEmpty()) {
                         throw refusal("body", bankless);
                     }

@@ -1,15 +1,7 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.model.Reading;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import ringwatch.base.model.Flag;
-import ringwatch.pipeline.ingest.Resends;
-import ringwatch.serve.query.Results;
-import ringwatch.base.model.Match;
-import ringwatch.base.legacy.EarlierTransfers;
-import ringwatch.serve.iso.Transaction;
-import ringwatch.serve.iso.Relayed;
 import static java.util.Objects.requireNonNullElseGet;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,12 +12,19 @@ import java.util.function.Function;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Match;
+import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
-import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.pipeline.ingest.Resends;
 import ringwatch.serve.Service;
+import ringwatch.serve.iso.Relayed;
+import ringwatch.serve.iso.Transaction;
 import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
 
 /**
  * Reads one request's transfers. One with a value that an earlier release took and that is now refused, such as the country
@@ -54,7 +53,8 @@ final class OldResends {
             if (faults.size() == maxLookups) {
                 throw refusal;
             }
-            var transfer = identified(row, parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal));
+            var transfer =
+                    identified(row, parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal));
             faults = faults.isEmpty() ? new IdentityHashMap<>() : faults;
             faults.put(transfer, new Problem(400, String.valueOf(refusal.getMessage())));
             return transfer;
@@ -69,7 +69,8 @@ final class OldResends {
         }
         // Earlier releases ignored the zone.
         var misread = parser.transferWithAnyNames(row, idPrefix).orElse(null);
-        return parsed.with(parsed.print(), new Reading(parsed.asRead().resendTime(), false, misread, List.of(), List.of()));
+        return parsed.with(
+                parsed.print(), new Reading(parsed.asRead().resendTime(), false, misread, List.of(), List.of()));
     }
 
     /**
@@ -88,8 +89,7 @@ final class OldResends {
                 .filter(value -> !faults.containsKey(value))
                 .toList());
         var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<Outcome>>>();
-        faults.keySet()
-                .forEach(transfer -> reads.put(transfer, asResend(service.results(), transfer)));
+        faults.keySet().forEach(transfer -> reads.put(transfer, asResend(service.results(), transfer)));
         var all = CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new));
         return submitted.thenCombineAsync(
                 all,
@@ -107,16 +107,21 @@ final class OldResends {
 
     /** An earlier release saved it under its id as that was written. It is missing unless that one may be this payment. */
     private static CompletableFuture<Read<Outcome>> asResend(Results results, Transfer transfer) {
-        var again = transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
+        var again =
+                transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
         return ifFound(results.transfer(again.id()), first -> {
-            var match = first.payment() instanceof Event.Live(var saved) ? EarlierTransfers.match(again, saved) : Match.OTHER;
+            var match = first.payment() instanceof Event.Live(var saved)
+                    ? EarlierTransfers.match(again, saved)
+                    : Match.OTHER;
             if (match == Match.OTHER) {
                 return completedFuture(new Read.Missing<>());
             } else if (!Resends.presumesApproval(match, first)) {
                 return completedFuture(new Read.Found<>(Resends.outcome(match, first)));
             }
-            return ifFound(results.account(again.payee()), payee -> completedFuture(
-                    new Read.Found<>(Resends.outcome(payee.flags().contains(Flag.MULE) ? Match.UNSURE : match, first))));
+            return ifFound(
+                    results.account(again.payee()),
+                    payee -> completedFuture(new Read.Found<>(
+                            Resends.outcome(payee.flags().contains(Flag.MULE) ? Match.UNSURE : match, first))));
         });
     }
 

@@ -12,7 +12,8 @@ import ringwatch.serve.iso.Status;
 
 /** What a sender is told of each outcome, in JSON and in a pacs.002. */
 final class OutcomeViews {
-    private static final String POSSIBLE_DUPLICATE = "id: a possible duplicate of the transfer that has it, so not saved or checked. If it is another payment, give it an id of its own";
+    private static final String POSSIBLE_DUPLICATE =
+            "id: a possible duplicate of the transfer that has it, so not saved or checked. If it is another payment, give it an id of its own";
 
     private OutcomeViews() {}
 
@@ -84,8 +85,16 @@ final class OutcomeViews {
             case CLEARING_SYSTEM -> "ClrSysId or SchmeNm";
             case BANK -> "FinInstnId";
         };
-        return new Problem(400, "%s: %s names an account whose %s (%s) is %s, and this one's is %s. Give it a number of its own. If the two are one account, an admin can say so at /v1/numberings"
-                .formatted(side(taken.isPayee()), taken.holder().account(), kind.label(), element, String.join(" or ", taken.holder().values(kind)), taken.given().value()));
+        return new Problem(
+                400,
+                "%s: %s names an account whose %s (%s) is %s, and this one's is %s. Give it a number of its own. If the two are one account, an admin can say so at /v1/numberings"
+                        .formatted(
+                                side(taken.isPayee()),
+                                taken.holder().account(),
+                                kind.label(),
+                                element,
+                                String.join(" or ", taken.holder().values(kind)),
+                                taken.given().value()));
     }
 
     private static Problem refusal(Outcome.BankUnknown unknown) {

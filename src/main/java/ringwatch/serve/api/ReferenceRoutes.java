@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.input.NumberingParser;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -8,6 +7,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
+import ringwatch.base.input.NumberingParser;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.pipeline.ingest.Receipt;
@@ -39,13 +39,11 @@ final class ReferenceRoutes {
 
     private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
-        return names.ofRows(call, batch, events -> changes.save(call, events))
-                .thenApply(fates -> {
-                    refuseWholeIfNoneIsSaved(fates);
-                    return batch.reply(fates.stream()
-                            .map(fate -> Changes.answer(call, fate))
-                            .toList());
-                });
+        return names.ofRows(call, batch, events -> changes.save(call, events)).thenApply(fates -> {
+            refuseWholeIfNoneIsSaved(fates);
+            return batch.reply(
+                    fates.stream().map(fate -> Changes.answer(call, fate)).toList());
+        });
     }
 
     private static void refuseWholeIfNoneIsSaved(List<Fate> fates) {

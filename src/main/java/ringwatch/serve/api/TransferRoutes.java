@@ -1,9 +1,5 @@
 package ringwatch.serve.api;
 
-import ringwatch.serve.query.Read;
-import ringwatch.pipeline.sink.StoredTransfer;
-import ringwatch.serve.iso.References;
-import ringwatch.base.model.Fingerprint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.vertx.core.http.HttpHeaders;
@@ -24,14 +20,18 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
 import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Pacs008Reader;
+import ringwatch.serve.iso.References;
+import ringwatch.serve.query.Read;
 
 /** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
 final class TransferRoutes {
@@ -71,7 +71,8 @@ final class TransferRoutes {
         List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
             inJson(RequestRows.read(BodyType.JSON, json, parser::transfer), outcomes, "");
-            var _ = readXml(xml, RequestRows.of(new OldResends(parser, "", false)::parse)).apply(outcomes);
+            var _ = readXml(xml, RequestRows.of(new OldResends(parser, "", false)::parse))
+                    .apply(outcomes);
         }
     }
 
@@ -87,7 +88,11 @@ final class TransferRoutes {
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(parse);
             var inXml = readXml(call.body().take(), batch);
-            return decide(call, resends, batch, wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes, call.idPrefix()));
+            return decide(
+                    call,
+                    resends,
+                    batch,
+                    wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes, call.idPrefix()));
         }
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
         return decide(call, resends, batch, outcomes -> inJson(batch, outcomes, call.idPrefix()));
@@ -150,7 +155,9 @@ final class TransferRoutes {
             if (uetr.equals(id) || !(exact instanceof Read.Missing)) {
                 return CompletableFuture.completedFuture(exact);
             }
-            return service.results().transfer(Name.of(idPrefix + uetr)).thenApply(read -> hasOwnId(read) ? exact : read);
+            return service.results()
+                    .transfer(Name.of(idPrefix + uetr))
+                    .thenApply(read -> hasOwnId(read) ? exact : read);
         });
     }
 
@@ -164,7 +171,8 @@ final class TransferRoutes {
         for (int i = 0; i < outcomes.size(); i++) {
             var answer = OutcomeViews.answer(outcomes.get(i));
             // A row never changes, so one that is stored under another spelling of the id shows that.
-            if (outcomes.get(i) instanceof Outcome.Decided(Row row) && batch.values().get(i).asRead().otherIds().contains(row.id())) {
+            if (outcomes.get(i) instanceof Outcome.Decided(Row row)
+                    && batch.values().get(i).asRead().otherIds().contains(row.id())) {
                 answer = answer.withId(row.id().toString().substring(idPrefix.length()));
             }
             answers.add(answer);

@@ -28,7 +28,10 @@ final class Identity {
                 Fingerprint.digest(message(transaction)),
                 Fingerprint.digest(text(numberings)),
                 parsed.print().offsetMicros());
-        var misread = transaction.asMisread().filter(_ -> !transaction.place().followsIfMisread()).flatMap(it -> parser.transferWithAnyNames(it, idPrefix));
+        var misread = transaction
+                .asMisread()
+                .filter(_ -> !transaction.place().followsIfMisread())
+                .flatMap(it -> parser.transferWithAnyNames(it, idPrefix));
         return parsed.with(
                 print,
                 new Reading(
@@ -49,13 +52,17 @@ final class Identity {
 
     /** Empty for a payment that its UETR, or the moment of its acceptance, identifies in any message. Midnight is only a date. */
     private static String message(Transaction transaction) {
-        boolean hasMoment = transaction.ownTime() != null && !String.valueOf(transaction.get("time")).matches(".{11}00:00:00(\\.0+)?([Z+-].*)?");
-        return transaction.uetr() != null || hasMoment ? "" : "MsgId " + transaction.header().first(Part.MESSAGE_ID);
+        boolean hasMoment = transaction.ownTime() != null
+                && !String.valueOf(transaction.get("time")).matches(".{11}00:00:00(\\.0+)?([Z+-].*)?");
+        return transaction.uetr() != null || hasMoment
+                ? ""
+                : "MsgId " + transaction.header().first(Part.MESSAGE_ID);
     }
 
     private static String text(List<Numbering> numberings) {
         return numberings.stream()
-                .flatMap(it -> it.qualifiers().stream().map(given -> it.account() + " " + given.kind().label() + " " + given.value()))
+                .flatMap(it -> it.qualifiers().stream()
+                        .map(given -> it.account() + " " + given.kind().label() + " " + given.value()))
                 .collect(Collectors.joining(" "));
     }
 
@@ -65,6 +72,7 @@ final class Identity {
         if (transaction.uetr() == null) {
             return Stream.of(written).filter(id -> !id.equals(transaction.id()));
         }
-        return Stream.of(written, written.toLowerCase(Locale.ROOT), written.toUpperCase(Locale.ROOT)).distinct();
+        return Stream.of(written, written.toLowerCase(Locale.ROOT), written.toUpperCase(Locale.ROOT))
+                .distinct();
     }
 }

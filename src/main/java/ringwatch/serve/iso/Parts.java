@@ -1,9 +1,9 @@
 package ringwatch.serve.iso;
 
-import java.util.List;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,8 @@ final class Parts {
             if (text.isBlank() || text.length() > XmlEvents.MAX_VALUE_CHARS) {
                 throw new IllegalArgumentException("No element gives such a text");
             }
-            (all.get(i).endsWith("!") ? parts.faults : parts.texts).put(Part.valueOf(all.get(i).replace("!", "")), text);
+            (all.get(i).endsWith("!") ? parts.faults : parts.texts)
+                    .put(Part.valueOf(all.get(i).replace("!", "")), text);
         }
         return parts;
     }

@@ -24,14 +24,42 @@ record Party(String field, String tag, Part iban, Id number, List<Id> agents) {
 
     private record Issuer(Kind kind, Part part) {}
 
-    static final Party PAYER = new Party("payer", "Dbtr", Part.PAYER_IBAN,
-            new Id(Part.PAYER_OTHER, new Issuer(Kind.ISSUER, Part.PAYER_ISSUER), new Issuer(Kind.SCHEME, Part.PAYER_SCHEME)),
-            List.of(new Id(Part.PAYER_BIC), new Id(Part.PAYER_MEMBER, new Issuer(Kind.CLEARING_SYSTEM, Part.PAYER_CLEARING_SYSTEM), new Issuer(Kind.CLEARING_SYSTEM, Part.PAYER_PRIVATE_SYSTEM)),
-            new Id(Part.PAYER_AGENT_OTHER, new Issuer(Kind.AGENT_ISSUER, Part.PAYER_AGENT_ISSUER), new Issuer(Kind.CLEARING_SYSTEM, Part.PAYER_AGENT_SCHEME))));
-    static final Party PAYEE = new Party("payee", "Cdtr", Part.PAYEE_IBAN,
-            new Id(Part.PAYEE_OTHER, new Issuer(Kind.ISSUER, Part.PAYEE_ISSUER), new Issuer(Kind.SCHEME, Part.PAYEE_SCHEME)),
-            List.of(new Id(Part.PAYEE_BIC), new Id(Part.PAYEE_MEMBER, new Issuer(Kind.CLEARING_SYSTEM, Part.PAYEE_CLEARING_SYSTEM), new Issuer(Kind.CLEARING_SYSTEM, Part.PAYEE_PRIVATE_SYSTEM)),
-            new Id(Part.PAYEE_AGENT_OTHER, new Issuer(Kind.AGENT_ISSUER, Part.PAYEE_AGENT_ISSUER), new Issuer(Kind.CLEARING_SYSTEM, Part.PAYEE_AGENT_SCHEME))));
+    static final Party PAYER = new Party(
+            "payer",
+            "Dbtr",
+            Part.PAYER_IBAN,
+            new Id(
+                    Part.PAYER_OTHER,
+                    new Issuer(Kind.ISSUER, Part.PAYER_ISSUER),
+                    new Issuer(Kind.SCHEME, Part.PAYER_SCHEME)),
+            List.of(
+                    new Id(Part.PAYER_BIC),
+                    new Id(
+                            Part.PAYER_MEMBER,
+                            new Issuer(Kind.CLEARING_SYSTEM, Part.PAYER_CLEARING_SYSTEM),
+                            new Issuer(Kind.CLEARING_SYSTEM, Part.PAYER_PRIVATE_SYSTEM)),
+                    new Id(
+                            Part.PAYER_AGENT_OTHER,
+                            new Issuer(Kind.AGENT_ISSUER, Part.PAYER_AGENT_ISSUER),
+                            new Issuer(Kind.CLEARING_SYSTEM, Part.PAYER_AGENT_SCHEME))));
+    static final Party PAYEE = new Party(
+            "payee",
+            "Cdtr",
+            Part.PAYEE_IBAN,
+            new Id(
+                    Part.PAYEE_OTHER,
+                    new Issuer(Kind.ISSUER, Part.PAYEE_ISSUER),
+                    new Issuer(Kind.SCHEME, Part.PAYEE_SCHEME)),
+            List.of(
+                    new Id(Part.PAYEE_BIC),
+                    new Id(
+                            Part.PAYEE_MEMBER,
+                            new Issuer(Kind.CLEARING_SYSTEM, Part.PAYEE_CLEARING_SYSTEM),
+                            new Issuer(Kind.CLEARING_SYSTEM, Part.PAYEE_PRIVATE_SYSTEM)),
+                    new Id(
+                            Part.PAYEE_AGENT_OTHER,
+                            new Issuer(Kind.AGENT_ISSUER, Part.PAYEE_AGENT_ISSUER),
+                            new Issuer(Kind.CLEARING_SYSTEM, Part.PAYEE_AGENT_SCHEME))));
 
     /** A number that is no IBAN means something only at its own bank. */
     String account(Parts parts) {
@@ -68,6 +96,7 @@ record Party(String field, String tag, Part iban, Id number, List<Id> agents) {
         return agents.stream()
                 .filter(id -> parts.get(id.value) != null)
                 .findFirst()
-                .orElseThrow(() -> BadInput.missing(field, tag + "Agt with a BIC, a member id or an Othr/Id, as the account has no IBAN"));
+                .orElseThrow(() -> BadInput.missing(
+                        field, tag + "Agt with a BIC, a member id or an Othr/Id, as the account has no IBAN"));
     }
 }

@@ -18,7 +18,10 @@ public final class References {
 
     /** A filler stands where the schema demands an id and the bank has none, so many payments have the same. */
     static @Nullable String unlessFiller(@Nullable String id) {
-        return id == null || NonValues.isNoDetail(id) || FILLER.matcher(PUNCTUATION.matcher(id).replaceAll("")).matches()
+        return id == null
+                        || NonValues.isNoDetail(id)
+                        || FILLER.matcher(PUNCTUATION.matcher(id).replaceAll(""))
+                                .matches()
                 ? null
                 : id;
     }

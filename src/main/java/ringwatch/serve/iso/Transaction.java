@@ -1,10 +1,7 @@
 package ringwatch.serve.iso;
 
-import ringwatch.base.model.Transfer;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +9,7 @@ import ringwatch.base.input.Accounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.CountryCodes;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.input.Times;
+import ringwatch.base.model.Transfer;
 
 /** One transaction of a pacs.008, under the names of a transfer's fields. Asking for one that it lacks throws {@link BadInput}. */
 public final class Transaction implements Item {
@@ -48,9 +45,7 @@ public final class Transaction implements Item {
 
     /** Empty unless it has a time of its own that the releases before format 3 did not read. */
     Optional<Transaction> asMisread() {
-        return ownTime() != null && parts.get(Part.ACCEPTED) == null
-                ? Optional.of(withoutOwnTime())
-                : Optional.empty();
+        return ownTime() != null && parts.get(Part.ACCEPTED) == null ? Optional.of(withoutOwnTime()) : Optional.empty();
     }
 
     Transaction withoutOwnTime() {

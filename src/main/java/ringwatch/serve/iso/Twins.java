@@ -1,16 +1,16 @@
 package ringwatch.serve.iso;
 
-import java.util.List;
-import java.util.stream.Stream;
-import ringwatch.base.legacy.EarlierTransfers;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
+import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 
@@ -25,7 +25,12 @@ final class Twins {
     private static final long ANY_TIME = -1;
     private static final long MESSAGES_TIME = -2;
 
-    private record Values(String id, Name payer, Name payee, long amountMinor, @Nullable String country) {
+    private record Values(
+            String id,
+            Name payer,
+            Name payee,
+            long amountMinor,
+            @Nullable String country) {
         Values(String id, Transfer it) {
             this(id, it.payer(), it.payee(), it.amountMinor(), it.payeeCountry());
         }
@@ -70,7 +75,8 @@ final class Twins {
 
     private Place placeOf(Transaction transaction, Transfer it, boolean isValid) {
         var values = new Values(transaction.id(), it);
-        // Payments with one filler have ids of their own now, but an earlier release saved one of them under the filler.
+        // Payments with one filler have ids of their own now, but an earlier release saved one of them under the
+        // filler.
         var former = transaction.uetr() == null ? new Values(transaction.formerId(), it) : values;
         boolean recurs = mayRecur.test(values.hashCode());
         boolean formerRecurs = !former.equals(values) && mayRecur.test(former.hashCode());
@@ -89,8 +95,11 @@ final class Twins {
     private Place nextPlace(Likeness likeness, Values former, Transaction transaction) {
         long byMessage = transaction.uetr() != null || transaction.get("time") == null ? ANY_TIME : MESSAGES_TIME;
         long time = transaction.ownTime() == null ? byMessage : orMessagesTime(likeness.ownMicros, transaction);
-        var earlier = Stream.of(likeness.values, former).map(it -> times.computeIfAbsent(it, _ -> new HashSet<>())).toList();
-        var place = new Place(counts.merge(likeness, 1, Integer::sum) - 1, isAmong(time, earlier), isAmong(byMessage, earlier));
+        var earlier = Stream.of(likeness.values, former)
+                .map(it -> times.computeIfAbsent(it, _ -> new HashSet<>()))
+                .toList();
+        var place = new Place(
+                counts.merge(likeness, 1, Integer::sum) - 1, isAmong(time, earlier), isAmong(byMessage, earlier));
         for (var taken : earlier) {
             taken.addAll(transaction.asMisread().isPresent() ? List.of(time, byMessage) : List.of(time));
         }
@@ -99,10 +108,15 @@ final class Twins {
 
     private long orMessagesTime(long ownMicros, Transaction transaction) {
         var plain = parser.transferWithAnyNames(transaction.withoutOwnTime(), "");
-        return plain.filter(it -> EarlierTransfers.mayBeAnOffset(ownMicros - it.givenMicros())).isPresent() ? MESSAGES_TIME : ownMicros;
+        return plain.filter(it -> EarlierTransfers.mayBeAnOffset(ownMicros - it.givenMicros()))
+                        .isPresent()
+                ? MESSAGES_TIME
+                : ownMicros;
     }
 
     private static boolean isAmong(long time, List<Set<Long>> earlier) {
-        return earlier.stream().anyMatch(taken -> time == ANY_TIME ? !taken.isEmpty() : taken.contains(time) || taken.contains(ANY_TIME));
+        return earlier.stream()
+                .anyMatch(taken ->
+                        time == ANY_TIME ? !taken.isEmpty() : taken.contains(time) || taken.contains(ANY_TIME));
     }
 }

@@ -121,7 +121,10 @@ public final class Traffic {
                     switch (outcome) {
                         case Outcome.Decided _ -> Answer.DECIDED;
                         case Outcome.Undecided _ -> Answer.UNDECIDED;
-                        case Outcome.Conflict _, Outcome.PossibleDuplicate _, Outcome.NameTaken _, Outcome.BankUnknown _ -> Answer.CONFLICT;
+                        case Outcome.Conflict _,
+                                Outcome.PossibleDuplicate _,
+                                Outcome.NameTaken _,
+                                Outcome.BankUnknown _ -> Answer.CONFLICT;
                         case Outcome.Unknown _ -> Answer.UNKNOWN;
                         case Outcome.Refused(String cause) -> {
                             refusals.labelValues(cause).inc();

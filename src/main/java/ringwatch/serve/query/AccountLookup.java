@@ -1,6 +1,5 @@
 package ringwatch.serve.query;
 
-import ringwatch.pipeline.sink.AccountQuestions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +12,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.AccountQuestions;
 import ringwatch.store.AccountView;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;

@@ -41,8 +41,7 @@ public final class ConflictQueries {
     CompletableFuture<Read<Conflicts>> find(List<Event> events, SenderView view) {
         var distinct = events.stream().distinct().toList();
         var rows = distinct.stream().filter(ConflictQueries::isOnAShard).toList();
-        var settings =
-                distinct.stream().filter(event -> !isOnAShard(event)).toList();
+        var settings = distinct.stream().filter(event -> !isOnAShard(event)).toList();
         return rows.isEmpty()
                 ? inquiries.ofLedger(ledger -> ofSettings(ledger, settings, view))
                 : inquiries.<Conflicts, Conflicts>ofShards(

@@ -1,7 +1,5 @@
 package ringwatch.serve.query;
 
-import ringwatch.pipeline.sink.AccountQuestions;
-import ringwatch.base.model.Numbering;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,11 +9,13 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.sink.AccountQuestions;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.pipeline.sink.StoredTransfer;

@@ -1,12 +1,12 @@
 package ringwatch.serve.query;
 
-import ringwatch.base.model.Numbering;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;

@@ -35,7 +35,16 @@ enum Family {
                     COUNTRIES,
                     WEAK_ALERTS,
                     TRANSFER_WEAK_ALERTS -> PACKS;
-            case CASE_ALERTS, REFERENCE, ACTIONS, WORKLISTS, SELF_PAYERS, STRAY_IDS, CITATIONS, OPENED_ALERTS, RULES, NUMBERINGS -> LOOKUPS;
+            case CASE_ALERTS,
+                    REFERENCE,
+                    ACTIONS,
+                    WORKLISTS,
+                    SELF_PAYERS,
+                    STRAY_IDS,
+                    CITATIONS,
+                    OPENED_ALERTS,
+                    RULES,
+                    NUMBERINGS -> LOOKUPS;
         };
     }
 

@@ -1,6 +1,5 @@
 package ringwatch.store.reference;
 
-import ringwatch.store.Numberings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import ringwatch.store.Countries;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Facts;
+import ringwatch.store.Numberings;
 import ringwatch.store.reference.Versions.Kind;
 import ringwatch.store.reference.Versions.Owner;
 import ringwatch.store.reference.Versions.Topic;
@@ -73,7 +73,17 @@ public final class ReferenceData {
                 }
             }
             // The writer or the ledger keeps these.
-            case Event.Payment _, Event.RulesChanged _, Event.TokenGranted _, Event.TokenRevoked _, Event.Acted _, Event.RetentionChanged _, Event.Forgot _, Event.Condition _, Event.Traced _, Event.ImportBegan _, Event.ImportEnded _ -> {}
+            case Event.Payment _,
+                    Event.RulesChanged _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.Acted _,
+                    Event.RetentionChanged _,
+                    Event.Forgot _,
+                    Event.Condition _,
+                    Event.Traced _,
+                    Event.ImportBegan _,
+                    Event.ImportEnded _ -> {}
         }
     }
 

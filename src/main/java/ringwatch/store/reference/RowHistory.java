@@ -1,6 +1,5 @@
 package ringwatch.store.reference;
 
-import ringwatch.store.Numberings;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Keys;
@@ -8,6 +7,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.SenderView;
 import ringwatch.store.Countries;
 import ringwatch.store.Facts;
+import ringwatch.store.Numberings;
 
 /**
  * Compares a row of reference data with the versions of its thing: an account's row, a customer's identifier, a flag, a

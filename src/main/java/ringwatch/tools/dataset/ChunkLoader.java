@@ -220,7 +220,8 @@ public final class ChunkLoader {
                     Event.Acted _,
                     Event.Condition _,
                     Event.ImportBegan _,
-                    Event.ImportEnded _, Event.Numbered _,
+                    Event.ImportEnded _,
+                    Event.Numbered _,
                     Event.Traced _,
                     Event.RetentionChanged _,
                     Event.Forgot _ ->

@@ -29,10 +29,7 @@ final class TransferReader {
     private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
     private static final List<String> FIELDS = Stream.concat(
                     FileKind.LIVE.columns().stream(),
-                    Stream.of(
-                            EventParser.TIME_OFFSET,
-                            EventParser.RESEND_TIME,
-                            EventParser.RESEND_KEY))
+                    Stream.of(EventParser.TIME_OFFSET, EventParser.RESEND_TIME, EventParser.RESEND_KEY))
             .toList();
     private static final String UTF8_MARK = "\357\273\277";
     private static final List<String> UTF16_MARKS = List.of("\377\376", "\376\377");
@@ -182,7 +179,8 @@ final class TransferReader {
                     in,
                     parser,
                     mayRecur,
-                    item -> each.accept(relayed(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", item)));
+                    item -> each.accept(
+                            relayed(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", item)));
         }
     }
 

@@ -67,7 +67,8 @@ public final class Oracle {
                     Event.TokenRevoked _,
                     Event.Condition _,
                     Event.ImportBegan _,
-                    Event.ImportEnded _, Event.Numbered _,
+                    Event.ImportEnded _,
+                    Event.Numbered _,
                     Event.Traced _,
                     Event.RetentionChanged _,
                     Event.Forgot _ -> {}

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.model.Numbering;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.model.Numbering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
@@ -14,10 +13,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Read;
@@ -31,7 +30,8 @@ class FormerNamesTest {
     private final Set<String> known = ConcurrentHashMap.newKeySet();
     private volatile boolean isCutOff;
     private volatile List<Flag> flags = List.of();
-    private volatile List<Numbering.Qualifier> named = List.of(new Numbering.Qualifier(Numbering.Kind.BANK, "AAAAINBB"));
+    private volatile List<Numbering.Qualifier> named =
+            List.of(new Numbering.Qualifier(Numbering.Kind.BANK, "AAAAINBB"));
     private final Map<Name, Transfer> firsts = new ConcurrentHashMap<>();
     private final FakeService node = new FakeService() {
         @Override
@@ -77,7 +77,7 @@ class FormerNamesTest {
 
     @Test
     void anyOtherKeepsItsBank() {
- named = List.of();
+        named = List.of();
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(AT_ONE_BANK);
 
         known.addAll(List.of(AT_ONE_BANK, NUMBER));
@@ -95,7 +95,7 @@ class FormerNamesTest {
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(stored);
         firsts.put(node.transfers().getLast().id(), node.transfers().getLast());
         known.remove(stored);
- named = List.of();
+        named = List.of();
 
         assertThat(payeeOfTransferTo(restored, AT_ONE_BANK)).isEqualTo(stored);
     }
@@ -124,9 +124,14 @@ class FormerNamesTest {
         named = List.of();
 
         restored.admin.submit(transfer("T", AT_ANOTHER, "B", "5")).isProblem(400, "payer: an earlier release");
-        restored.admin.post("/v1/flags", "{\"subject\":\"" + AT_ANOTHER + "\",\"flag\":\"exempt\"}").isProblem(400, "/v1/numberings");
+        restored.admin
+                .post("/v1/flags", "{\"subject\":\"" + AT_ANOTHER + "\",\"flag\":\"exempt\"}")
+                .isProblem(400, "/v1/numberings");
         assertThat(node.saved).isEmpty();
-        assertThat(restored.admin.submitLines(transfer("T", "A", AT_ONE_BANK, "5"), transfer("U")).statuses()).containsExactly(400, 200);
+        assertThat(restored.admin
+                        .submitLines(transfer("T", "A", AT_ONE_BANK, "5"), transfer("U"))
+                        .statuses())
+                .containsExactly(400, 200);
     }
 
     @Test

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
 import java.util.List;
-import ringwatch.base.model.Flag;
-import ringwatch.store.AccountView;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Read;
+import ringwatch.store.AccountView;
 
 class OldResendsTest {
     private static final String ROUNDED = "1.23457E+17";
@@ -31,14 +31,16 @@ class OldResendsTest {
 
         @Override
         public CompletableFuture<Read<AccountView>> account(Name account) {
-            return CompletableFuture.completedFuture(new Read.Found<>(new AccountView(account, null, flags, List.of())));
+            return CompletableFuture.completedFuture(
+                    new Read.Found<>(new AccountView(account, null, flags, List.of())));
         }
     });
 
     @Test
     void whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsAMule() {
         var old = new Transfer(Name.of("old"), Name.of(ROUNDED), Name.of("B"), 500, 1, true, null);
-        served.node.stored = new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
+        served.node.stored =
+                new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
         var same = transfer("old", ROUNDED, "B", "5");
         var keyed = same.replace("}", ",\"resend_key\":\"INVOICE-2\"}");
         assertThat(served.admin.submitLines(same, keyed).statuses()).containsExactly(200, 200);

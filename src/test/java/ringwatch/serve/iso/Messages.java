@@ -1,13 +1,14 @@
 package ringwatch.serve.iso;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
-import java.time.ZoneOffset;
+import java.util.List;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Transfer;
-import java.util.List;
 
 /** Builds small pacs.008 messages. */
 public final class Messages {

@@ -1,16 +1,14 @@
 package ringwatch.serve.iso;
 
-import static ringwatch.serve.iso.Stored.stored;
-import static ringwatch.serve.iso.Stored.withNoKey;
-import static ringwatch.serve.iso.Stored.asJson;
-import static ringwatch.serve.iso.Stored.inFormat3;
-import ringwatch.base.model.Match;
-import ringwatch.base.model.Numbering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static ringwatch.serve.iso.Messages.document;
 import static ringwatch.serve.iso.Messages.transaction;
+import static ringwatch.serve.iso.Stored.asJson;
+import static ringwatch.serve.iso.Stored.inFormat3;
+import static ringwatch.serve.iso.Stored.stored;
+import static ringwatch.serve.iso.Stored.withNoKey;
 
 import java.io.ByteArrayInputStream;
 import java.time.ZoneOffset;
@@ -22,15 +20,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
-import ringwatch.base.model.Event;
+import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
-import ringwatch.base.wire.Codec;
-import ringwatch.store.Transfers;
 
 class Pacs008ReaderTest {
     static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
@@ -42,7 +38,11 @@ class Pacs008ReaderTest {
 
     private static List<Transfer> readValid(String xml) {
         return transactions(xml).stream()
-                .flatMap(row -> PARSER.transferWithAnyNames(row, "").map(it -> ((Transaction) row).identify(it, PARSER, "")).stream())
+                .flatMap(row ->
+                        PARSER
+                                .transferWithAnyNames(row, "")
+                                .map(it -> ((Transaction) row).identify(it, PARSER, ""))
+                                .stream())
                 .toList();
     }
 
@@ -117,7 +117,8 @@ class Pacs008ReaderTest {
         var last = transfers.getLast();
 
         assertThat(transfers).map(Transfer::timeMicros).containsExactly(created, created + 1, created + 2);
-        assertThat(withNoKey(new Transfer(last.id(), last.payer(), last.payee(), 90_000, created, false, "FR")).answers(last))
+        assertThat(withNoKey(new Transfer(last.id(), last.payer(), last.payee(), 90_000, created, false, "FR"))
+                        .answers(last))
                 .as("as 0.1.0 stored it")
                 .isTrue();
     }
@@ -253,14 +254,17 @@ class Pacs008ReaderTest {
         var onADate = MESSAGE.replace("<DbtrAcct>", "<AccptncDtTm>2027-01-05T00:00:00+01:00</AccptncDtTm><DbtrAcct>");
 
         assertThat(List.of(MESSAGE, MESSAGE.replace("NOTPROVIDED", "INVOICE-1"), onADate))
-                .map(xml -> stored(read(xml).getFirst()).match(read(xml.replace(">M<", ">M2<")).getFirst()))
+                .map(xml -> stored(read(xml).getFirst())
+                        .match(read(xml.replace(">M<", ">M2<")).getFirst()))
                 .containsOnly(Match.UNSURE);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"09:59:59.999Z", "10:00:00.001Z"})
     void aMessageThatWasMadeAMillisecondApartHoldsAnotherPayment(String created) {
-        var all = IntStream.range(0, 1001).mapToObj(i -> transaction("T" + i, "5")).toArray(String[]::new);
+        var all = IntStream.range(0, 1001)
+                .mapToObj(i -> transaction("T" + i, "5"))
+                .toArray(String[]::new);
         var other = read(document("M", all[1000]).replace("10:00:00Z", created)).getFirst();
 
         assertThat(stored(read(document("M", all)).getLast()).match(other)).isEqualTo(Match.OTHER);
@@ -270,12 +274,27 @@ class Pacs008ReaderTest {
     void whatFormat3SavedIsInDoubtAtTheSamePlaceOfAMessageAMillisecondEarlier() {
         var saved = inFormat3(read(MESSAGE).getFirst(), "NOTPROVIDED");
 
-        assertThat(saved.match(read(MESSAGE.replace("10:00:00Z", "09:59:59.999Z")).getFirst())).isEqualTo(Match.UNSURE);
+        assertThat(saved.match(
+                        read(MESSAGE.replace("10:00:00Z", "09:59:59.999Z")).getFirst()))
+                .isEqualTo(Match.UNSURE);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NONREF", "nonref", "/NONREF/", "NO REF", "NOT PROVIDED", "***", "NA", "0000000000", "XXXX",
-            "00000000-0000-0000-0000-000000000000", "00000000-0000-4000-8000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff"})
+    @ValueSource(
+            strings = {
+                "NONREF",
+                "nonref",
+                "/NONREF/",
+                "NO REF",
+                "NOT PROVIDED",
+                "***",
+                "NA",
+                "0000000000",
+                "XXXX",
+                "00000000-0000-0000-0000-000000000000",
+                "00000000-0000-4000-8000-000000000000",
+                "ffffffff-ffff-ffff-ffff-ffffffffffff"
+            })
     void aFillerIsNoId(String filler) {
         var withUetr = transaction("T2", "2").replace("</PmtId>", "<UETR>" + filler + "</UETR></PmtId>");
 
@@ -286,26 +305,34 @@ class Pacs008ReaderTest {
 
     @Test
     void whatFormat3SavedIsInDoubtAtAnyPlaceOfAMessageThatWasMadeJustBefore() {
-        var saved = inFormat3(read(document("M", transaction("T0", "1"), transaction("T1", "5"))).getLast(), "NOTPROVIDED");
+        var saved = inFormat3(
+                read(document("M", transaction("T0", "1"), transaction("T1", "5")))
+                        .getLast(),
+                "NOTPROVIDED");
         var alone = document("M", transaction("T1", "5"));
 
         assertThat(List.of("10:00:00Z", "09:59:59.999Z", "09:59:59.9995Z", "09:59:59.995123Z"))
-                .map(created -> saved.match(read(alone.replace("10:00:00Z", created)).getFirst()))
+                .map(created ->
+                        saved.match(read(alone.replace("10:00:00Z", created)).getFirst()))
                 .containsExactly(Match.PRESUMED, Match.UNSURE, Match.UNSURE, Match.UNSURE);
     }
 
     @Test
     void aUetrWhoseFirstHasNoKeyIsOnlyPresumedToBeThatPayment() {
-        var again = read(MESSAGE.replace("</PmtId>", "<UETR>8a562c67-ca16-48ba-b074-65581be6f011</UETR></PmtId>")).getFirst();
+        var again = read(MESSAGE.replace("</PmtId>", "<UETR>8a562c67-ca16-48ba-b074-65581be6f011</UETR></PmtId>"))
+                .getFirst();
 
-        assertThat(List.of(asJson(again), withNoKey(again))).map(first -> first.match(again)).containsOnly(Match.PRESUMED);
+        assertThat(List.of(asJson(again), withNoKey(again)))
+                .map(first -> first.match(again))
+                .containsOnly(Match.PRESUMED);
     }
 
     @Test
     void aUetrHasNoLetterCase() {
         var small = MESSAGE.replace("</PmtId>", "<UETR>8a562c67-ca16-48ba-b074-65581be6f011</UETR></PmtId>");
 
-        assertThat(stored(read(small).getFirst()).match(read(small.replace("8a562c67", "8A562C67")).getFirst()))
+        assertThat(stored(read(small).getFirst())
+                        .match(read(small.replace("8a562c67", "8A562C67")).getFirst()))
                 .isEqualTo(Match.SAME);
     }
 
@@ -313,9 +340,13 @@ class Pacs008ReaderTest {
     void aTransactionThatSubmitRelaysIsReadAlike() {
         var odd = transaction("SHOP", "1").replace("4711</Id>", "4711</Id><Issr>Nörth</Issr>");
         var items = transactions(document("M", odd, odd, transaction("NONREF", "2"), odd.replace("4711", "<b/>")));
-        var relayed = items.stream().map(it -> (Item) Relayed.orItself(Relayed.fieldsOf(it)::get)).toList();
+        var relayed = items.stream()
+                .map(it -> (Item) Relayed.orItself(Relayed.fieldsOf(it)::get))
+                .toList();
 
-        assertThat(relayed.subList(0, 3)).map(Messages::transfer).isEqualTo(items.stream().limit(3).map(Messages::transfer).toList());
+        assertThat(relayed.subList(0, 3))
+                .map(Messages::transfer)
+                .isEqualTo(items.stream().limit(3).map(Messages::transfer).toList());
         assertThatThrownBy(() -> Messages.transfer(relayed.getLast())).hasMessageContaining("got an element");
         assertThatThrownBy(() -> Relayed.orItself(_ -> "AAAA")).isInstanceOf(BadInput.class);
     }
@@ -440,13 +471,17 @@ class Pacs008ReaderTest {
             })
     void accountsThatDifferOnlyInWhoNumberedThemContradictEachOther(String placeAndBoth) {
         var words = placeAndBoth.split("\\|", -1);
-        var agent = words[0].equals("<Id>7</Id>") ? "<Othr><Id>7</Id></Othr>" : "<ClrSysMmbId><MmbId>7</MmbId></ClrSysMmbId>";
+        var agent = words[0].equals("<Id>7</Id>")
+                ? "<Othr><Id>7</Id></Othr>"
+                : "<ClrSysMmbId><MmbId>7</MmbId></ClrSysMmbId>";
         var xml = MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", agent);
         var first = numbering(xml.replace(words[0], words[0] + words[1]));
 
         assertThat(first.account()).hasToString("7:4711");
-        assertThat(first.contradictionIn(numbering(xml.replace(words[0], words[0] + words[2])))).isPresent();
-        assertThat(numbering(xml.replace(words[0], words[0] + words[1].replace("North", " NORTH")))).isEqualTo(first);
+        assertThat(first.contradictionIn(numbering(xml.replace(words[0], words[0] + words[2]))))
+                .isPresent();
+        assertThat(numbering(xml.replace(words[0], words[0] + words[1].replace("North", " NORTH"))))
+                .isEqualTo(first);
     }
 
     @Test

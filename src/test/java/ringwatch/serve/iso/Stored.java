@@ -25,11 +25,13 @@ record Stored(Transfer transfer, boolean isEarlier) {
 
     /** Its fields, sent as JSON. */
     static Stored asJson(Transfer it) {
-        return stored(new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), it.payeeCountry()));
+        return stored(new Transfer(
+                it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), it.payeeCountry()));
     }
 
     static Stored inFormat3(Transfer it, String key) {
-        var text = it.payeeCountry() + " " + Base64.getEncoder().encodeToString(Arrays.copyOf(Digests.sha256(key.getBytes(UTF_8)), 6));
+        var text = it.payeeCountry() + " "
+                + Base64.getEncoder().encodeToString(Arrays.copyOf(Digests.sha256(key.getBytes(UTF_8)), 6));
         var old = new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), it.timeMicros(), it.stamped(), text);
         return new Stored(throughLogAndStore(old), true);
     }
@@ -45,6 +47,7 @@ record Stored(Transfer transfer, boolean isEarlier) {
     private static Transfer throughLogAndStore(Transfer it) {
         var codec = Codec.of(Transfer.class);
         var logged = new Event.Live(codec.decode(codec.encode(it)));
-        return Transfers.paymentIn(Transfers.factsOf(0, 1, logged).getLast().value()).transfer();
+        return Transfers.paymentIn(Transfers.factsOf(0, 1, logged).getLast().value())
+                .transfer();
     }
 }

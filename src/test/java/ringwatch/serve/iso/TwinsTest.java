@@ -77,7 +77,8 @@ class TwinsTest {
                     var alone = payments.get(i).hasId() ? alone(payments.get(i)) : it;
                     assertThat(List.of(it, alone))
                             .as(story)
-                            .allMatch(again -> stored(it).answers(again) && withNoKey(it).answers(again));
+                            .allMatch(again ->
+                                    stored(it).answers(again) && withNoKey(it).answers(again));
                 }
             }
         }

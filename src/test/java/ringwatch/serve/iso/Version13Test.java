@@ -1,19 +1,13 @@
 package ringwatch.serve.iso;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static ringwatch.serve.iso.Messages.document;
 import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
 import static ringwatch.serve.iso.Stored.stored;
 
-import java.time.ZoneOffset;
-import java.util.Currency;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import ringwatch.base.input.BadInput;
-import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Transfer;
 
@@ -112,6 +106,7 @@ class Version13Test {
     /** With no key, and at this time. */
     private static Stored savedEarlier(String time, Transfer it) {
         long micros = last(time, OTHER).timeMicros();
-        return Stored.withNoKey(new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), micros, false, it.payeeCountry()));
+        return Stored.withNoKey(
+                new Transfer(it.id(), it.payer(), it.payee(), it.amountMinor(), micros, false, it.payeeCountry()));
     }
 }

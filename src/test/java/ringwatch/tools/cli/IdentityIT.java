@@ -38,15 +38,20 @@ class IdentityIT {
     void theFirstAccountKeepsItsNameThroughARaceARestartAndARestore() throws Exception {
         var later = document("L", toAccount("L1", "SHOP", "South"), toAccount("L2", "SHOP", "north"));
         try (var cluster = LocalCluster.up(folder, 5)) {
-            var answers = bothWays(cluster, document("M", toAccount("T1", "SHOP", "North"), toAccount("T2", "SHOP", "South")));
+            var answers = bothWays(
+                    cluster, document("M", toAccount("T1", "SHOP", "North"), toAccount("T2", "SHOP", "South")));
             assertThat(answers).map(IdentityIT::status).containsExactly(200, 400);
             assertThat(answers.getLast().path("detail").asString()).contains("payee: BNPAFRPP:SHOP", "Issr", "SOUTH");
-            assertThat(statuses(cluster, document("M", toAccount("T1", "SHOP", "South")))).containsExactly(400);
+            assertThat(statuses(cluster, document("M", toAccount("T1", "SHOP", "South"))))
+                    .containsExactly(400);
 
             var rivals = IntStream.range(0, 5)
-                    .mapToObj(node -> send(cluster.clientOf(node), document("R", toAccount("R" + node, "RACE", "I" + node))))
+                    .mapToObj(node ->
+                            send(cluster.clientOf(node), document("R", toAccount("R" + node, "RACE", "I" + node))))
                     .toList();
-            assertThat(rivals).map(it -> status(it.join().getFirst())).containsExactlyInAnyOrder(200, 400, 400, 400, 400);
+            assertThat(rivals)
+                    .map(it -> status(it.join().getFirst()))
+                    .containsExactlyInAnyOrder(200, 400, 400, 400, 400);
 
             cluster.run("down").succeeded();
             cluster.restart();
@@ -68,22 +73,31 @@ class IdentityIT {
             var row = bothWays(cluster, first).getLast();
             var alone = document("M", transaction("T1", "5"));
             assertThat(bothWays(cluster, alone)).containsExactly(row);
-            assertThat(statuses(cluster, alone.replace("10:00:00Z", "09:59:59.999Z"))).containsExactly(409);
-            assertIsPossibleDuplicate(bothWays(cluster, alone.replace(">M<", ">M2<")).getFirst());
+            assertThat(statuses(cluster, alone.replace("10:00:00Z", "09:59:59.999Z")))
+                    .containsExactly(409);
+            assertIsPossibleDuplicate(
+                    bothWays(cluster, alone.replace(">M<", ">M2<")).getFirst());
 
-            var json = "{'id':'%s','payer':'DE89370400440532013000','payee':'BNPAFRPP:4711','amount':5,'payee_country':'FR','time':'2027-01-05T10:00:00Z'}";
+            var json =
+                    "{'id':'%s','payer':'DE89370400440532013000','payee':'BNPAFRPP:4711','amount':5,'payee_country':'FR','time':'2027-01-05T10:00:00Z'}";
             post(cluster, "/v1/transfers", json.formatted("J"));
-            assertIsPossibleDuplicate(bothWays(cluster, alone.replace("T1", "J")).getFirst());
+            assertIsPossibleDuplicate(
+                    bothWays(cluster, alone.replace("T1", "J")).getFirst());
 
             var withUetr = alone.replace("</PmtId>", "<UETR>%s</UETR></PmtId>");
             var capitals = UETR.toUpperCase(Locale.ROOT);
-            assertThat(bothWays(cluster, withUetr.formatted(capitals))).isEqualTo(bothWays(cluster, withUetr.formatted(UETR)));
-            assertThat(get(cluster, "/v1/transfers/" + capitals).has("decision")).isTrue();
+            assertThat(bothWays(cluster, withUetr.formatted(capitals)))
+                    .isEqualTo(bothWays(cluster, withUetr.formatted(UETR)));
+            assertThat(get(cluster, "/v1/transfers/" + capitals).has("decision"))
+                    .isTrue();
             var stored = post(cluster, "/v1/transfers", json.formatted(capitals.replace('8', '9')));
-            assertThat(bothWays(cluster, withUetr.formatted(UETR.replace('8', '9')))).map(IdentityIT::row).containsExactly(row(stored));
+            assertThat(bothWays(cluster, withUetr.formatted(UETR.replace('8', '9'))))
+                    .map(IdentityIT::row)
+                    .containsExactly(row(stored));
 
             var fillers = document("F", transaction("NONREF", "1"), transaction("NONREF", "2"));
-            assertThat(statuses(cluster, "<File><PmtRtr/>" + fillers + first + "</File>")).containsExactly(200, 200, 200, 200, 400);
+            assertThat(statuses(cluster, "<File><PmtRtr/>" + fillers + first + "</File>"))
+                    .containsExactly(200, 200, 200, 200, 400);
             assertThat(cluster.feed("decisions")).hasSize(7);
         }
     }
@@ -93,16 +107,20 @@ class IdentityIT {
     @ValueSource(strings = {"fd837d6", "842b30a7"})
     void whatAnEarlierReleaseSavedGetsItsRow(String release) throws Exception {
         var archive = Path.of("src/test/resources/stored", release + "-payments.tar.gz");
-        StoredCluster.tar(folder, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
+        StoredCluster.tar(
+                folder, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
         var message = Files.readString(folder.resolve("message.xml"));
-        var rows = Files.readAllLines(folder.resolve("answers.ndjson")).stream().map(line -> row(JsonMapper.shared().readTree(line)));
+        var rows = Files.readAllLines(folder.resolve("answers.ndjson")).stream()
+                .map(line -> row(JsonMapper.shared().readTree(line)));
         try (var cluster = restored()) {
             assertThat(bothWays(cluster, message)).map(IdentityIT::row).isEqualTo(rows.toList());
-            assertThat(statuses(cluster, message.replace(UETR.toUpperCase(Locale.ROOT), UETR))).containsOnly(200);
+            assertThat(statuses(cluster, message.replace(UETR.toUpperCase(Locale.ROOT), UETR)))
+                    .containsOnly(200);
             assertThat(cluster.feed("decisions")).hasSize(12);
 
             post(cluster, "/v1/flags", "{'subject':'BNPAFRPP:LATER','flag':'mule'}");
-            assertIsPossibleDuplicate(bothWays(cluster, message.replace(">M<", ">M2<")).getFirst());
+            assertIsPossibleDuplicate(
+                    bothWays(cluster, message.replace(">M<", ">M2<")).getFirst());
             if (release.equals("fd837d6")) {
                 assertANumberWaitsForItsBank(cluster);
             }
@@ -147,7 +165,11 @@ class IdentityIT {
     }
 
     private static JsonNode post(LocalCluster cluster, String path, String json) {
-        return cluster.client().post(path, json.replace('\'', '"')).join().orThrow().json();
+        return cluster.client()
+                .post(path, json.replace('\'', '"'))
+                .join()
+                .orThrow()
+                .json();
     }
 
     private static void assertIsPossibleDuplicate(JsonNode answer) {
@@ -160,6 +182,7 @@ class IdentityIT {
     }
 
     private static String row(JsonNode answer) {
-        return answer.path("id") + " " + answer.path("position") + " " + answer.path("decided_at") + answer.path("detail");
+        return answer.path("id") + " " + answer.path("position") + " " + answer.path("decided_at")
+                + answer.path("detail");
     }
 }

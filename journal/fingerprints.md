@@ -1,0 +1,35 @@
+# A fingerprint tells a resend
+
+**The problem.** A payment that only looked like a saved one got that one's `approve`, unsaved and unchecked. An independent tester (a model) named three ways, and showed the first and the last on real nodes:
+
+1. Its message was made under 10 ms before the first one's. The stored time was `CreDtTm` plus the place, so a resend had to match a stretch of 10,000 microseconds.
+2. It differed only in its `MsgId`, which was not stored.
+3. The first had come as JSON with no key, and so matched every key.
+
+All three had one cause: a transfer could not gain a field. Six bytes of key rode behind the payee's country, and all else was made up for by time intervals, which `Twins` worked out and two public JSON fields carried for `submit`.
+
+**The decision.** The reader computes a `Fingerprint`: digests of the key, of the `MsgId` where only that tells payments apart, and of the accounts' qualifiers, and the offset that the place added. It is stored in its own field, and its parts are compared for equality.
+A transfer from plain JSON has none, so its bytes in the log and on disk are those of the last release.
+
+We had argued that [no rule can be right](bug-names-that-cannot-be-mended.md) in the second and third case. That is so, but a third answer is safe: "possible duplicate", with 409 and `PDNG`. It neither approves a second payment nor reports a saved one as rejected.
+
+| Option | Why not |
+| --- | --- |
+| One digest of everything, in every transfer | A hash and 7 bytes, and 4 more that mark the field, for each JSON transfer. And the manual's rules are not symmetric: a resend may say `resend_time: any`, or drop its key, where the first did not |
+| One digest for key and message | It cannot tell "another payment" (`RJCT`) from "cannot tell" (`PDNG`) |
+| Demand a UETR | Version 02, which SEPA used, has none |
+| Compare the `MsgId` for every `TxId` | An instant payment is sent again in a new message with its `AccptncDtTm`, and the manual promises its row. Only midnight is not taken for a moment |
+| More public fields for `submit` | It would need eight for the qualifiers, and more for the former id, the message and the misread time. It now relays the elements in one field, and the node reads them with the code that reads a message |
+| `submit` cuts a file into small messages | Each would lose its transactions' numbers and twins, and the client retries by lines |
+
+**Old transfers.** `EarlierTransfers` is the old comparison, frozen. What was not stored cannot be compared, and there two rules pull apart: a resend must get its row, and a look-alike must not.
+"Possible duplicate" for all of them would fail every file that is submitted again after the upgrade. A look-alike needs the same id, accounts, amount and time, so its message was made with the first one's, before the upgrade.
+As a leg it would add no ring or chain that the first does not make. What can have changed is reference data. So the row stands, unless it approves a payment to an account that is now flagged as a mule.
+A payee that has only come near a mule, or whose country has been listed since, is not noticed. That remainder cannot grow, since it needs a transfer from an earlier release.
+
+**A UETR's letter case.** New ones are saved in small letters. A stored one in capitals lies on another shard, so the ruling on ids cannot see it.
+Renaming it would change a row. Looking it up only on upgraded clusters would miss those from JSON and history. So each UETR costs one question before it is saved. A stored one in mixed case is found only in that same spelling.
+
+**Fillers.** `NONREF` and the UUID of zeros are absent now, so a payment that was saved under one would have been saved again under its new id. The same look-up finds it, if its time is the very same.
+
+**Tests.** `Pacs008ReaderTest`, `TwinsTest` and `Version13Test` for the comparisons. `IdentityIT` sends each case by `submit` and by HTTP to five real nodes, and resends a message to restored backups of `fd837d6` and `842b30a7`.
