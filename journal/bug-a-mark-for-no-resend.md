@@ -25,6 +25,8 @@ The time as written now counts too. Test: `Pacs008ReaderTest.aSavedPaymentIsStil
 
 ## A first transfer with no key
 
+[Fingerprints](fingerprints.md) have since replaced this fix.
+
 **Found by** a reading of the docs, which excused it. A transfer was saved from JSON, or by an earlier release. A message with two equal payments under its `TxId` then got its row and `ACCP` for both.
 
 **Cause.** A missing key matched every key, and `never` no longer covered that.

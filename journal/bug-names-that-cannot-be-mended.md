@@ -1,5 +1,7 @@
 # Names that are wrongly one, and why they stay
 
+The conclusion of this entry was wrong. See [fingerprints](fingerprints.md) and [who has a name](who-has-a-name.md).
+
 **Found by** an independent tester (a model) of files, and in the manual. We first argued that none of the three had a cure, and built nothing. A second look mended part of two.
 For each rest there are two histories with the same bytes and different right answers, and a test that is expected to fail. [Three others](bug-unicode-forms-trunk-zeros-and-padded-customers.md) are mended.
 
