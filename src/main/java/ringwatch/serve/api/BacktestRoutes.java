@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.input.Amounts;
 import java.util.Currency;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.BadInput;
@@ -31,7 +32,7 @@ final class BacktestRoutes {
         long[] positions = positions(JsonMapper.shared().readTree(body).path("positions"));
         call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);
         return call.read(
-                service.backtests().step(positions, change),
+                service.backtests().step(positions, change, currency),
                 () -> new BadInput(
                         "positions",
                         Long.toString(positions[positions.length - 1]),
@@ -64,17 +65,20 @@ final class BacktestRoutes {
         return json -> {
             Json.object(json, "in_force", RuleRoutes.settings(result.inForce(), currency));
             Json.object(json, "tried", RuleRoutes.settings(result.tried(), currency));
-            Json.objects(json, "items", result.judged(), BacktestRoutes::view);
+            Json.objects(json, "items", result.judged(), this::view);
             json.writeArrayPropertyStart("left");
             result.left().forEach(json::writeNumber);
             json.writeEndArray();
         };
     }
 
-    private static Json.Members view(Backtests.Judged judged) {
+    private Json.Members view(Backtests.Judged judged) {
         return json -> {
-            json.writeStringProperty("id", judged.id().toString());
+            json.writeStringProperty("id", judged.transfer().id().toString());
             json.writeNumberProperty("position", judged.position());
+            json.writeStringProperty("payer", judged.transfer().payer().toString());
+            json.writeStringProperty("payee", judged.transfer().payee().toString());
+            json.writeStringProperty("amount", Amounts.format(judged.transfer().amountMinor(), currency));
             Json.object(json, "in_force", view(judged.inForce()));
             Json.object(json, "tried", view(judged.tried()));
         };
@@ -84,6 +88,8 @@ final class BacktestRoutes {
         return json -> {
             json.writeBooleanProperty("finished", outcome.finished());
             Json.objects(json, "findings", outcome.findings(), Views::evidence);
+            Json.strings(json, "busy", outcome.busy(), Object::toString);
+            Json.strings(json, "busy_at_amount", outcome.busyAtAmount(), Object::toString);
         };
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.serve.backtest;
 
+import java.util.Currency;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
@@ -39,11 +40,11 @@ public final class Backtester implements Backtests {
     }
 
     @Override
-    public CompletableFuture<Read<Result>> step(long[] positions, Event.RulesChanged change) {
+    public CompletableFuture<Read<Result>> step(long[] positions, Event.RulesChanged change, Currency currency) {
         return inquiries
                 .ofLedger(ledger -> new Present(
                         new Notice(ledger.index(), ledger.announcedThrough()),
-                        ledger.policy().rules(),
+                        ledger.policy().rules().completed(currency),
                         ledger.policy().cutoff()))
                 .thenComposeAsync(
                         read -> switch (read) {

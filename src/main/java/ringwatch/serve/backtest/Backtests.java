@@ -1,5 +1,7 @@
 package ringwatch.serve.backtest;
 
+import ringwatch.base.model.Transfer;
+import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Event;
@@ -16,10 +18,12 @@ public interface Backtests {
      * What the checks found under one set of rules.
      *
      * @param finished false if a search was given up, and then further reasons may hold
+     * @param busy those of the payer and the payee that are busy in the transfer's period, at amount zero
+     * @param busyAtAmount those that are at the transfer's amount
      */
-    record Outcome(boolean finished, List<Evidence> findings) {}
+    record Outcome(boolean finished, List<Evidence> findings, List<Name> busy, List<Name> busyAtAmount) {}
 
-    record Judged(Name id, long position, Outcome inForce, Outcome tried) {}
+    record Judged(Transfer transfer, long position, Outcome inForce, Outcome tried) {}
 
     /**
      * What came of one step.
@@ -35,5 +39,5 @@ public interface Backtests {
      *
      * @param positions rising, and from one to {@link #MAX_POSITIONS} of them
      */
-    CompletableFuture<Read<Result>> step(long[] positions, Event.RulesChanged change);
+    CompletableFuture<Read<Result>> step(long[] positions, Event.RulesChanged change, Currency currency);
 }

@@ -1,5 +1,9 @@
 package ringwatch.serve.backtest;
 
+import ringwatch.cluster.reads.Reads;
+import ringwatch.base.model.Name;
+import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,19 +23,33 @@ import ringwatch.serve.backtest.Backtests.Outcome;
 final class Retrial {
     static final long LIMIT_NANOS = Nanos.seconds(5);
 
-    private static final class Search {
+    private static final class Search<T> {
         boolean ended;
-        Optional<Evidence> found = Optional.empty();
+        Optional<T> found = Optional.empty();
+    }
+
+    /** What is asked under one set of rules. The findings are in the order of their reasons. */
+    private record Trial(List<Search<Evidence>> findings, List<Search<Name>> busy, List<Search<Name>> busyAtAmount) {
+        Trial() {
+            this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        }
+
+        Outcome outcome() {
+            boolean finished = Stream.of(findings, busy, busyAtAmount).flatMap(List::stream).allMatch(search -> search.ended);
+            return new Outcome(finished, found(findings), found(busy), found(busyAtAmount));
+        }
+
+        private static <T> List<T> found(List<Search<T>> searches) {
+            return searches.stream().flatMap(search -> search.found.stream()).toList();
+        }
     }
 
     private final Workbench bench;
     private final SavedTransfers.Entry entry;
     private final Consumer<Judged> done;
     private final Job job;
-    /** Both in the order of their reasons. */
-    private final List<Search> underInForce = new ArrayList<>();
-
-    private final List<Search> underTried = new ArrayList<>();
+    private final Trial underInForce = new Trial();
+    private final Trial underTried = new Trial();
     private int unended;
 
     Retrial(Workbench bench, SavedTransfers.Entry entry, Consumer<Judged> done) {
@@ -44,22 +62,44 @@ final class Retrial {
     /** A check whose own settings are the same in both runs only once. */
     void start(Loop loop, Rules inForce, Rules tried) {
         bench.checks.byReason().forEach((reason, check) -> {
-            var search = begin(check, inForce);
-            underInForce.add(search);
-            underTried.add(inForce.agreeOn(reason, tried) ? search : begin(check, tried));
+            var search = judge(check, inForce);
+            underInForce.findings.add(search);
+            underTried.findings.add(inForce.agreeOn(reason, tried) ? search : judge(check, tried));
         });
+        findBusy(underInForce, inForce);
+        findBusy(underTried, tried);
         loop.after(LIMIT_NANOS, this::end);
     }
 
-    private Search begin(Check check, Rules rules) {
-        var search = new Search();
-        var subject = new Subject(
+    private Search<Evidence> judge(Check check, Rules rules) {
+        return begin((reads, then) -> check.judge(subject(rules), reads, then));
+    }
+
+    private void findBusy(Trial trial, Rules rules) {
+        var transfer = entry.transfer();
+        Stream.of(transfer.payer(), transfer.payee()).distinct().forEach(account -> {
+            trial.busy.add(ifBusy(account, rules, 0));
+            trial.busyAtAmount.add(ifBusy(account, rules, transfer.amountMinor()));
+        });
+    }
+
+    private Search<Name> ifBusy(Name account, Rules rules, long amountMinor) {
+        return begin((reads, then) -> bench.askIfBusy(
+                reads, subject(rules), account, amountMinor, busy -> then.accept(busy ? Optional.of(account) : Optional.empty())));
+    }
+
+    private Subject subject(Rules rules) {
+        return new Subject(
                 entry.position(), entry.transfer(), new Policy(rules, entry.highRiskCountries(), entry.cutoff()));
+    }
+
+    private <T> Search<T> begin(BiConsumer<Reads, Consumer<Optional<T>>> work) {
+        var search = new Search<T>();
         unended++;
         bench.run(
                 job,
                 entry.position(),
-                reads -> check.judge(subject, reads, found -> {
+                reads -> work.accept(reads, found -> {
                     search.ended = true;
                     search.found = found;
                     if (--unended == 0) {
@@ -77,12 +117,6 @@ final class Retrial {
     }
 
     private void report() {
-        done.accept(new Judged(entry.transfer().id(), entry.position(), outcome(underInForce), outcome(underTried)));
-    }
-
-    private static Outcome outcome(List<Search> searches) {
-        return new Outcome(
-                searches.stream().allMatch(search -> search.ended),
-                searches.stream().flatMap(search -> search.found.stream()).toList());
+        done.accept(new Judged(entry.transfer(), entry.position(), underInForce.outcome(), underTried.outcome()));
     }
 }

@@ -1,5 +1,8 @@
 package ringwatch.serve.backtest;
 
+import ringwatch.base.model.Subject;
+import ringwatch.pipeline.check.grade.Period;
+import ringwatch.base.model.Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,7 @@ final class Workbench {
     }
 
     final Checks checks;
+    private final Keys keys;
     private final Router router;
     private final Notice notice;
     private final Job background;
@@ -45,6 +49,7 @@ final class Workbench {
     Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice) {
         var hardSearches = new HardSearches(keys, router.loop());
         this.checks = new Checks(keys, edges, facts, hardSearches, new MuleCheck(keys, edges, facts, copies::whole));
+        this.keys = keys;
         this.router = router;
         this.notice = notice;
         this.background = newJob(() -> {});
@@ -94,6 +99,15 @@ final class Workbench {
                         run(job, position, rest);
                     }
                 }));
+    }
+
+    /** Tells whether an account is busy in a transfer's period, at an amount. */
+    void askIfBusy(Reads reads, Subject subject, Name account, long amountMinor, Consumer<Boolean> then) {
+        var period = new Period(subject);
+        reads.ask(
+                keys.shard(account),
+                period.activity(keys.key(account), amountMinor),
+                found -> then.accept(period.isBusy(found.edges(), Period.NO_STEP, Period.NO_STEP)));
     }
 
     Errand.Done answer(int shard, Errand errand) {

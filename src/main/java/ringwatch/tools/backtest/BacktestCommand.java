@@ -3,6 +3,14 @@ package ringwatch.tools.backtest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.stream.LongStream;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.nio.file.Path;
+import java.io.IOException;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -57,13 +65,19 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
             description = "How many accounts and identifiers to name. Default: ${DEFAULT-VALUE}.")
     private int top = 10;
 
+    @Option(
+            names = "--fraud",
+            paramLabel = "FILE",
+            description = "A CSV file whose column id names known fraud. Tells how much of it each setting stops.")
+    private @Nullable Path fraudFile;
+
     @Option(names = "--json", description = "Print one JSON object instead of a table.")
     private boolean json;
 
     private long lastProgressNanos = System.nanoTime();
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         require(!all || sample == null, "Give --all or --sample, not both");
         require(requireNonNullElse(sample, 1L) > 0, "--sample must be 1 or more");
         require(top >= 0, "--top must be 0 or more");
@@ -71,16 +85,52 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
         require(from == null || to == null || from <= to, "--from must not lie above --to");
         try (var client = dir.connect()) {
             var selection = select(client);
-            int nodes = dir.folder().urls().size();
-            var tally = new Driver(positions -> step(client, positions), nodes, this::showProgress).run(selection);
+            var fraud = fraudFile == null ? null : judgeFraud(client, fraudFile);
+            var tally = judge(client, RuleOptions.change(spec()), selection.positions());
             if (tally.transfers() == 0) {
                 throw new Failure("Found no transfer at " + selection.size() + " positions from " + selection.from()
                         + " to " + selection.to() + ". Choose others with --from and --to, or more with --sample");
             }
-            var report = new Report(selection, tally, top);
-            (json ? List.of(report.json().toString()) : report.lines()).forEach(out()::println);
-            return 0;
+            print(new Report(selection, tally, top), fraud);
+            return fraud == null || fraud.notJudged() == 0 ? 0 : 1;
         }
+    }
+
+    private void print(Report report, @Nullable FraudReport fraud) {
+        if (json) {
+            out().println(fraud == null ? report.json() : report.json().set("fraud", fraud.json()));
+        } else {
+            report.lines().forEach(out()::println);
+            (fraud == null ? List.<String>of() : fraud.lines()).forEach(out()::println);
+        }
+    }
+
+    private Tally judge(RingwatchClient client, ObjectNode change, LongStream positions) throws InterruptedException {
+        int nodes = dir.folder().urls().size();
+        return new Driver(some -> step(client, change, some), nodes, this::showProgress).run(positions);
+    }
+
+    private FraudReport judgeFraud(RingwatchClient client, Path file) throws IOException, InterruptedException {
+        var fraud = KnownFraud.read(file, id -> positionOf(client, id));
+        fraud.problems().forEach(err()::println);
+        long[] positions = fraud.positions().stream().mapToLong(Long::longValue).toArray();
+        var change = RuleOptions.change(spec());
+        var tally = judge(client, change, LongStream.of(positions));
+        if (tally.transfers() == 0) {
+            throw new Failure(file + " names no transfer that is in the graph. Give a bank's T1 as NAME:T1");
+        }
+        var alone = new LinkedHashMap<String, Tally>();
+        for (var field : change.size() > 1 ? change.propertyNames() : List.<String>of()) {
+            alone.put(field, judge(client, change.deepCopy().retain(field), LongStream.of(positions)));
+        }
+        return new FraudReport(tally, fraud.problems().size() + positions.length - tally.transfers(), alone);
+    }
+
+    private static Optional<Long> positionOf(RingwatchClient client, String id) {
+        var reply = client.get("/v1/transfers/" + Call.encode(id)).join();
+        return reply.status() == HTTP_NOT_FOUND || reply.status() == HTTP_BAD_REQUEST
+                ? Optional.empty()
+                : Optional.of(reply.orThrow().json().required("position").asLong());
     }
 
     private void require(boolean holds, String mistake) {
@@ -104,8 +154,8 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
         return new Selection(first, last, all ? Long.MAX_VALUE : requireNonNullElse(sample, DEFAULT_SAMPLE));
     }
 
-    private CompletableFuture<JsonNode> step(RingwatchClient client, List<Long> positions) {
-        var body = RuleOptions.change(spec());
+    private static CompletableFuture<JsonNode> step(RingwatchClient client, ObjectNode change, List<Long> positions) {
+        var body = change.deepCopy();
         positions.forEach(body.putArray("positions")::add);
         return client.call(new Call(
                         HttpMethod.POST,

@@ -1,5 +1,6 @@
 package ringwatch.tools.backtest;
 
+import java.util.stream.LongStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +36,8 @@ final class Driver {
         this.onProgress = onProgress;
     }
 
-    Tally run(Selection selection) throws InterruptedException {
-        pass(selection.positions().iterator(), true);
+    Tally run(LongStream positions) throws InterruptedException {
+        pass(positions.iterator(), true);
         pass(unfinished.stream().mapToLong(Long::longValue).iterator(), false);
         return tally;
     }

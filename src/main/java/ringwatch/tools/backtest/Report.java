@@ -2,6 +2,7 @@ package ringwatch.tools.backtest;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,10 +35,15 @@ record Report(Selection selection, Tally tally, int top) {
                         .map(field -> row(field, side -> setting(side, field))));
         section(lines, "Decisions", Tally.DECISIONS.stream().map(this::rateRow));
         section(lines, "Reasons", Tally.REASONS.stream().map(this::rateRow));
-        section(lines, "Alerts by account", tally.accounts.top(top).stream().map(Report::causeRow));
+        section(lines, "Weak reasons", Tally.REASONS.stream().map(reason -> row(reason, side -> share(tally.count(side, Tally.weak(reason)), tally.transfers()))));
         section(
                 lines,
-                "Alerts by identifier",
+                format("Of %,d payers and payees", tally.busy.accounts()),
+                BusyAccounts.MEASURES.stream().map(measure -> row(measure, side -> share(tally.busy.count(side, measure), tally.busy.accounts()))));
+        section(lines, "Strong alerts by account", tally.accounts.top(top).stream().map(Report::causeRow));
+        section(
+                lines,
+                "Strong alerts by identifier",
                 tally.identifiers.top(top).stream().map(Report::causeRow));
         if (Stream.of(Side.values()).anyMatch(side -> tally.count(side, Tally.UNFINISHED) > 0)) {
             lines.add("");
@@ -52,20 +58,25 @@ record Report(Selection selection, Tally tally, int top) {
                 .put("from", selection.from())
                 .put("to", selection.to())
                 .put("positions", selection.size())
-                .put("transfers", tally.transfers());
+                .put("transfers", tally.transfers())
+.put("payers_and_payees", tally.busy.accounts());
         for (var side : Side.values()) {
             var part = json.putObject(side.field).set("rules", tally.rules(side));
-            putRates(part.putObject("decisions"), side, Tally.DECISIONS);
-            putRates(part.putObject("reasons"), side, Tally.REASONS);
+            putRates(part.putObject("decisions"), Tally.DECISIONS, label -> tally.count(side, label), tally.transfers());
+            putRates(part.putObject("reasons"), Tally.REASONS, label -> tally.count(side, label), tally.transfers());
+            putRates(part.putObject("weak_reasons"), Tally.REASONS, label -> tally.count(side, Tally.weak(label)), tally.transfers());
+            putRates(part, BusyAccounts.MEASURES, label -> tally.busy.count(side, label), tally.busy.accounts());
         }
         putCauses(json.putArray("accounts"), tally.accounts);
         putCauses(json.putArray("identifiers"), tally.identifiers);
         return json;
     }
 
-    private void putRates(ObjectNode json, Side side, List<String> labels) {
-        labels.forEach(label ->
-                json.putObject(label).put("count", tally.count(side, label)).put("rate", rate(side, label)));
+    private static void putRates(ObjectNode json, List<String> labels, ToLongFunction<String> counts, long whole) {
+        for (var label : labels) {
+            long count = counts.applyAsLong(label);
+            json.putObject(label).put("count", count).put("rate", (double) count / whole);
+        }
     }
 
     private void putCauses(ArrayNode json, Causes causes) {
@@ -85,12 +96,12 @@ record Report(Selection selection, Tally tally, int top) {
         return value.isNull() ? "none" : value.asString();
     }
 
-    private double rate(Side side, String label) {
-        return (double) tally.count(side, label) / tally.transfers();
+    static String share(long count, long whole) {
+        return format("%,d %7.2f%%", count, 100.0 * count / whole);
     }
 
     private String rateRow(String label) {
-        return row(label, side -> format("%,d %7.2f%%", tally.count(side, label), 100 * rate(side, label)));
+        return row(label, side -> share(tally.count(side, label), tally.transfers()));
     }
 
     private static String causeRow(Cause cause) {
@@ -118,7 +129,7 @@ record Report(Selection selection, Tally tally, int top) {
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
-    private static String format(String pattern, Object... values) {
+    static String format(String pattern, Object... values) {
         return String.format(Locale.ROOT, pattern, values);
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.tools.backtest;
 
+import java.math.BigDecimal;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,12 @@ final class Tally {
     /** Stands in place of a decision, since a search that was given up has cleared nobody. */
     static final String UNFINISHED = "unfinished";
 
+    /** Held, or sent to review. */
+    static final String STOPPED = "stopped";
+
+    /** Approved, with a weak alert. */
+    static final String ONLY_WEAK = "only_weak";
+
     static final List<String> DECISIONS =
             List.of(Decision.HOLD.label(), Decision.REVIEW.label(), Decision.APPROVE.label(), UNFINISHED);
     static final List<String> REASONS = Stream.of(Reason.values())
@@ -25,15 +32,24 @@ final class Tally {
 
     private static final int MAX_CAUSES = 500_000;
 
-    private record Count(Side side, String decisionOrReason) {}
+    private record Count(Side side, String label) {}
 
     final Causes accounts = new Causes(MAX_CAUSES);
     /** Shared customers too, as an alert's {@code links} name them. */
     final Causes identifiers = new Causes(MAX_CAUSES);
 
+    final BusyAccounts busy = new BusyAccounts();
+
     private final Map<Side, JsonNode> rules = new EnumMap<>(Side.class);
     private final Map<Count, Long> counts = new HashMap<>();
+    private final Map<Side, BigDecimal> amountsStopped = new EnumMap<>(Side.class);
+    private BigDecimal amount = BigDecimal.ZERO;
     private long transfers;
+
+    /** The label under which a reason's weak findings are counted. */
+    static String weak(String reason) {
+        return "weak " + reason;
+    }
 
     static boolean isFinished(JsonNode item) {
         return Stream.of(Side.values())
@@ -48,9 +64,12 @@ final class Tally {
     }
 
     void add(JsonNode item) {
+        var paid = new BigDecimal(item.required("amount").asString());
         transfers++;
+        amount = amount.add(paid);
+        busy.add(item);
         for (var side : Side.values()) {
-            add(side, item.required(side.field));
+            add(side, item.required(side.field), paid);
         }
     }
 
@@ -58,27 +77,56 @@ final class Tally {
         return transfers;
     }
 
+    BigDecimal amount() {
+        return amount;
+    }
+
+    BigDecimal amountStopped(Side side) {
+        return amountsStopped.getOrDefault(side, BigDecimal.valueOf(0, amount.scale()));
+    }
+
     JsonNode rules(Side side) {
         return rules.getOrDefault(side, MissingNode.getInstance());
     }
 
-    long count(Side side, String decisionOrReason) {
-        return counts.getOrDefault(new Count(side, decisionOrReason), 0L);
+    long count(Side side, String label) {
+        return counts.getOrDefault(new Count(side, label), 0L);
     }
 
-    private void add(Side side, JsonNode outcome) {
-        var decision = Decision.APPROVE;
-        for (var finding : outcome.required("findings")) {
-            var reason = Reason.valueOf(finding.required("kind").asString().toUpperCase(Locale.ROOT));
-            decision = reason.leadsTo().compareTo(decision) > 0 ? reason.leadsTo() : decision;
-            counts.merge(new Count(side, reason.label()), 1L, Long::sum);
-            names(finding.required("accounts")).forEach(name -> accounts.add(name, side, reason));
-            names(finding.path("links")).forEach(name -> identifiers.add(name, side, reason));
+    private void add(Side side, JsonNode outcome, BigDecimal paid) {
+        var decision = addFindings(side, outcome.required("findings"));
+        if (!outcome.required("finished").asBoolean()) {
+            countOne(side, UNFINISHED);
+            return;
         }
-        counts.merge(
-                new Count(side, outcome.required("finished").asBoolean() ? decision.label() : UNFINISHED),
-                1L,
-                Long::sum);
+        countOne(side, decision.label());
+        if (decision != Decision.APPROVE) {
+            countOne(side, STOPPED);
+            amountsStopped.merge(side, paid, BigDecimal::add);
+        } else if (!outcome.required("findings").isEmpty()) {
+            countOne(side, ONLY_WEAK);
+        }
+    }
+
+    /** Returns what they lead to. */
+    private Decision addFindings(Side side, JsonNode findings) {
+        var decision = Decision.APPROVE;
+        for (var finding : findings) {
+            var reason = Reason.valueOf(finding.required("kind").asString().toUpperCase(Locale.ROOT));
+            if (finding.required("strength").asString().equals("weak")) {
+                countOne(side, weak(reason.label()));
+            } else {
+                decision = reason.leadsTo().compareTo(decision) > 0 ? reason.leadsTo() : decision;
+                countOne(side, reason.label());
+                names(finding.required("accounts")).forEach(name -> accounts.add(name, side, reason));
+                names(finding.path("links")).forEach(name -> identifiers.add(name, side, reason));
+            }
+        }
+        return decision;
+    }
+
+    private void countOne(Side side, String label) {
+        counts.merge(new Count(side, label), 1L, Long::sum);
     }
 
     private static Stream<String> names(JsonNode list) {

@@ -3,6 +3,8 @@ package ringwatch.serve.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.tree;
 
+import java.util.Collections;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.model.Name;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
@@ -41,6 +44,7 @@ class BacktestIT {
     private static final int LIVE = 3_000;
 
     private static final Meridian MERIDIAN = new Meridian(Long.parseLong(SEED), Double.parseDouble(SCALE));
+    private static final Rules IN_FORCE = Rules.ofNewCluster(Blueprint.DEFAULT_CURRENCY);
     private static final Rules TRIED = new Rules(0, TimeUnit.DAYS.toMicros(30), TimeUnit.DAYS.toMicros(7), 3, true);
     private static final Map<String, Oracle> ORACLES = new HashMap<>();
 
@@ -73,7 +77,7 @@ class BacktestIT {
         var records = new Records(cluster.client(), Blueprint.DEFAULT_CURRENCY);
         assertThat(records.settledTotals(Duration.ofMinutes(2)).settled()).isTrue();
         saved = readBack(records);
-        ORACLES.put("in_force", oracleUnder(Rules.DEFAULT));
+        ORACLES.put("in_force", oracleUnder(IN_FORCE));
         ORACLES.put("tried", oracleUnder(TRIED));
     }
 
@@ -93,15 +97,19 @@ class BacktestIT {
             var due =
                     saved.stream().map(each -> oracle.reasons(each.position())).toList();
             for (var reason : List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW)) {
-                assertThat(report.at("/" + side + "/reasons/" + reason.label() + "/count")
-                                .asLong())
+                long strong = report.at("/" + side + "/reasons/" + reason.label() + "/count").asLong();
+                long weak = report.at("/" + side + "/weak_reasons/" + reason.label() + "/count").asLong();
+                assertThat(strong)
+                        .as("%s strong %s", side, reason)
+                        .isEqualTo(saved.stream().filter(each -> strongReasons(oracle, each).contains(reason)).count());
+                assertThat(strong + weak)
                         .as("%s %s", side, reason)
                         .isPositive()
                         .isEqualTo(
                                 due.stream().filter(all -> all.contains(reason)).count());
             }
             assertThat(report.at("/" + side + "/decisions/approve/count").asLong())
-                    .isEqualTo(due.stream().filter(List::isEmpty).count());
+                    .isEqualTo(saved.size() - stopped(oracle, saved));
         });
         assertThat(report.at("/tried/reasons")).isNotEqualTo(report.at("/in_force/reasons"));
         assertThat(state()).isEqualTo(before);
@@ -115,7 +123,7 @@ class BacktestIT {
         while (!open.isEmpty()) {
             var step = analyst.post("/v1/backtest", """
                     {'positions':%s,'ring_window':'P30D','flow_window':'P7D','flow_min_legs':3,
-                     'ring_skips_exempt':true}""".formatted(open)).ok();
+                     'ring_skips_exempt':true,'policy':'strict'}""".formatted(open)).ok();
             for (var item : step.required("items")) {
                 long position = item.required("position").asLong();
                 assertThat(open.remove(position)).isTrue();
@@ -130,6 +138,44 @@ class BacktestIT {
     }
 
     @Test
+    void theBusyAccountsAreThoseWithMoreTransfersThanTheLimit() {
+        var some = saved.subList(saved.size() - 100, saved.size());
+
+        var items = analyst.post("/v1/backtest", "{'positions':%s,'busy_limit':12,'busy_window':'P30D'}".formatted(some.stream().map(Saved::position).toList()))
+                .ok()
+                .required("items");
+
+        for (int i = 0; i < items.size(); i++) {
+            var judged = some.get(i);
+            assertThat(items.get(i).at("/tried/busy")).map(JsonNode::asString).isEqualTo(busy(judged, 0));
+            assertThat(items.get(i).at("/tried/busy_at_amount")).map(JsonNode::asString).isEqualTo(busy(judged, transfer(judged).amountMinor()));
+        }
+        assertThat(items).map(item -> item.at("/tried/busy_at_amount").size()).contains(0, 1, 2);
+    }
+
+    @Test
+    void knownFraudIsJudgedUnderEachSetting(@TempDir Path scratch) throws Exception {
+        var known = saved.subList(saved.size() - 500, saved.size());
+        var file = Files.write(
+                scratch.resolve("fraud.csv"),
+                Stream.concat(Stream.of("id", "never sent"), known.stream().map(each -> transfer(each).id().toString())).toList());
+
+        var run = cluster.run("backtest", "--sample", 10, "--busy-limit", 20, "--strong-min-amount", 100, "--fraud", file, "--json");
+
+        assertThat(run.status()).isOne();
+        assertThat(run.err()).contains("fraud.csv:2: no saved transfer has the id");
+        var fraud = run.jsonLines().getFirst().required("fraud");
+        assertThat(fraud.required("transfers").asInt()).isEqualTo(500);
+        var lenient = IN_FORCE.with(Rules.Field.BUSY_LIMIT, 20);
+        Map.of(
+                        "/in_force", IN_FORCE,
+                        "/tried", lenient.with(Rules.Field.STRONG_MIN_AMOUNT, 10_000),
+                        "/alone/busy_limit", lenient,
+                        "/alone/strong_min_amount", IN_FORCE.with(Rules.Field.STRONG_MIN_AMOUNT, 10_000))
+                .forEach((path, rules) -> assertThat(fraud.at(path + "/stopped").asLong()).as(path).isPositive().isEqualTo(stopped(oracleUnder(rules), known)));
+    }
+
+    @Test
     void aSampleIsShownAsATable() throws Exception {
         long from = saved.getFirst().position();
 
@@ -138,7 +184,7 @@ class BacktestIT {
                         .out())
                 .startsWith("Judged 100 transfers: those at a sample of 100 positions")
                 .containsPattern("ring_window +none +PT720H")
-                .contains("Alerts by account");
+                .contains("Strong alerts by account");
     }
 
     @Test
@@ -152,9 +198,37 @@ class BacktestIT {
     }
 
     private static LocalCluster.Result backtest(Object... more) throws Exception {
-        var rules = "--ring-window P30D --flow-window P7D --flow-min-legs 3 --ring-skips-exempt".split(" ");
+        var rules = "--ring-window P30D --flow-window P7D --flow-min-legs 3 --ring-skips-exempt --policy strict".split(" ");
         return cluster.run(
                 "backtest", Stream.concat(Stream.of(rules), Stream.of(more)).toArray());
+    }
+
+    private static Transfer transfer(Saved payment) {
+        return ((Event.Payment) payment.event()).transfer();
+    }
+
+    private static List<String> busy(Saved judged, long amountMinor) {
+        var own = transfer(judged);
+        var counted = saved.stream()
+                .filter(each -> each.position() < judged.position())
+                .map(BacktestIT::transfer)
+                .filter(other -> other.isLeg() && 2 * other.amountMinor() >= amountMinor)
+                .filter(other -> Math.abs(other.timeMicros() - own.timeMicros()) <= TimeUnit.DAYS.toMicros(30))
+                .flatMap(other -> Stream.of(other.payer(), other.payee()))
+                .toList();
+        return Stream.of(own.payer(), own.payee())
+                .distinct()
+                .filter(account -> Collections.frequency(counted, account) > 12)
+                .map(Name::toString)
+                .toList();
+    }
+
+    private static List<Reason> strongReasons(Oracle oracle, Saved judged) {
+        return oracle.reasons(judged.position()).stream().filter(reason -> oracle.isStrong(judged.position(), reason)).toList();
+    }
+
+    private static long stopped(Oracle oracle, List<Saved> transfers) {
+        return transfers.stream().filter(each -> !strongReasons(oracle, each).isEmpty()).count();
     }
 
     private static List<JsonNode> state() {

@@ -119,7 +119,7 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public Backtests backtests() {
-        return (_, _) -> CompletableFuture.completedFuture(new Read.Missing<>());
+        return (_, _, _) -> CompletableFuture.completedFuture(new Read.Missing<>());
     }
 
     @Override

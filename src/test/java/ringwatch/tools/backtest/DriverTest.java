@@ -3,6 +3,8 @@ package ringwatch.tools.backtest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.LongStream;
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,8 +21,8 @@ class DriverTest {
     private static final String CLEAN = "{'finished':true,'findings':[]}";
     private static final String GIVEN_UP = "{'finished':false,'findings':[]}";
     private static final String RING_AND_NEAR_MULE = """
-            {'finished':true,'findings':[{'kind':'ring','accounts':['HUB','A','B']},
-              {'kind':'near_mule','accounts':['HUB','M'],'links':['phone:1']}]}""";
+            {'finished':true,'findings':[{'kind':'ring','strength':'strong','accounts':['HUB','A','B']},
+              {'kind':'near_mule','strength':'strong','accounts':['HUB','M'],'links':['phone:1']}]}""";
 
     private final List<Long> judged = new ArrayList<>();
 
@@ -53,11 +55,36 @@ class DriverTest {
     }
 
     @Test
+    void aWeakFindingIsCountedApartAndStopsNothing() throws Exception {
+        var weak = RING_AND_NEAR_MULE.replace("strong", "weak");
+        var tally = run(10, position -> position <= 3 ? RING_AND_NEAR_MULE : position <= 5 ? weak : CLEAN);
+
+        var report = new Report(new Selection(1, 10, 10), tally, 1).json();
+        assertThat(report.at("/tried/decisions/approve/count").asInt()).isEqualTo(7);
+        assertThat(report.at("/tried/weak_reasons/ring/count").asInt()).isEqualTo(2);
+        assertThat(report.at("/accounts/0/tried/ring").asInt()).isEqualTo(3);
+        var fraud = new FraudReport(tally, 0, new LinkedHashMap<>()).json();
+        assertThat(fraud.at("/amount").asString()).isEqualTo("25.00");
+        assertThat(fraud.at("/in_force/amount_stopped").asString()).isEqualTo("0.00");
+        assertThat(fraud.at("/tried"))
+                .hasToString(tree("{'stopped':3,'only_weak':2,'unfinished':0,'amount_stopped':'7.50'}").toString());
+    }
+
+    @Test
+    void aBusyAccountCountsOnceHoweverOftenItIsPaid() throws Exception {
+        var tally = run(9, _ -> "{'finished':true,'findings':[],'busy':['HUB'],'busy_at_amount':[]}");
+
+        var report = new Report(new Selection(1, 9, 9), tally, 1).json();
+        assertThat(report.at("/tried/busy")).hasToString("{\"count\":1,\"rate\":0.1}");
+        assertThat(report.at("/tried/busy_at_amount/count").asInt()).isZero();
+    }
+
+    @Test
     void aChangeToTheRulesInForceEndsTheRun() {
         var driver = driver(positions ->
                 tree("{'in_force':{'flow_min_legs':%d},'tried':{},'items':[],'left':[]}".formatted(positions.size())));
 
-        assertThatThrownBy(() -> driver.run(new Selection(1, 201, 201))).hasMessageContaining("changed during");
+        assertThatThrownBy(() -> driver.run(LongStream.rangeClosed(1, 201))).hasMessageContaining("changed during");
     }
 
     @Test
@@ -92,13 +119,13 @@ class DriverTest {
                     int count = Math.min(7, positions.size());
                     judged.addAll(positions.subList(0, count));
                     var items = positions.subList(0, count).stream()
-                            .map(position -> "{'position':%d,'in_force':%s,'tried':%s}"
+                            .map(position -> "{'position':%d,'payer':'P%<d','payee':'HUB','amount':'2.50','in_force':%s,'tried':%s}"
                                     .formatted(position, CLEAN, tried.apply(position)))
                             .toList();
                     return tree("{'in_force':{},'tried':{},'items':%s,'left':%s}"
                             .formatted(items, positions.subList(count, positions.size())));
                 })
-                .run(new Selection(1, transfers, transfers));
+                .run(LongStream.rangeClosed(1, transfers));
     }
 
     private static Driver driver(Function<List<Long>, JsonNode> node) {
