@@ -107,11 +107,11 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
         <!-- Each order starts the long classes early, so that no fork is left working alone at the end. -->
-        <configuration><argLine>${jvm.flags} -Dfork=${surefire.forkNumber}</argLine><forkCount>${tests.at.once}</forkCount><runOrder>reversealphabetical</runOrder></configuration>
+        <configuration><argLine>${jvm.flags} -Xmx6g -Dfork=${surefire.forkNumber}</argLine><forkCount>${tests.at.once}</forkCount><runOrder>reversealphabetical</runOrder></configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId><version>3.6.1</version>
-        <configuration><argLine>${jvm.flags} -Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS</argLine><forkCount>${clusters.at.once}</forkCount><runOrder>reversealphabetical</runOrder>
+        <configuration><argLine>${jvm.flags} -Xmx6g -Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS</argLine><forkCount>${clusters.at.once}</forkCount><runOrder>reversealphabetical</runOrder>
           <!-- Several runs share one build. -->
           <tempDir>failsafe-${part}</tempDir><summaryFile>${project.build.directory}/failsafe-reports/summary-${part}.xml</summaryFile>
         </configuration>

@@ -4,8 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Currency;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -137,7 +137,8 @@ class BacktestTest {
         assertThat(through).isBetween(1L, (long) Backtests.MAX_POSITIONS);
         var answers = new ArrayList<Read<Result>>();
         host.call(
-                node -> node.backtests().step(LongStream.rangeClosed(1, through).toArray(), change, Currency.getInstance("EUR")),
+                node -> node.backtests()
+                        .step(LongStream.rangeClosed(1, through).toArray(), change, Currency.getInstance("EUR")),
                 answer -> answers.add(answer.orElseThrow()));
         cluster.runUntil("the step ends", () -> !answers.isEmpty());
         return answers.getFirst();

@@ -1,8 +1,8 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.input.Amounts;
 import java.util.Currency;
 import java.util.concurrent.CompletionStage;
+import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.serve.Service;
 import ringwatch.serve.backtest.Backtests;

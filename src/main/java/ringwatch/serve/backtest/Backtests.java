@@ -1,6 +1,5 @@
 package ringwatch.serve.backtest;
 
-import ringwatch.base.model.Transfer;
 import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Rules;
+import ringwatch.base.model.Transfer;
 import ringwatch.serve.query.Read;
 
 /** A node's part in a backtest: one bounded step at a time, of which it remembers nothing. Any thread may call. */

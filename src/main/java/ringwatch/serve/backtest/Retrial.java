@@ -1,20 +1,20 @@
 package ringwatch.serve.backtest;
 
-import ringwatch.cluster.reads.Reads;
-import ringwatch.base.model.Name;
-import java.util.stream.Stream;
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Job;
+import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.serve.backtest.Backtests.Judged;
 import ringwatch.serve.backtest.Backtests.Outcome;
@@ -35,7 +35,9 @@ final class Retrial {
         }
 
         Outcome outcome() {
-            boolean finished = Stream.of(findings, busy, busyAtAmount).flatMap(List::stream).allMatch(search -> search.ended);
+            boolean finished = Stream.of(findings, busy, busyAtAmount)
+                    .flatMap(List::stream)
+                    .allMatch(search -> search.ended);
             return new Outcome(finished, found(findings), found(busy), found(busyAtAmount));
         }
 
@@ -85,7 +87,11 @@ final class Retrial {
 
     private Search<Name> ifBusy(Name account, Rules rules, long amountMinor) {
         return begin((reads, then) -> bench.askIfBusy(
-                reads, subject(rules), account, amountMinor, busy -> then.accept(busy ? Optional.of(account) : Optional.empty())));
+                reads,
+                subject(rules),
+                account,
+                amountMinor,
+                busy -> then.accept(busy ? Optional.of(account) : Optional.empty())));
     }
 
     private Subject subject(Rules rules) {

@@ -1,8 +1,5 @@
 package ringwatch.serve.backtest;
 
-import ringwatch.base.model.Subject;
-import ringwatch.pipeline.check.grade.Period;
-import ringwatch.base.model.Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +7,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Subject;
 import ringwatch.base.wire.Codec;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.reads.Answers;
@@ -19,6 +18,7 @@ import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.cluster.reads.Router;
+import ringwatch.pipeline.check.grade.Period;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.HardSearches;

@@ -1,20 +1,19 @@
 package ringwatch.tools.backtest;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
-import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.stream.LongStream;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.nio.file.Path;
-import java.io.IOException;
 import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +25,7 @@ import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code ringwatch backtest}. */
 @Command(

@@ -1,6 +1,5 @@
 package ringwatch.tools.backtest;
 
-import java.util.stream.LongStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import ringwatch.tools.command.Failure;
 import tools.jackson.databind.JsonNode;
 

@@ -57,7 +57,8 @@ record FraudReport(Tally tally, long notJudged, SequencedMap<String, Tally> alon
     }
 
     private static void put(ObjectNode json, Tally tally, Side side) {
-        List.of(Tally.STOPPED, Tally.ONLY_WEAK, Tally.UNFINISHED).forEach(label -> json.put(label, tally.count(side, label)));
+        List.of(Tally.STOPPED, Tally.ONLY_WEAK, Tally.UNFINISHED)
+                .forEach(label -> json.put(label, tally.count(side, label)));
         json.put("amount_stopped", tally.amountStopped(side).toPlainString());
     }
 }

@@ -34,7 +34,8 @@ record KnownFraud(SortedSet<Long> positions, List<String> problems) {
                         LOOKUPS_AT_ONCE,
                         row -> Map.entry(row, row.id.isEmpty() ? Optional.<Long>empty() : positionOf.apply(row.id))))
                 .forEach(found -> found.getValue()
-                        .ifPresentOrElse(fraud.positions::add, () -> fraud.problems.add(problem(file, found.getKey()))));
+                        .ifPresentOrElse(
+                                fraud.positions::add, () -> fraud.problems.add(problem(file, found.getKey()))));
         return fraud;
     }
 
@@ -56,10 +57,12 @@ record KnownFraud(SortedSet<Long> positions, List<String> problems) {
         if (records.size() > MAX_ROWS + 1) {
             throw new BadInput(file + " has over " + MAX_ROWS + " rows. Split it");
         }
-        int column = idColumn(file, records.isEmpty() ? List.of() : records.getFirst().getFields());
+        int column = idColumn(
+                file, records.isEmpty() ? List.of() : records.getFirst().getFields());
         return records.stream()
                 .skip(1)
-                .map(cells -> new Row(cells.getStartingLineNumber(), cells.getField(column).strip()))
+                .map(cells -> new Row(
+                        cells.getStartingLineNumber(), cells.getField(column).strip()))
                 .toList();
     }
 

@@ -2,12 +2,12 @@ package ringwatch.tools.backtest;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import ringwatch.base.model.Reason;
 import ringwatch.tools.backtest.Causes.Cause;
@@ -35,12 +35,22 @@ record Report(Selection selection, Tally tally, int top) {
                         .map(field -> row(field, side -> setting(side, field))));
         section(lines, "Decisions", Tally.DECISIONS.stream().map(this::rateRow));
         section(lines, "Reasons", Tally.REASONS.stream().map(this::rateRow));
-        section(lines, "Weak reasons", Tally.REASONS.stream().map(reason -> row(reason, side -> share(tally.count(side, Tally.weak(reason)), tally.transfers()))));
+        section(
+                lines,
+                "Weak reasons",
+                Tally.REASONS.stream()
+                        .map(reason ->
+                                row(reason, side -> share(tally.count(side, Tally.weak(reason)), tally.transfers()))));
         section(
                 lines,
                 format("Of %,d payers and payees", tally.busy.accounts()),
-                BusyAccounts.MEASURES.stream().map(measure -> row(measure, side -> share(tally.busy.count(side, measure), tally.busy.accounts()))));
-        section(lines, "Strong alerts by account", tally.accounts.top(top).stream().map(Report::causeRow));
+                BusyAccounts.MEASURES.stream()
+                        .map(measure ->
+                                row(measure, side -> share(tally.busy.count(side, measure), tally.busy.accounts()))));
+        section(
+                lines,
+                "Strong alerts by account",
+                tally.accounts.top(top).stream().map(Report::causeRow));
         section(
                 lines,
                 "Strong alerts by identifier",
@@ -59,12 +69,17 @@ record Report(Selection selection, Tally tally, int top) {
                 .put("to", selection.to())
                 .put("positions", selection.size())
                 .put("transfers", tally.transfers())
-.put("payers_and_payees", tally.busy.accounts());
+                .put("payers_and_payees", tally.busy.accounts());
         for (var side : Side.values()) {
             var part = json.putObject(side.field).set("rules", tally.rules(side));
-            putRates(part.putObject("decisions"), Tally.DECISIONS, label -> tally.count(side, label), tally.transfers());
+            putRates(
+                    part.putObject("decisions"), Tally.DECISIONS, label -> tally.count(side, label), tally.transfers());
             putRates(part.putObject("reasons"), Tally.REASONS, label -> tally.count(side, label), tally.transfers());
-            putRates(part.putObject("weak_reasons"), Tally.REASONS, label -> tally.count(side, Tally.weak(label)), tally.transfers());
+            putRates(
+                    part.putObject("weak_reasons"),
+                    Tally.REASONS,
+                    label -> tally.count(side, Tally.weak(label)),
+                    tally.transfers());
             putRates(part, BusyAccounts.MEASURES, label -> tally.busy.count(side, label), tally.busy.accounts());
         }
         putCauses(json.putArray("accounts"), tally.accounts);

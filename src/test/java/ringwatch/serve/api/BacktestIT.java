@@ -3,11 +3,11 @@ package ringwatch.serve.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.tree;
 
-import java.util.Collections;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +20,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.base.model.Name;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
@@ -97,11 +97,15 @@ class BacktestIT {
             var due =
                     saved.stream().map(each -> oracle.reasons(each.position())).toList();
             for (var reason : List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW)) {
-                long strong = report.at("/" + side + "/reasons/" + reason.label() + "/count").asLong();
-                long weak = report.at("/" + side + "/weak_reasons/" + reason.label() + "/count").asLong();
+                long strong = report.at("/" + side + "/reasons/" + reason.label() + "/count")
+                        .asLong();
+                long weak = report.at("/" + side + "/weak_reasons/" + reason.label() + "/count")
+                        .asLong();
                 assertThat(strong)
                         .as("%s strong %s", side, reason)
-                        .isEqualTo(saved.stream().filter(each -> strongReasons(oracle, each).contains(reason)).count());
+                        .isEqualTo(saved.stream()
+                                .filter(each -> strongReasons(oracle, each).contains(reason))
+                                .count());
                 assertThat(strong + weak)
                         .as("%s %s", side, reason)
                         .isPositive()
@@ -141,14 +145,19 @@ class BacktestIT {
     void theBusyAccountsAreThoseWithMoreTransfersThanTheLimit() {
         var some = saved.subList(saved.size() - 100, saved.size());
 
-        var items = analyst.post("/v1/backtest", "{'positions':%s,'busy_limit':12,'busy_window':'P30D'}".formatted(some.stream().map(Saved::position).toList()))
+        var items = analyst.post(
+                        "/v1/backtest",
+                        "{'positions':%s,'busy_limit':12,'busy_window':'P30D'}"
+                                .formatted(some.stream().map(Saved::position).toList()))
                 .ok()
                 .required("items");
 
         for (int i = 0; i < items.size(); i++) {
             var judged = some.get(i);
             assertThat(items.get(i).at("/tried/busy")).map(JsonNode::asString).isEqualTo(busy(judged, 0));
-            assertThat(items.get(i).at("/tried/busy_at_amount")).map(JsonNode::asString).isEqualTo(busy(judged, transfer(judged).amountMinor()));
+            assertThat(items.get(i).at("/tried/busy_at_amount"))
+                    .map(JsonNode::asString)
+                    .isEqualTo(busy(judged, transfer(judged).amountMinor()));
         }
         assertThat(items).map(item -> item.at("/tried/busy_at_amount").size()).contains(0, 1, 2);
     }
@@ -158,9 +167,13 @@ class BacktestIT {
         var known = saved.subList(saved.size() - 500, saved.size());
         var file = Files.write(
                 scratch.resolve("fraud.csv"),
-                Stream.concat(Stream.of("id", "never sent"), known.stream().map(each -> transfer(each).id().toString())).toList());
+                Stream.concat(
+                                Stream.of("id", "never sent"),
+                                known.stream().map(each -> transfer(each).id().toString()))
+                        .toList());
 
-        var run = cluster.run("backtest", "--sample", 10, "--busy-limit", 20, "--strong-min-amount", 100, "--fraud", file, "--json");
+        var run = cluster.run(
+                "backtest", "--sample", 10, "--busy-limit", 20, "--strong-min-amount", 100, "--fraud", file, "--json");
 
         assertThat(run.status()).isOne();
         assertThat(run.err()).contains("fraud.csv:2: no saved transfer has the id");
@@ -168,11 +181,18 @@ class BacktestIT {
         assertThat(fraud.required("transfers").asInt()).isEqualTo(500);
         var lenient = IN_FORCE.with(Rules.Field.BUSY_LIMIT, 20);
         Map.of(
-                        "/in_force", IN_FORCE,
-                        "/tried", lenient.with(Rules.Field.STRONG_MIN_AMOUNT, 10_000),
-                        "/alone/busy_limit", lenient,
-                        "/alone/strong_min_amount", IN_FORCE.with(Rules.Field.STRONG_MIN_AMOUNT, 10_000))
-                .forEach((path, rules) -> assertThat(fraud.at(path + "/stopped").asLong()).as(path).isPositive().isEqualTo(stopped(oracleUnder(rules), known)));
+                        "/in_force",
+                        IN_FORCE,
+                        "/tried",
+                        lenient.with(Rules.Field.STRONG_MIN_AMOUNT, 10_000),
+                        "/alone/busy_limit",
+                        lenient,
+                        "/alone/strong_min_amount",
+                        IN_FORCE.with(Rules.Field.STRONG_MIN_AMOUNT, 10_000))
+                .forEach((path, rules) -> assertThat(fraud.at(path + "/stopped").asLong())
+                        .as(path)
+                        .isPositive()
+                        .isEqualTo(stopped(oracleUnder(rules), known)));
     }
 
     @Test
@@ -198,7 +218,8 @@ class BacktestIT {
     }
 
     private static LocalCluster.Result backtest(Object... more) throws Exception {
-        var rules = "--ring-window P30D --flow-window P7D --flow-min-legs 3 --ring-skips-exempt --policy strict".split(" ");
+        var rules =
+                "--ring-window P30D --flow-window P7D --flow-min-legs 3 --ring-skips-exempt --policy strict".split(" ");
         return cluster.run(
                 "backtest", Stream.concat(Stream.of(rules), Stream.of(more)).toArray());
     }
@@ -224,11 +245,15 @@ class BacktestIT {
     }
 
     private static List<Reason> strongReasons(Oracle oracle, Saved judged) {
-        return oracle.reasons(judged.position()).stream().filter(reason -> oracle.isStrong(judged.position(), reason)).toList();
+        return oracle.reasons(judged.position()).stream()
+                .filter(reason -> oracle.isStrong(judged.position(), reason))
+                .toList();
     }
 
     private static long stopped(Oracle oracle, List<Saved> transfers) {
-        return transfers.stream().filter(each -> !strongReasons(oracle, each).isEmpty()).count();
+        return transfers.stream()
+                .filter(each -> !strongReasons(oracle, each).isEmpty())
+                .count();
     }
 
     private static List<JsonNode> state() {

@@ -3,14 +3,14 @@ package ringwatch.tools.backtest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.LongStream;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Reason;
 import tools.jackson.databind.JsonNode;
@@ -67,7 +67,8 @@ class DriverTest {
         assertThat(fraud.at("/amount").asString()).isEqualTo("25.00");
         assertThat(fraud.at("/in_force/amount_stopped").asString()).isEqualTo("0.00");
         assertThat(fraud.at("/tried"))
-                .hasToString(tree("{'stopped':3,'only_weak':2,'unfinished':0,'amount_stopped':'7.50'}").toString());
+                .hasToString(tree("{'stopped':3,'only_weak':2,'unfinished':0,'amount_stopped':'7.50'}")
+                        .toString());
     }
 
     @Test
@@ -119,8 +120,9 @@ class DriverTest {
                     int count = Math.min(7, positions.size());
                     judged.addAll(positions.subList(0, count));
                     var items = positions.subList(0, count).stream()
-                            .map(position -> "{'position':%d,'payer':'P%<d','payee':'HUB','amount':'2.50','in_force':%s,'tried':%s}"
-                                    .formatted(position, CLEAN, tried.apply(position)))
+                            .map(position ->
+                                    "{'position':%d,'payer':'P%<d','payee':'HUB','amount':'2.50','in_force':%s,'tried':%s}"
+                                            .formatted(position, CLEAN, tried.apply(position)))
                             .toList();
                     return tree("{'in_force':{},'tried':{},'items':%s,'left':%s}"
                             .formatted(items, positions.subList(count, positions.size())));

@@ -44,10 +44,13 @@ class KnownFraudTest {
         assertThatThrownBy(() -> read("", UTF_8)).hasMessageContaining("one column id");
         assertThatThrownBy(() -> read("id;note\nT1;x\n", UTF_8)).hasMessageContainingAll("commas", "id;note");
         assertThatThrownBy(() -> read("id\nT1,T2\n", UTF_8)).hasMessageContaining("cannot be read as CSV");
-        assertThatThrownBy(() -> read("id\n" + "T1\n".repeat(KnownFraud.MAX_ROWS + 1), UTF_8)).hasMessageContaining("Split it");
+        assertThatThrownBy(() -> read("id\n" + "T1\n".repeat(KnownFraud.MAX_ROWS + 1), UTF_8))
+                .hasMessageContaining("Split it");
     }
 
     private KnownFraud read(String text, Charset charset) throws IOException {
-        return KnownFraud.read(Files.writeString(folder.resolve("fraud.csv"), text, charset), id -> Optional.ofNullable(SAVED.get(id)));
+        return KnownFraud.read(
+                Files.writeString(folder.resolve("fraud.csv"), text, charset),
+                id -> Optional.ofNullable(SAVED.get(id)));
     }
 }
