@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -21,7 +21,7 @@ import ringwatch.base.input.BadInput;
  *
  * @param problems one for each row that names none
  */
-record KnownFraud(SortedSet<Long> positions, List<String> problems) {
+record KnownFraud(NavigableSet<Long> positions, List<String> problems) {
     static final int MAX_ROWS = 100_000;
     private static final int LOOKUPS_AT_ONCE = 64;
 
