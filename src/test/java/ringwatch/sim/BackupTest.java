@@ -1,5 +1,9 @@
 package ringwatch.sim;
 
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Rules;
+import ringwatch.pipeline.check.Graded;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +46,7 @@ class BackupTest {
                 .filteredOn(table -> table != Table.STRAY_IDS)
                 .allSatisfy(table -> assertThat(now.get(table))
                         .as("%s", table)
-                        .hasSizeGreaterThan(then.getOrDefault(table, List.of()).size()));
+                        .hasSizeGreaterThan(then.get(table).size()));
     }
 
     @Test
@@ -77,6 +81,24 @@ class BackupTest {
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "check", Nanos.millis(300)));
         cluster.save(List.of(ring.closingLeg()));
         cluster.runFor(ofSeconds(2));
+        openACaseFromAWeakAlert();
+    }
+
+    /** A ring with a rejected leg is weak. The rules get a new version each time. */
+    private void openACaseFromAWeakAlert() {
+        var ring = cluster.openRing(4);
+        var leg = cluster.witness.first(ring.legs().get(1).id()).orElseThrow();
+        save(Graded.change(Graded.DEFAULTS.with(Rules.Field.MULE_MONEY, leg.position())));
+        save(Graded.reject(new Subject(leg.position(), leg.transfer(), Policy.DEFAULT)));
+        cluster.save(List.of(ring.closingLeg()));
+        cluster.runFor(ofSeconds(2));
+        save(new Event.Acted(Action.opening(cluster.witness.alerts.getLast(), "ada", 0, "")));
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private void save(Event event) {
+        cluster.clients.save(cluster.leader(), null, List.of(event));
+        cluster.runUntil("it is saved", cluster.clients::areIdle);
     }
 
     private Map<Table, List<String>> facts(Horizon horizon) {
