@@ -1,9 +1,5 @@
 package ringwatch.sim;
 
-import ringwatch.base.model.Policy;
-import ringwatch.base.model.Subject;
-import ringwatch.base.model.Rules;
-import ringwatch.pipeline.check.Graded;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +15,11 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Policy;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.backup.Part;

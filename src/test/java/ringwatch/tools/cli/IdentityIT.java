@@ -62,6 +62,11 @@ class IdentityIT {
             assertThat(statuses(cluster, later)).containsExactly(400, 200);
             post(cluster, "/v1/numberings", "{'account':'BNPAFRPP:SHOP','issuer':'South'}");
             assertThat(statuses(cluster, later)).containsExactly(200, 200);
+            var removal = "{'account':'BNPAFRPP:SHOP','issuer':'North','remove':true}";
+            post(cluster, "/v1/numberings", removal);
+            assertThat(statuses(cluster, document("N", toAccount("N1", "SHOP", "North"))))
+                    .containsExactly(400);
+            assertThat(statuses(cluster, later)).containsExactly(200, 200);
             cluster.run("audit").succeeded();
         }
     }
@@ -82,7 +87,7 @@ class IdentityIT {
                     "{'id':'%s','payer':'DE89370400440532013000','payee':'BNPAFRPP:4711','amount':5,'payee_country':'FR','time':'2027-01-05T10:00:00Z'}";
             post(cluster, "/v1/transfers", json.formatted("J"));
             assertIsPossibleDuplicate(
-                    bothWays(cluster, alone.replace("T1", "J")).getFirst());
+                    bothWays(cluster, alone.replace(">T1<", ">J<")).getFirst());
 
             var withUetr = alone.replace("</PmtId>", "<UETR>%s</UETR></PmtId>");
             var capitals = UETR.toUpperCase(Locale.ROOT);
