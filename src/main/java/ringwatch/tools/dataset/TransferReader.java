@@ -92,6 +92,9 @@ final class TransferReader {
         var table = new Table(file, FileKind.LIVE, options, parser);
         Table.requireMapped(options, List.of(table));
         table.notes().forEach(notes);
+        if (!table.qualifierColumns().qualifiers().all().isEmpty()) {
+            notes.accept(file.path().getFileName() + ": " + table.description());
+        }
         long skipped = 0;
         try (var rows = table.rows()) {
             for (var row = rows.next(); row != null; row = rows.next()) {

@@ -51,7 +51,10 @@ class TransferReaderTest {
                 .singleElement()
                 .asString()
                 .contains("\"Ccy\":\"JPY\"");
-        assertThat(notes).containsExactly("live.csv: rows left out by --skip-state: 1");
+        assertThat(notes)
+                .containsExactly(
+                        "live.csv: separated by ',', --skip-state void, currency from Ccy, state from State",
+                        "live.csv: rows left out by --skip-state: 1");
     }
 
     @Test
