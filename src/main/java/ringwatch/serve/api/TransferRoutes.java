@@ -199,8 +199,6 @@ final class TransferRoutes {
     }
 
     private static boolean wantsXml(Call call) {
-        var accept =
-                String.valueOf(call.request().getHeader(HttpHeaders.ACCEPT)).toLowerCase(Locale.ROOT);
-        return (accept.contains(Reply.XML) || accept.contains("text/xml")) && !accept.contains(Reply.NDJSON);
+        return Accept.prefersXml(call.request().getHeader(HttpHeaders.ACCEPT), Reply.NDJSON);
     }
 }
