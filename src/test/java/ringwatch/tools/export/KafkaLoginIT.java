@@ -41,6 +41,7 @@ class KafkaLoginIT {
         kafka = new KafkaStore(
                 scratch.resolve("kafka"),
                 "listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s,SASL_PLAINTEXT://" + guarded,
+                "listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT",
                 "sasl.enabled.mechanisms=OAUTHBEARER",
                 "listener.name.sasl_plaintext.oauthbearer.sasl.jaas.config="
                         + "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;");
