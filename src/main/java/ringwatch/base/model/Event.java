@@ -77,6 +77,10 @@ public sealed interface Event {
         }
     }
 
+    /** Lets a token that came with a backup work. It does nothing for one that is revoked. */
+    @Since(4)
+    record TokenEnabled(String tokenHash) implements Event {}
+
     default boolean isReferenceData() {
         return this instanceof Account
                 || this instanceof Identifier

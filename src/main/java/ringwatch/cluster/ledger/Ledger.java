@@ -224,7 +224,7 @@ public final class Ledger {
     }
 
     public Optional<Grant> grant(String tokenHash) {
-        return Optional.ofNullable(grants.get(tokenHash));
+        return Optional.ofNullable(grants.get(tokenHash)).filter(grant -> !grant.disabled());
     }
 
     public List<Integer> chunksOf(String fileDigest) {
@@ -363,6 +363,9 @@ public final class Ledger {
         switch (saved.event()) {
             case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);
             case Event.TokenGranted(var grant) -> grants = byHash(Stream.concat(grants().stream(), Stream.of(grant)));
+            case Event.TokenEnabled(var hash) ->
+                grants = byHash(grants().stream()
+                        .map(grant -> grant.tokenHash().equals(hash) ? grant.withDisabled(false) : grant));
             case Event.TokenRevoked(var hash) ->
                 grants = byHash(
                         grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));

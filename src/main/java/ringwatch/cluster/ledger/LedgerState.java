@@ -156,7 +156,7 @@ public record LedgerState(
                 newPreconditions);
     }
 
-    /** The same past as the start of a new cluster, whose log, senders and placement begin afresh. */
+    /** The same past as the start of a new cluster, whose log, senders and placement begin afresh, and whose tokens are disabled. */
     public LedgerState restoredInto(ClusterConfig config, Grant furtherGrant) {
         var owed = decisions.owed.stream()
                 .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.recorded))
@@ -171,7 +171,9 @@ public record LedgerState(
                 new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed),
                 new Seen(List.of(), seen.files, seen.trails),
                 policy,
-                Stream.concat(grants.stream(), Stream.of(furtherGrant)).toList(),
+                Stream.concat(grants.stream(), Stream.of(furtherGrant))
+                        .map(grant -> grant.withDisabled(true))
+                        .toList(),
                 Placement.first(config),
                 0,
                 aging,

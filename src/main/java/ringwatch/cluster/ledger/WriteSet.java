@@ -163,6 +163,7 @@ final class WriteSet {
             case Event.Payment _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
+                    Event.TokenEnabled _,
                     Event.Forgot _,
                     Event.Condition _,
                     Event.ImportBegan _,

@@ -93,6 +93,7 @@ public final class LogTail {
                     Event.Identifier _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
+                    Event.TokenEnabled _,
                     Event.Acted _,
                     Event.RetentionChanged _,
                     Event.Condition _,

@@ -16,7 +16,8 @@ final class Accept {
         if (header == null) {
             return false;
         }
-        var ranges = HeaderParser.convertToParsedHeaderValues(header.toLowerCase(Locale.ROOT), ParsableHeaderValue::new);
+        var ranges =
+                HeaderParser.convertToParsedHeaderValues(header.toLowerCase(Locale.ROOT), ParsableHeaderValue::new);
         double xml = weight(ranges, Reply.XML, "text/xml").orElse(0);
         var usual = weight(ranges, usualType);
         return usual.isPresent()
@@ -26,7 +27,8 @@ final class Accept {
 
     private static OptionalDouble weight(List<ParsableHeaderValue> ranges, String... types) {
         return ranges.stream()
-                .filter(range -> List.of(types).contains(String.valueOf(range.value()).strip()))
+                .filter(range ->
+                        List.of(types).contains(String.valueOf(range.value()).strip()))
                 .mapToDouble(ParsableHeaderValue::weight)
                 .max();
     }

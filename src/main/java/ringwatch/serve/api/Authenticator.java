@@ -51,7 +51,7 @@ final class Authenticator {
         return queries.ask(service.results()::grants).thenApply(read -> switch (read) {
             case Read.Found<List<Grant>>(List<Grant> grants) ->
                 grants.stream()
-                        .filter(grant -> grant.tokenHash().equals(tokenHash))
+                        .filter(grant -> grant.tokenHash().equals(tokenHash) && !grant.disabled())
                         .findFirst()
                         .<Read<Grant>>map(Read.Found::new)
                         .orElseGet(Read.Missing::new);

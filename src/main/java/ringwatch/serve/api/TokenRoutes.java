@@ -18,7 +18,7 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.FormerBanks;
 
-/** Creates, lists and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
+/** Creates, lists, enables and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 final class TokenRoutes {
     private static final long POLL_MILLIS = 10;
 
@@ -35,6 +35,7 @@ final class TokenRoutes {
         routes.add("POST", "/v1/tokens", Access.ADMIN, this::create);
         routes.add("GET", "/v1/tokens", Access.ADMIN, this::list);
         routes.add("DELETE", "/v1/tokens/{id}", Access.ADMIN, this::revoke);
+        routes.add("POST", "/v1/tokens/{id}/enable", Access.ADMIN, this::enable);
     }
 
     private CompletionStage<Reply> create(Call call) {
@@ -54,6 +55,13 @@ final class TokenRoutes {
                 grants -> Reply.ok(json -> Json.objects(json, "items", grants, TokenRoutes::view)));
     }
 
+    private CompletionStage<Reply> enable(Call call) {
+        var id = call.parameter("id");
+        return call.read(service.results().grants(), grants -> find(id, grants).orElseThrow(() -> unknown(id)))
+                .thenCompose(grant -> save(call, new Event.TokenEnabled(grant.tokenHash()))
+                        .thenApply(_ -> Reply.ok(view(grant.withDisabled(false)))));
+    }
+
     private CompletionStage<Reply> revoke(Call call) {
         var id = call.parameter("id");
         return call.read(service.results().grants(), grants -> find(id, grants))
@@ -71,11 +79,14 @@ final class TokenRoutes {
     /** An earlier try may have revoked it a moment ago, at a position that is not known. So this waits in full. */
     private CompletionStage<Reply> notInForce(Call call, String id) {
         return peersPass(Long.MAX_VALUE, System.nanoTime(), call).thenApply(_ -> {
-            throw new Problem(
-                    404,
-                    "id: no token in force has the id " + BadInput.shown(id)
-                            + ". It is revoked already, or never was one");
+            throw unknown(id);
         });
+    }
+
+    private static Problem unknown(String id) {
+        return new Problem(
+                404,
+                "id: no token in force has the id " + BadInput.shown(id) + ". It is revoked already, or never was one");
     }
 
     private CompletionStage<Long> save(Call call, Event... events) {
@@ -133,6 +144,7 @@ final class TokenRoutes {
             json.writeStringProperty("id", grant.id());
             json.writeStringProperty("name", grant.name());
             json.writeStringProperty("role", grant.role().name().toLowerCase(Locale.ROOT));
+            json.writeBooleanProperty("enabled", !grant.disabled());
         };
     }
 }

@@ -77,6 +77,7 @@ public final class ReferenceData {
                     Event.RulesChanged _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
+                    Event.TokenEnabled _,
                     Event.Acted _,
                     Event.RetentionChanged _,
                     Event.Forgot _,

@@ -64,8 +64,8 @@ final class CreationOptions {
         }
         var backup = Backup.open(restore);
         var config = Restore.into(folder, blueprint, backup);
-        err.println("These tokens of the backup work again, even if they were revoked or rotated since."
-                + " Use `token revoke` on any that must not:");
+        err.println("These tokens of the backup are disabled, since they may have been revoked after it was taken."
+                + " Use `token enable` on those that are to work:");
         Stream.concat(
                         backup.snapshot().ledger().grants().stream(),
                         Stream.of(backup.snapshot().adminGrant()))

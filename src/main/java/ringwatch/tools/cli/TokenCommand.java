@@ -2,10 +2,13 @@ package ringwatch.tools.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,11 +18,13 @@ import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
 import ringwatch.tools.command.StatusPoll;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-@Command(name = "token", description = "Creates, lists and revokes tokens, and replaces the admin token.")
+@Command(name = "token", description = "Creates, lists, enables and revokes tokens, and replaces the admin token.")
 final class TokenCommand extends Printing {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -38,14 +43,40 @@ final class TokenCommand extends Printing {
                 .asString());
     }
 
-    @Command(name = "list", description = "Lists the id, role and name of each token.")
+    @Command(name = "list", description = "Lists the id, role and name of each token, and marks the disabled.")
     void list(@Mixin DirOption dir) {
-        for (var token : call(dir, client -> client.get("/v1/tokens")).json().required("items")) {
+        for (var token : tokens(dir)) {
             out().printf(
-                            "%s  %-7s  %s%n",
+                            "%s  %-7s  %s%s%n",
                             token.required("id").asString(),
                             token.required("role").asString(),
-                            token.required("name").asString());
+                            token.required("name").asString(),
+                            isDisabled(token) ? "  (disabled)" : "");
+        }
+    }
+
+    @Command(name = "enable", description = "Lets tokens that came with a backup work again.")
+    void enable(
+            @Mixin DirOption dir,
+            @Option(names = "--all", description = "All that are disabled. Revoke those that must not work first.")
+                    boolean all,
+            @Parameters(paramLabel = "ID", arity = "0..*", description = "As `token list` shows.") @Nullable
+                    List<String> ids) {
+        if (all == (ids != null)) {
+            throw new Failure("Give either the ids of tokens, as `token list` shows them, or --all");
+        }
+        var tokens = tokens(dir);
+        var known = idsOf(tokens.stream());
+        var chosen = ids != null ? ids : idsOf(tokens.stream().filter(TokenCommand::isDisabled));
+        var unknown = chosen.stream().filter(id -> !known.contains(id)).toList();
+        if (!unknown.isEmpty()) {
+            throw new Failure("No token has the id " + String.join(", ", unknown) + ". None was enabled");
+        }
+        try (var client = dir.connect()) {
+            for (var id : chosen) {
+                client.post("/v1/tokens/" + id + "/enable", "{}").join().orThrow();
+                out().println("Enabled " + id);
+            }
         }
     }
 
@@ -66,6 +97,22 @@ final class TokenCommand extends Printing {
             err().println("Nodes " + survey.unanswering(PATIENCE) + " have not taken it yet. A node on another machine"
                     + " honours the old token until you copy cluster.json there. `status` shows which have taken it");
         }
+    }
+
+    private static List<JsonNode> tokens(DirOption dir) {
+        return call(dir, client -> client.get("/v1/tokens"))
+                .json()
+                .required("items")
+                .valueStream()
+                .toList();
+    }
+
+    private static List<String> idsOf(Stream<JsonNode> tokens) {
+        return tokens.map(token -> token.required("id").asString()).toList();
+    }
+
+    private static boolean isDisabled(JsonNode token) {
+        return !token.path("enabled").asBoolean(true);
     }
 
     private static Reply call(DirOption dir, Function<RingwatchClient, CompletableFuture<Reply>> call) {

@@ -217,6 +217,7 @@ public final class ChunkLoader {
                     Event.RulesChanged _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
+                    Event.TokenEnabled _,
                     Event.Acted _,
                     Event.Condition _,
                     Event.ImportBegan _,

@@ -65,6 +65,7 @@ public final class Oracle {
                     Event.RulesChanged _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
+                    Event.TokenEnabled _,
                     Event.Condition _,
                     Event.ImportBegan _,
                     Event.ImportEnded _,

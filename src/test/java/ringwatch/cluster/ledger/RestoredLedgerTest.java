@@ -46,6 +46,24 @@ class RestoredLedgerTest {
                 .isEqualTo(new Change.Decided(1, new Row(transfer.id(), 1, List.of(), 0, 0)));
     }
 
+    @Test
+    void aTokenWorksOnceItIsEnabledButNotIfItWasRevokedFirst() {
+        var config = Clusters.of(5);
+        var state = LedgerState.first(config).restoredInto(config, new Grant("hash", "admin", Grant.Role.ADMIN));
+        var enabled = new Event.TokenEnabled("hash");
+
+        assertThat(after(state, new Event.TokenEnabled("other")).grant("hash")).isEmpty();
+        assertThat(after(state, enabled).grant("hash")).isPresent();
+        assertThat(after(state, new Event.TokenRevoked("hash"), enabled).grant("hash"))
+                .isEmpty();
+    }
+
+    private static Ledger after(LedgerState state, Event... events) {
+        var ledger = new Ledger(state);
+        ledger.apply(entry(2, 1, new Proposal.Batch(new BatchId(5, 1), null, List.of(events))));
+        return ledger;
+    }
+
     private static Envelope.Opened entry(long index, long term, Proposal proposal) {
         return new Envelope.Opened(index, term, 0, List.of(proposal), 0);
     }

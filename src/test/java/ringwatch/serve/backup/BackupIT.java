@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.config.Tokens;
 import ringwatch.client.ClientSettings;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
@@ -74,6 +75,7 @@ class BackupIT {
             assertIsAsItWas(cluster);
             var lost = rows.getLast().path("id").asString();
             assertThat(cluster.client().transfer(lost).join().status()).isEqualTo(404);
+            cluster.run("token enable", "--all").succeeded();
             for (var token : List.of(adminToken, analystToken)) {
                 var client = cluster.client(ClientSettings.of(cluster.folder()).withToken(token));
                 assertThat(client.page("decisions", cursor, 1).join().json().at("/items/0"))
@@ -100,6 +102,30 @@ class BackupIT {
                             .containsAll(List.of("O3/ring", lost + "/mule")));
             cluster.restart();
             cluster.run("audit").succeeded();
+        }
+    }
+
+    @Test
+    void itsTokensWorkOnlyOnceTheNewAdminHasEnabledThem() throws Exception {
+        try (var cluster = LocalCluster.up(scratch, 5, "--restore", backup)) {
+            assertThat(answersTo(adminToken, cluster)).containsOnly(401);
+            assertThat(cluster.run("token list").out()).contains(idOf(analystToken) + "  analyst  ada  (disabled)");
+            assertThat(cluster.run("token enable").err()).contains("--all");
+            assertThat(cluster.run("token enable", idOf(analystToken), "misspelt")
+                            .err())
+                    .contains("misspelt");
+            assertThat(answersTo(analystToken, cluster)).containsOnly(401);
+
+            cluster.run("token enable", idOf(analystToken)).succeeded();
+            assertThat(answersTo(analystToken, cluster)).containsOnly(200);
+            assertThat(answersTo(adminToken, cluster)).containsOnly(401);
+
+            cluster.run("token revoke", idOf(adminToken)).succeeded();
+            cluster.run("token enable", "--all").succeeded();
+            cluster.run("down").succeeded();
+            cluster.restart();
+            assertThat(answersTo(analystToken, cluster)).containsOnly(200);
+            assertThat(answersTo(adminToken, cluster)).containsOnly(401);
         }
     }
 
@@ -147,6 +173,20 @@ class BackupIT {
 
             assertThat(cluster.folder().dir()).doesNotExist();
         }
+    }
+
+    private static String idOf(String token) {
+        return Tokens.hash(token).substring(0, 16);
+    }
+
+    private static List<Integer> answersTo(String token, LocalCluster cluster) {
+        var settings = ClientSettings.of(cluster.folder()).withToken(token);
+        return settings.nodes().stream()
+                .map(node -> cluster.client(settings.withNodes(List.of(node)))
+                        .get("/v1/me")
+                        .join()
+                        .status())
+                .toList();
     }
 
     private static void assertIsAsItWas(LocalCluster cluster) {
