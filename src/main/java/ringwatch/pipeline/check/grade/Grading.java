@@ -29,7 +29,7 @@ public final class Grading {
 
     // Changed under this object's lock.
     private @Nullable Evidence finding;
-    private boolean hasNothingStrong;
+    private volatile boolean hasNothingStrong;
     private volatile boolean hasEnded;
 
     /** Only the subject's transfer and policy are used, so it may be that of a head start. */
@@ -48,9 +48,14 @@ public final class Grading {
     public void beginStrongSearch(long position, Reads reads) {
         if (!hasBegun && !hasEnded && subject.policy().rules().graded() && !isBelowFloor()) {
             hasBegun = true;
-            var judged = new Subject(position, subject.transfer(), subject.policy());
-            var task = new Agenda.Task(agenda -> search.begin(judged, agenda), () -> !hasEnded);
-            new Agenda(turns, judged, task).start(reads, this::onStrongSearchEnded);
+            start(search, position, reads, this::onStrongSearchEnded);
+        }
+    }
+
+    /** Likewise, for a quick look that may find strong evidence sooner than the search, and rules none out. */
+    public void tryShortCut(long position, Reads reads, StrongSearch look) {
+        if (hasBegun && !hasEnded && !hasNothingStrong) {
+            start(look, position, reads, strong -> strong.ifPresent(_ -> end(strong)));
         }
     }
 
@@ -63,6 +68,12 @@ public final class Grading {
             }
             endIfWeak();
         }
+    }
+
+    private void start(StrongSearch moves, long position, Reads reads, Consumer<Optional<Evidence>> then) {
+        var judged = new Subject(position, subject.transfer(), subject.policy());
+        var task = new Agenda.Task(agenda -> moves.begin(judged, agenda), () -> !hasEnded);
+        new Agenda(turns, judged, task).start(reads, then);
     }
 
     private void onStrongSearchEnded(Optional<Evidence> strong) {

@@ -25,9 +25,9 @@ public record Period(Subject subject) {
         return activity(account, amount, Selection.Order.EARLIEST);
     }
 
-    public boolean isRecent(Edge edge) {
+    public boolean isRecent(long timeMicros) {
         var rules = subject.policy().rules();
-        return Math.abs(edge.timeMicros() - subject.transfer().timeMicros())
+        return Math.abs(timeMicros - subject.transfer().timeMicros())
                 <= Math.min(rules.recentWindowMicros(), rules.busyWindowMicros());
     }
 

@@ -114,7 +114,7 @@ public final class FlowCheck implements Check {
                 hard,
                 (judged, agenda) -> new StrongChainSearch(keys, judged, agenda, hard.limits.maxTrails()).begin(),
                 done);
-        reader.gradeAfter(1, grading);
+        reader.gradeBy(new GradingCues(keys, grading, 1, Weighing::asChain));
         new Pursuit(
                         keys,
                         subject,

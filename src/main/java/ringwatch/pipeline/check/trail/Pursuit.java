@@ -165,6 +165,9 @@ final class Pursuit {
     }
 
     private void confirm(List<Leg> found, Graph graph) {
+        if (!(graph instanceof NamedGraph)) {
+            reader.onFound(found, subject.transfer().timeMicros());
+        }
         reader.transfers(found.stream().mapToLong(Leg::ref).toArray(), others -> {
             var legs = new ArrayList<>(others);
             legs.add(subject.transfer());

@@ -19,7 +19,7 @@ import ringwatch.store.Selection;
 @WireId(422)
 record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, long forgottenThrough, long position)
         implements Question<Activity.Found> {
-    private static final int OWN_LEGS = 2;
+    static final int OWN_LEGS = 2;
 
     Activity.Found in(Edges edges) {
         var found = new ArrayList<Edge>();

@@ -25,7 +25,7 @@ import ringwatch.store.Edges;
  */
 final class QuietWalk {
     /** The most time between the legs of a ring's one busy account. */
-    private static final long BUSY_SPAN_MICROS = TimeUnit.HOURS.toMicros(1);
+    static final long BUSY_SPAN_MICROS = TimeUnit.HOURS.toMicros(1);
 
     /** Trying so many pairs of trails takes about as long as a move. */
     private static final int PAIRS_IN_A_MOVE = 32;

@@ -17,7 +17,6 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.RecentLegs;
-import ringwatch.pipeline.check.grade.Grading;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 
@@ -42,10 +41,7 @@ final class Reader {
     private long judged;
     private boolean isAnnounced = true;
 
-    private @Nullable Grading grading;
-
-    /** After so many more rounds, a finding is likely enough to begin the search for a strong one. */
-    private int roundsUntilGrading;
+    private @Nullable GradingCues cues;
 
     // Only while it reads at a base.
     private @Nullable RecentLegs recent;
@@ -79,10 +75,16 @@ final class Reader {
         return reader;
     }
 
-    /** The strong search begins once the transfer is announced, and this one has gone past so many rounds or has found something. */
-    void gradeAfter(int rounds, Grading itsGrading) {
-        grading = itsGrading;
-        roundsUntilGrading = rounds + 1;
+    /** Nothing is graded before the transfer is announced. */
+    void gradeBy(GradingCues itsCues) {
+        cues = itsCues;
+    }
+
+    /** For legs between keys, just before their transfers are read. */
+    void onFound(List<Leg> legs, long judgedMicros) {
+        if (cues != null) {
+            cues.onFound(legs, judgedMicros);
+        }
     }
 
     void onSaved(long savedAt, RecentLegs legs, Reads asOfBase) {
@@ -175,8 +177,7 @@ final class Reader {
     /** Asks each group of shards once, and gives the slices in the order wanted. At least one must be. */
     void list(List<Wanted> wanted, boolean skipExempt, Consumer<List<Edges.Slice>> then) {
         work += (long) Probe.LOOKUP_WORK * wanted.size();
-        roundsUntilGrading = Math.max(0, roundsUntilGrading - 1);
-        gradeIfDue();
+        cue(GradingCues::onRound);
         var shards = new int[wanted.size()];
         Arrays.setAll(shards, slot -> keys.shard(wanted.get(slot).band().account()));
         var slices = new Edges.Slice[shards.length];
@@ -186,6 +187,9 @@ final class Reader {
             listed.forEach((probe, slice) -> {
                 work += slice.edges().length / STRIDE;
                 slices[slots[probe]] = slice.above(forgottenThrough);
+                if (cues != null) {
+                    cues.onSlice(slice);
+                }
             });
             missing[0] -= slots.length;
             if (missing[0] == 0 && judged == UNSAVED) {
@@ -197,8 +201,7 @@ final class Reader {
     }
 
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
-        roundsUntilGrading = 0;
-        gradeIfDue();
+        cue(GradingCues::onReadingTransfers);
         var boxed = LongStream.of(refs).boxed().toList();
         reads.askAll(boxed, Ref::idShard, ref -> new ShardQuestions.TransferAt(Ref.position(ref), lane), then);
     }
@@ -229,11 +232,17 @@ final class Reader {
         reads.askAll(accounts, keys::shard, account -> new ShardQuestions.Describe(account, position), then);
     }
 
+    private void cue(Consumer<GradingCues> progress) {
+        if (cues != null) {
+            progress.accept(cues);
+        }
+        gradeIfDue();
+    }
+
     private void gradeIfDue() {
-        if (grading != null && isAnnounced && roundsUntilGrading == 0) {
+        if (cues != null && isAnnounced) {
             var announced = asOfNotice != null ? asOfNotice : reads;
-            grading.beginStrongSearch(judged, lane == Lane.SLOW ? announced.inSlowLane() : announced);
-            grading = null;
+            cues.beginWhatIsDue(judged, lane == Lane.SLOW ? announced.inSlowLane() : announced);
         }
     }
 

@@ -83,7 +83,7 @@ public final class RingCheck implements Check {
 
     private void searchAndGrade(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
         var grading = new Grading(subject, hard, strongSearch, done);
-        reader.gradeAfter(ROUNDS_BEFORE_GRADING, grading);
+        reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing));
         search(subject, reader, List.of(), grading::onOrdinarySearchEnded);
     }
 

@@ -37,7 +37,11 @@ final class ShardQuestions {
 
     /** Its answer is those of the keys that an exempt account has. */
     @WireId(407)
-    record ExemptAmong(long[] keys, long position, Question.Lane lane) implements Question<long[]> {}
+    record ExemptAmong(long[] keys, long position, Question.Lane lane) implements Question<long[]> {
+        static ExemptAmong only(long account, long position) {
+            return new ExemptAmong(new long[] {account}, position, Lane.QUICK);
+        }
+    }
 
     record Description(boolean exempt, @Nullable String country) {}
 

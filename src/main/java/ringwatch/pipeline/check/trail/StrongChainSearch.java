@@ -121,7 +121,7 @@ final class StrongChainSearch {
             for (var edge : activity.edges()) {
                 if (edge.direction() == Direction.IN
                         && trail.awaits(edge.amountMinor(), edge.timeMicros())
-                        && period.isRecent(edge)
+                        && period.isRecent(edge.timeMicros())
                         && !period.isBusy(activity.edges(), trail.ref, edge.ref())
                         && trail.mayEnter(edge.other(), scope)
                         && edge.other() != scope.payee()) {

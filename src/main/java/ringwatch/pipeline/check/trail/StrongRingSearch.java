@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Subject;
-import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.grade.Standing;
 
@@ -74,7 +73,7 @@ final class StrongRingSearch {
     private void barIfExempt(long account) {
         agenda.ask(
                 keys.shard(account),
-                new ShardQuestions.ExemptAmong(new long[] {account}, subject.position(), Lane.QUICK),
+                ShardQuestions.ExemptAmong.only(account, subject.position()),
                 exempt -> LongStream.of(exempt).forEach(barred::add));
     }
 }

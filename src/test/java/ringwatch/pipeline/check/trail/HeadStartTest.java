@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.store.Edges.Slice.STRIDE;
 
@@ -77,13 +78,36 @@ final class HeadStartTest {
         bank.graph.announce();
         var closing = bank.pay("C", "A", 100, 3);
 
-        var start = runAhead(bank, closing, base);
+        var start = runAhead(bank, bank.rings, closing, base);
         bank.graph.announce();
         var verdicts = new ArrayList<Optional<Evidence>>();
         start.judge(closing, bank.graph.reads(), verdicts::add);
 
         assertThat(verdicts).hasSize(1);
         assertThat(verdicts.getFirst().orElseThrow().highestPosition()).isEqualTo(closing.position());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RING, A0", "HIGH_RISK_FLOW, ABROAD"})
+    void eightStrongLegsNeedOneRoundAfterTheirNotice(Reason kind, String lastPayee) {
+        var bank = new Bank();
+        bank.save(Graded.change(Graded.DEFAULTS));
+        long base = bank.save(new Event.HighRisk(Bank.RISKY, false)).position();
+        for (int leg = 0; leg < 7; leg++) {
+            base = bank.pay("A" + leg, "A" + (leg + 1), 100, DAYS.toMicros(leg)).position();
+        }
+        bank.graph.announce();
+        var last = bank.pay("A7", lastPayee, 100, DAYS.toMicros(7), Bank.RISKY);
+        var start = runAhead(bank, kind == Reason.RING ? bank.rings : bank.flows, last, base);
+
+        bank.graph.announce();
+        var verdicts = new ArrayList<Optional<Evidence>>();
+        start.judge(last, bank.graph.reads(), verdicts::add);
+        bank.graph.reads().runRound();
+
+        assertThat(verdicts).hasSize(1);
+        assertThat(verdicts.getFirst().orElseThrow().weak()).isFalse();
+        assertThat(verdicts.getFirst().orElseThrow().transfers()).hasSize(8);
     }
 
     @Test
@@ -97,7 +121,7 @@ final class HeadStartTest {
         bank.graph.announce();
         var subject = bank.pay("PAYER", "PAYEE", 100, 1_000_000);
 
-        var start = runAhead(bank, subject, base);
+        var start = runAhead(bank, bank.rings, subject, base);
         assertThat(bank.work()).isBetween(256L, 2 * Bank.LIMITS.freeWork());
 
         bank.graph.announce();
@@ -139,10 +163,10 @@ final class HeadStartTest {
         assertThat(listed).hasSize(300).doesNotHaveDuplicates();
     }
 
-    private static HeadStart runAhead(Bank bank, Subject subject, long base) {
+    private static HeadStart runAhead(Bank bank, Check check, Subject subject, long base) {
         var reads = bank.graph.reads();
         var tail = new LogTail(bank.graph.keys());
-        var start = bank.rings.headStart(new Subject(base, subject.transfer(), subject.policy()), reads);
+        var start = check.headStart(new Subject(base, subject.transfer(), subject.policy()), reads);
         tail.onSaved(List.of(new Saved(subject.position(), new Event.Live(subject.transfer()))));
         start.onSaved(subject.position(), tail.above(base), reads);
         finish(bank);

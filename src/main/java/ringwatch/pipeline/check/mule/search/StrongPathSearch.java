@@ -144,7 +144,7 @@ final class StrongPathSearch extends PathSearch {
     /** As far as the account can tell whose activity this is, which is the one nearer to the payee. */
     private boolean isStep(Kind kind, List<Edge> activity, Edge edge, long stepBefore) {
         return switch (kind) {
-            case CLOSE_TIES -> period.isRecent(edge) && !period.isBusy(activity, edge.ref(), stepBefore);
+            case CLOSE_TIES -> period.isRecent(edge.timeMicros()) && !period.isBusy(activity, edge.ref(), stepBefore);
             case MULE_MONEY ->
                 edge.direction() == Direction.IN
                         && edge.amountMinor() >= muleMoney
