@@ -330,8 +330,8 @@ class FlaggedHubsTest {
     /** Checks go to the nodes by position, so several are needed to reach each. */
     private void assertEachNodeFinds(String payee, Reason... reasons) {
         for (int i = 0; i < 3 * cluster.hosts.size(); i++) {
-            assertThat(cluster.decide(cluster.leader(), transfer("S" + transfers, payee))
-                            .reasons())
+            var row = cluster.decide(cluster.leader(), transfer("S" + transfers, payee));
+            assertThat(Stream.concat(row.reasons().stream(), row.weakReasons().stream()))
                     .containsExactly(reasons);
         }
     }

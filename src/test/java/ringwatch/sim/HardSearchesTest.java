@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
@@ -19,12 +21,16 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.mesh.HardChecks;
+import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.casework.Standing;
 
 /** Simulated work takes no time, but hard searches keep their pace by the work that they count. */
+@ParameterizedClass(name = "graded: {0}")
+@ValueSource(booleans = {false, true})
 class HardSearchesTest {
     private static final int CHUNK_PAIRS = 1000;
 
@@ -32,7 +38,15 @@ class HardSearchesTest {
     private static final int OTHER_SIZE = 8 * CHUNK_PAIRS;
 
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final boolean isGraded;
     private int sent;
+
+    HardSearchesTest(boolean isGraded) {
+        this.isGraded = isGraded;
+        cluster.clients.save(
+                cluster.leader(), null, List.of(Graded.change(isGraded ? Graded.DEFAULTS : Rules.DEFAULT)));
+        cluster.runUntil("it is saved", cluster.clients::areIdle);
+    }
 
     @Test
     void paymentsBetweenUnconnectedCrowdsAllEndInTime() {
@@ -83,9 +97,9 @@ class HardSearchesTest {
 
         assertThat(cluster.decide(cluster.leader(), large).reasons()).containsExactly(Reason.TIMEOUT);
         cluster.runFor(ofSeconds(6));
-        assertThat(cluster.decide(cluster.leader(), closing("bank", "S", 3 * CHUNK_PAIRS))
-                        .reasons())
-                .containsExactly(Reason.RING);
+        var row = cluster.decide(cluster.leader(), closing("bank", "S", 3 * CHUNK_PAIRS));
+        assertThat(row.timedOut()).isFalse();
+        assertThat(isGraded ? row.weakReasons() : row.reasons()).containsExactly(Reason.RING);
         assertThat(cluster.alertsFor(large)).isEmpty();
 
         cluster.runFor(ofSeconds(4));
@@ -354,11 +368,17 @@ class HardSearchesTest {
         }
     }
 
-    /** Each side comes to it last of all. Unless its amount is 100 it closes no ring, but it still spoils any proof. */
+    /**
+     * Each side comes to it last of all. Unless its amount is 100 it closes no ring, but it still spoils any proof. A strong ring would
+     * be found at once, so under the graded policy large payments make the bridge's accounts busy.
+     */
     private void loadBridge(String name, int size, long amount) {
-        load(
-                new Chunk(name, size / CHUNK_PAIRS),
-                Stream.of(transfer(name + "P" + (size - 1), name + "Q0", amount, size)));
+        var ends = List.of(name + "P" + (size - 1), name + "Q0");
+        var padding = IntStream.range(0, isGraded ? Graded.DEFAULTS.busyLimit() + 1 : 0)
+                .boxed()
+                .flatMap(i -> ends.stream().map(end -> transfer(end, "SHOP" + i, 1_000_000, size)));
+        var bridge = transfer(ends.getFirst(), ends.getLast(), amount, size);
+        load(new Chunk(name, size / CHUNK_PAIRS), Stream.concat(Stream.of(bridge), padding));
     }
 
     private void load(Chunk chunk, Stream<Transfer> transfers) {

@@ -49,7 +49,8 @@ final class GradingCues {
     /** Slow legs that were found in a crowd are nearly always an accident. */
     void onFound(List<Leg> legs, long judgedMicros) {
         if (!hasMetCrowd
-                || legs.stream().allMatch(leg -> Math.abs(leg.timeMicros() - judgedMicros) <= QuietWalk.BUSY_SPAN_MICROS)) {
+                || legs.stream()
+                        .allMatch(leg -> Math.abs(leg.timeMicros() - judgedMicros) <= QuietWalk.BUSY_SPAN_MICROS)) {
             unweighed = legs;
         }
     }
@@ -62,7 +63,8 @@ final class GradingCues {
         var legs = unweighed;
         unweighed = null;
         if (legs != null) {
-            grading.tryShortCut(position, reads, (judged, agenda) -> weigh.accept(new Weighing(keys, judged, agenda, legs)));
+            grading.tryShortCut(
+                    position, reads, (judged, agenda) -> weigh.accept(new Weighing(keys, judged, agenda, legs)));
         }
     }
 }
