@@ -149,7 +149,7 @@ The journal has [earlier runs](one-machine-speed.md), and [two early versions co
 
 ### Against PostgreSQL
 
-[The baseline](../bench/postgres/README.md) ran the ring check alone, with one copy, on another machine of the same kind, at the same scale but from seed 4271.
+The baseline, `bench/postgres`, ran the ring check alone, with one copy, on another machine of the same kind, at the same scale but from seed 4271.
 It loaded in 185 s. Each run lasted 15 s, and was made once. It met the limit on timeouts at no rate. With 1 percent allowed, it reached 8,500 a second.
 Ringwatch's sustained rate is **2.35 times** that.
 

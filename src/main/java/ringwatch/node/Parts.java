@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Alert;
@@ -42,11 +41,10 @@ import ringwatch.pipeline.check.mule.ComingFlags;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
-import ringwatch.pipeline.check.trail.FlowCheck;
+import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.HardSearches;
 import ringwatch.pipeline.check.trail.LegCacheFiles;
 import ringwatch.pipeline.check.trail.LegExchange;
-import ringwatch.pipeline.check.trail.RingCheck;
 import ringwatch.pipeline.ingest.Admission;
 import ringwatch.pipeline.ingest.Amendments;
 import ringwatch.pipeline.ingest.Headroom;
@@ -152,11 +150,9 @@ final class Parts {
                 Thresholds.DEFAULT,
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
                 hardSearches);
-        var rings = new RingCheck(keys, stores.edges(), kept, hardSearches);
-        var allChecks = Stream.of(
-                        rings, mules, new FlowCheck(keys, stores.edges(), kept, hardSearches, mules::rowMayBeHighRisk))
-                .map(fitting)
-                .toList();
+        var suite = new Checks(keys, stores.edges(), kept, hardSearches, mules);
+        var rings = suite.rings();
+        var allChecks = suite.all().stream().map(fitting).toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
         // With many nodes a round waits for the slowest of a dozen answers, so none may wait behind a search's long
         // step.

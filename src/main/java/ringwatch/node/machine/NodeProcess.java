@@ -90,6 +90,7 @@ public final class NodeProcess {
                 refuseBesideOtherReleases(transport);
             }
             if (own.isOpenToFormat3()) {
+                refuseHalfRespelt();
                 MisjudgedLog.putBack(logFolder, config.id());
             }
             IntConsumer onFormat = format -> raise(own, transport, format);
@@ -148,6 +149,18 @@ public final class NodeProcess {
         if (!unmet.isEmpty()) {
             throw new IOException(unmet + ". Stop all nodes, and then start them with this release. Nothing in " + data
                     + " was changed");
+        }
+    }
+
+    /** While the earlier release can still open the folder, and finish. */
+    private void refuseHalfRespelt() throws IOException {
+        var edges = new GraphFolder(data.resolve(GraphFolder.NAME)).edges();
+        try {
+            if (Files.isDirectory(edges)) {
+                Respelling.requireNoneHalfDone(new FolderDisk(edges));
+            }
+        } catch (Damaged _) {
+            // The start meets it again, and sets the stores aside.
         }
     }
 

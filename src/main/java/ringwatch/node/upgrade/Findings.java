@@ -74,19 +74,18 @@ final class Findings {
                 });
     }
 
-    /** Stores that it left half rewritten would hide some old names from a new search. */
     private static boolean isOfEarlierUpgrade(byte[] bytes) {
-        if (!EARLIER_INDEX.isOf(bytes) && !THIRD_INDEX.isOf(bytes)) {
-            return false;
-        }
-        var stage = THIRD_INDEX.isOf(bytes)
-                ? THIRD_INDEX.open(bytes).map(Index::stage)
-                : EARLIER_INDEX.open(bytes).map(EarlierIndex::stage);
-        if (stage.orElseThrow(() -> damaged(FILE)) == Stage.LISTED) {
-            throw new IllegalStateException("An earlier release has not finished respelling this node's names."
-                    + " Start the node with that release until it is ready, or empty its folder");
-        }
-        return true;
+        return EARLIER_INDEX.isOf(bytes) || THIRD_INDEX.isOf(bytes);
+    }
+
+    /** Empty if the file is not an earlier release's. */
+    static Optional<Stage> earlierStage(Disk disk) {
+        return disk.read(FILE)
+                .filter(Findings::isOfEarlierUpgrade)
+                .map(bytes -> (THIRD_INDEX.isOf(bytes)
+                                ? THIRD_INDEX.open(bytes).map(Index::stage)
+                                : EARLIER_INDEX.open(bytes).map(EarlierIndex::stage))
+                        .orElseThrow(() -> damaged(FILE)));
     }
 
     Stage stage() {

@@ -3,6 +3,7 @@ package ringwatch.node.upgrade;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,6 +70,7 @@ public final class Respelling {
      * only for speed may know accounts by their old keys, so that goes.
      */
     public static boolean prepare(ClusterConfig config, Disk disk) {
+        requireNoneHalfDone(disk);
         var findings = new Findings(config.id(), disk);
         if (findings.stage() != Stage.DONE) {
             disk.list().stream()
@@ -78,6 +80,14 @@ public final class Respelling {
             findings.reach(findings.stage());
         }
         return findings.stage() == Stage.LISTED;
+    }
+
+    /** Stores that an earlier release left half rewritten would hide some old names from a new search. */
+    public static void requireNoneHalfDone(Disk disk) {
+        if (Findings.earlierStage(disk).equals(Optional.of(Stage.LISTED))) {
+            throw new IllegalArgumentException("An earlier release has not finished respelling this node's names."
+                    + " Run the node with that release until it logs `Respelt the names`, or empty its folder");
+        }
     }
 
     public static void run(ClusterConfig config, int node, Disk disk, FactStore facts) {

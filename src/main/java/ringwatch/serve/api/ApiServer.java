@@ -117,6 +117,7 @@ public final class ApiServer implements AutoCloseable {
         new ConsoleRoutes(service, config).addTo(routes);
         new BackupRoutes(service, config.lineage()).addTo(routes);
         new MemberRoutes(service).addTo(routes);
+        new UpgradeRoutes(service).addTo(routes);
         new ClockRoutes(service).addTo(routes);
         new NodeRoutes(service, config, metrics).addTo(routes);
         return routes;

@@ -46,6 +46,7 @@ import ringwatch.tools.generate.GenerateCommand;
             BackupCommand.class,
             RetentionCommand.class,
             ClockCommand.class,
+            UpgradeCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
             AuditCommand.class,

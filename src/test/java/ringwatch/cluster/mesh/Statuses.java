@@ -18,14 +18,21 @@ public final class Statuses {
         return with(Map.of("id", id, "writtenIndex", writtenIndex, "wholeShards", wholeShards));
     }
 
+    public static NodeStatus reading(int id, int newestFormat) {
+        return with(Map.of("id", id, "version", "v" + newestFormat, "newestFormat", newestFormat));
+    }
+
     private static NodeStatus with(Map<String, Object> given) {
         var values = Arrays.stream(NodeStatus.class.getRecordComponents())
                 .map(component -> given.getOrDefault(component.getName(), nothing(component)))
                 .toArray();
         try {
-            return (NodeStatus) NodeStatus.class.getConstructors()[0].newInstance(values);
+            var types = Arrays.stream(NodeStatus.class.getRecordComponents()).map(RecordComponent::getType);
+            return NodeStatus.class
+                    .getConstructor(types.toArray(Class<?>[]::new))
+                    .newInstance(values);
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("A status has only its canonical constructor", e);
+            throw new LinkageError("A status has a canonical constructor", e);
         }
     }
 

@@ -27,6 +27,7 @@ import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.mesh.Transport.Way;
 import ringwatch.tools.cli.FreePorts;
 
@@ -245,6 +246,23 @@ class TcpTransportTest {
             assertThat(earlier.getInputStream().read()).isEqualTo(-1);
             assertThat(heard).isFalse();
             assertThat(transport.unmet(_ -> true)).startsWith("Node 0 needs format 3 or older");
+        }
+    }
+
+    @Test
+    void aNodeThatCannotWorkInTheFormatInForceIsToldSo() throws InterruptedException {
+        try (var old = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var raised = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            old.meet(List.of(higher));
+            raised.meet(List.of(lower));
+            raised.require(Formats.NEWEST + 1);
+
+            for (int tries = 0; tries < 2000 && old.unmet(_ -> true).isEmpty(); tries++) {
+                raised.send(lower.id(), new byte[1]);
+                Thread.sleep(10);
+            }
+
+            assertThat(old.unmet(_ -> true)).contains("Node " + higher.id() + " needs format", "cannot meet");
         }
     }
 

@@ -271,7 +271,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void killAll() {
-        for (var command : commands) {
+        // The pid of one that has ended may be another program's by now.
+        for (var command : commands.stream().filter(Process::isAlive).toList()) {
             var children = command.descendants().toList();
             command.destroyForcibly().onExit().join();
             children.forEach(ProcessHandle::destroyForcibly);

@@ -57,6 +57,8 @@ class StoredClusterIT {
     @Test
     void itsBackupRestores() throws Exception {
         try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
+            assertThat(as("bank", cluster, "/v1/transfers/B1").status()).isEqualTo(401);
+            cluster.run("token enable", "--all").succeeded();
             assertIsWhole(cluster);
         }
     }
@@ -71,6 +73,10 @@ class StoredClusterIT {
             // An account's `seen` has come to cover the flags that no action set.
             if (WITH_NARROWER_SEEN.contains(format) && path.equals("/v1/neighbours?kind=account&id=MULE")) {
                 ((ObjectNode) then).put("seen", POSITION_OF_THE_IMPORTED_FLAG);
+            }
+            // An account's transfers to itself have become a further group.
+            if (path.startsWith("/v1/neighbours?kind=account")) {
+                then.withArrayProperty("groups").addObject().put("count", 0);
             }
             assertHasAllOf(then, now, path);
         });

@@ -1,0 +1,65 @@
+package ringwatch.tools.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import ringwatch.base.wire.Formats;
+import ringwatch.base.wire.Release;
+import ringwatch.client.Call;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.command.Printing;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "upgrade", description = "Shows each node's release, and the cluster's format.")
+final class UpgradeCommand extends Printing implements Runnable {
+    private static final String ROW = "%4s  %-12s  %s%n";
+
+    @Mixin
+    private DirOption dir = new DirOption();
+
+    @Option(
+            names = "--finish",
+            description = "Raises the format, once every node can read it. No node can go back after that.")
+    private boolean finish;
+
+    @Override
+    public void run() {
+        try (var client = dir.connect()) {
+            var reply = (finish
+                            ? client.call(Call.post("/v1/upgrade/finish", Call.JSON, new byte[0])
+                                    .asRepeatable())
+                            : client.get("/v1/upgrade"))
+                    .join();
+            if (reply.status() == 404) {
+                throw new Failure(
+                        "The nodes run a release before 0.2.0. Stop all of them, and start them with this one");
+            }
+            var shown = reply.orThrow().json();
+            print(shown);
+            if (finish && shown.required("format").asInt() < Formats.NEWEST) {
+                throw new Failure("No node reads format %d yet. Restart them with %s, one at a time"
+                        .formatted(Formats.NEWEST, Release.VERSION));
+            }
+        }
+    }
+
+    private void print(JsonNode shown) {
+        out().printf(ROW, "NODE", "RELEASE", "NEWEST FORMAT");
+        for (var node : shown.required("nodes")) {
+            out().printf(
+                            ROW,
+                            node.required("id"),
+                            node.path("version").stringValue("no answer"),
+                            node.has("newest_format") ? node.get("newest_format") : "-");
+        }
+        int format = shown.required("format").asInt();
+        int newest = shown.required("newest_format").asInt();
+        out().println("The cluster is in format " + format + ".");
+        if (shown.has("objection")) {
+            out().println(shown.required("objection").asString() + ".");
+        } else if (newest > format) {
+            out().println("`upgrade --finish` raises it to " + newest + ". No node can go back after that.");
+        }
+    }
+}
