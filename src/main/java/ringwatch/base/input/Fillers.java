@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** Recognises what has the form of a value, and is what people and programs enter when they have none. */
 final class Fillers {
     private static final int MD5_HEX_CHARS = 32;
+    private static final int MD5_BASE64_CHARS = 22;
     private static final int SHORTEST_RUN = 5;
     private static final String RUNS = "012345678901234567890 09876543210";
 
@@ -30,6 +31,9 @@ final class Fillers {
     /** What a form is filled with, also after a country's code, and what is too short to be anyone's. */
     private static final Pattern PHONE = Pattern.compile("\\d{1,3}|(?:\\+(?>[17]|" + Names.COUNTRY_CODE
             + ")?)?0*(?:(\\d)\\1{6,})?|(\\d)\\2+|(?:123){3,}4?|(?:12){4,}");
+
+    private static final Pattern BEFORE_RUN = Pattern.compile("^\\+(?:1(?=1))?");
+    private static final Pattern MAILBOX_GAPS = Pattern.compile("[._-]");
 
     private static final Pattern NOBODYS_MAILBOX =
             Pattern.compile("(?:(?:no|keine?|sans|pasde|sin|sem|geen)(?:e?mail|correo)"
@@ -88,10 +92,13 @@ final class Fillers {
         }
         return TEXT.matcher(value).matches()
                 || isRun(value)
-                || HASHES_OF_NOTHING.contains(
-                        NonValues.bare(HASH_LABEL.matcher(value).replaceFirst("")))
+                || (value.length() >= MD5_BASE64_CHARS
+                        && HASHES_OF_NOTHING.contains(
+                                NonValues.bare(HASH_LABEL.matcher(value).replaceFirst(""))))
                 || switch (kind) {
-                    case "phone" -> PHONE.matcher(value).matches() || isRun(value.replaceFirst("^\\+(?:1(?=1))?", ""));
+                    case "phone" ->
+                        PHONE.matcher(value).matches()
+                                || isRun(BEFORE_RUN.matcher(value).replaceFirst(""));
                     case "email" -> isEmail(value);
                     case "device" -> DEVICES.contains(NonValues.bare(value));
                     default -> false;
@@ -99,7 +106,7 @@ final class Fillers {
     }
 
     private static boolean isRun(String digits) {
-        return digits.length() >= SHORTEST_RUN && digits.matches("0?(?:12|98)\\d+") && RUNS.contains(digits);
+        return digits.length() >= SHORTEST_RUN && RUNS.contains(digits) && digits.matches("0?(?:12|98)\\d+");
     }
 
     /** Na and Nan are people, but not at {@code na.com}. */
@@ -110,7 +117,9 @@ final class Fillers {
         }
         var mailbox = parts[0];
         return mailbox.isEmpty()
-                || NOBODYS_MAILBOX.matcher(mailbox.replaceAll("[._-]", "")).matches()
+                || NOBODYS_MAILBOX
+                        .matcher(MAILBOX_GAPS.matcher(mailbox).replaceAll(""))
+                        .matches()
                 || NonValues.isMark(mailbox)
                 || (mailbox.equals("email") && parts[1].matches("(?:e?mail|example|domain|address|test)\\..*"))
                 || (parts[1].startsWith(mailbox + ".") && NonValues.isNoDetail(mailbox));

@@ -42,17 +42,18 @@ final class Masks {
 
     /** Takes it in its normal form. */
     static boolean hideAnIdentifier(String identifier) {
-        return hideAnId(identifier)
-                || BY_SIGNS.matcher(identifier).find()
-                || IN_IDENTIFIER.matcher(identifier).matches();
+        return mayHide(identifier)
+                && (hideAnId(identifier)
+                        || BY_SIGNS.matcher(identifier).find()
+                        || IN_IDENTIFIER.matcher(identifier).matches());
     }
 
-    /** Spares nearly every id the patterns. */
+    /** Spares nearly every value the patterns. */
     private static boolean mayHide(String id) {
         char last = 0;
         for (int i = 0; i < id.length(); i++) {
             char c = Character.toUpperCase(id.charAt(i));
-            boolean isDoubled = c == last && (c == 'X' || c == '#' || c == '?' || c == '.' || c == '_');
+            boolean isDoubled = (c == last && (c == 'X' || c == '_')) || (isSign(c) && isSign(last));
             boolean mayBeWord = c == 'D' && (last == 'N' || last == 'L' || (last == 'E' && i >= id.length() - 2));
             if (c == '*' || c == '<' || c == '(' || c == '[' || c > '~' || isDoubled || mayBeWord) {
                 return true;
@@ -60,5 +61,9 @@ final class Masks {
             last = c;
         }
         return false;
+    }
+
+    private static boolean isSign(char c) {
+        return c == '#' || c == '?' || c == '.';
     }
 }
