@@ -202,7 +202,7 @@ final class ActionRoutes {
                 }));
     }
 
-    /** A try whose premise failed is made afresh, and then finds what came between: a colleague's action, or its own twin. */
+    /** A try whose precondition failed is made afresh, and then finds what came between: a colleague's action, or its own twin. */
     private static CompletionStage<History.Entry> untilSaved(
             Supplier<CompletionStage<Optional<History.Entry>>> tryOnce, int triesLeft) {
         if (triesLeft == 0) {

@@ -68,6 +68,18 @@ class PreconditionsTest {
     }
 
     @Test
+    void aRemovalThatReadItsThingIsOutdatedByAnotherRemoval() {
+        var removal = new Event.Identifier(A, B, true);
+        var addition = new Event.Identifier(A, A, false);
+        var precondition = Precondition.at(0, new Thing.Removed());
+        save(false, List.of(removal, addition));
+
+        assertThat(allows(removal, 0)).isTrue();
+        assertThat(ledger.holds(precondition, new Events.Plain(List.of(removal)), null)).isFalse();
+        assertThat(ledger.holds(precondition, new Events.Plain(List.of(addition)), null)).isTrue();
+    }
+
+    @Test
     void anImportedRowCountsAgainstAChangeAndAgainstTheChunksOfOtherFiles() {
         save(true, List.of(account(A, "DE")));
         reload();

@@ -118,7 +118,7 @@ class StaleViewsIT extends CaseworkStory {
 
         var second = action(clear, neighbours("account", account).get("seen"));
         ana.post(path, second).ok();
-        admin.post("/v1/flags", asReferenceData).ok();
+        admin.overwrite("/v1/flags", asReferenceData).ok();
         ana.post(path, second).isProblem(409, "as reference data");
         assertThat(neighbours("account", account).at("/account/flags")).isEqualTo(tree("['" + flag + "']"));
     }

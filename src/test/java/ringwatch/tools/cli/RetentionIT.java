@@ -1,11 +1,13 @@
 package ringwatch.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.client.Call;
 
 class RetentionIT {
     @Test
@@ -21,6 +23,14 @@ class RetentionIT {
                         .isEqualTo(400);
             }
             eachChangeLeavesTheOtherTimeAlone(cluster);
+            var lateRemoval = Call.post("/v1/high-risk", Call.JSON, "{\"country\":\"KP\",\"remove\":true}".getBytes(UTF_8))
+                    .after(client.get("/v1/rules").join());
+            client.post("/v1/high-risk", "{\"country\":\"KP\"}").join().orThrow();
+            var lateRow = Call.post("/v1/accounts", Call.JSON, "{\"account\":\"OLD\"}".getBytes(UTF_8))
+                    .after(client.get("/v1/rules").join());
+            for (var row : List.of("{\"account\":\"OLD\",\"country\":\"DE\"}", "{\"account\":\"OLD\"}")) {
+                client.post("/v1/accounts", row).join().orThrow();
+            }
             pay(cluster, "T1", "A", "B");
             pay(cluster, "T2", "B", "C");
             cluster.await(
@@ -37,6 +47,10 @@ class RetentionIT {
             cluster.run("retention", "--records", "PT1S", "--confirm").succeeded();
             cluster.await(
                     "T2 to be forgotten", () -> client.transfer("T2").join().status() == 404);
+            assertThat(List.of(lateRemoval, lateRow))
+                    .as("no retention forgets what a late change would undo")
+                    .extracting(late -> client.call(late).join().status())
+                    .containsOnly(412);
             assertThat(cluster.run("retention", "--edges", "P1D", "--records", "P2D")
                             .succeeded()
                             .out())
