@@ -57,8 +57,33 @@ a value that the flag was given and has lost, which is what a late second copy l
 ## Cost
 
 A change of reference data reads its shards first, in place of the barrier that went before it. So it is refused while no copy of its shard answers. Rules and the retention need no shard.
-Without the header, a row that repeats the value in force steps over all of its thing's versions. The Java client makes one more call for a change. None of this was timed.
+Without the header, a row that repeats the value in force steps over all of its thing's versions. The Java client makes one more call for a change.
+
+Three runs of each build, in turns, on new clusters of five nodes with heaps of 1 GiB. Nodes and clients shared six cores of a machine whose load was 44 to 68, so compare the columns only.
+The import is of `generate --seed 77 --scale 0.005 --only high_risk,accounts,identifiers,flags`, and the rest is `bench/changes.py`. One node was profiled during each third run.
+
+| | `842b30a7` | With the precondition |
+| --- | --- | --- |
+| 200 changes of one flag by 8 senders with the header, seconds | 1.20, 1.08, 1.08 | 1.30, 1.43, 1.34 |
+| The 412s among their tries | 132, 142, 134 | 197, 207, 210 |
+| One new row, median ms | 20.7, 20.6, 20.6 | 31.3, 30.9, 31.3 |
+| 10,000 new rows as NDJSON, median ms | 122, 121, 108 | 260, 267, 228 |
+| An import of 1.76 million rows, seconds | 40.5, 35.3, 40.4 | 53.9, 57.6, 56.3 |
+| The nodes' processor seconds in it | 185, 163, 180 | 235, 252, 239 |
+
+The newer build also had format tags and stricter checks of names, so these are not the precondition's costs alone. The slower import looked like its fault, but the profile says otherwise.
+Checking names (`ImportChunk.isNormal`, with the new `Masks` and `Fillers`) rose from 501 samples to 1,525, while all of `WriteSet.of` had 94. That node's API workers went from 5.2 processor seconds to 14.1,
+and its front loop, where the ledger runs, from 4.2 to 4.8. The HTTP rows were not profiled.
+
+The code did not shrink, as the review had hoped. The commit "changes: judge every change by one precondition" adds 1,746 lines to the product and removes 1,336. That includes splitting `Exchange`,
+and old logs keep `Conditions` alive.
 
 ## Tests
 
-`ChangesIT` on real nodes, `ChangesUnderFaultsTest` and `LateChangesTest` in the simulator, `PreconditionsTest`, `PositionHeaderTest` and `ChangePositionsTest`. `ReleasedProvisosTest` holds old logs to their meaning.
+On real processes, a proxy held the removal of a mule flag for 3 s. Its sender gave up after 1 s, and the flag was set again. `842b30a7` answered the late removal with 200, and the flag was gone.
+After an upgrade of that cluster it got 428, or 412 with the header, and the flag stayed.
+
+The simulator's judge first failed 10 of 12 seeds by a fault of its own: it held a removal against itself. Looking for that showed a real gap. Two removals without the header, judged at the same position,
+were both saved, since they give the same value. Such a batch now reads what it removes (`Thing.Removed`). With the judge mended and that cure taken out, seed 11 fails.
+
+`ChangesIT` and `StoredChangesIT` on real nodes, `ChangesUnderFaultsTest` and `LateChangesTest` in the simulator, `PreconditionsTest`, `PositionHeaderTest` and `ChangePositionsTest`. `ReleasedProvisosTest` holds old logs to their meaning.

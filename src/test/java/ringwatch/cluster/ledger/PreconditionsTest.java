@@ -75,8 +75,10 @@ class PreconditionsTest {
         save(false, List.of(removal, addition));
 
         assertThat(allows(removal, 0)).isTrue();
-        assertThat(ledger.holds(precondition, new Events.Plain(List.of(removal)), null)).isFalse();
-        assertThat(ledger.holds(precondition, new Events.Plain(List.of(addition)), null)).isTrue();
+        assertThat(ledger.holds(precondition, new Events.Plain(List.of(removal)), null))
+                .isFalse();
+        assertThat(ledger.holds(precondition, new Events.Plain(List.of(addition)), null))
+                .isTrue();
     }
 
     @Test

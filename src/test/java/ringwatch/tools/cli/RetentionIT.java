@@ -23,7 +23,8 @@ class RetentionIT {
                         .isEqualTo(400);
             }
             eachChangeLeavesTheOtherTimeAlone(cluster);
-            var lateRemoval = Call.post("/v1/high-risk", Call.JSON, "{\"country\":\"KP\",\"remove\":true}".getBytes(UTF_8))
+            var lateRemoval = Call.post(
+                            "/v1/high-risk", Call.JSON, "{\"country\":\"KP\",\"remove\":true}".getBytes(UTF_8))
                     .after(client.get("/v1/rules").join());
             client.post("/v1/high-risk", "{\"country\":\"KP\"}").join().orThrow();
             var lateRow = Call.post("/v1/accounts", Call.JSON, "{\"account\":\"OLD\"}".getBytes(UTF_8))

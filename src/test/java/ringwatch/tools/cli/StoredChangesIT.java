@@ -13,22 +13,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredChangesIT {
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "fd837d6", "842b30a7"})
-    void aChangeWithNoPositionUndoesNothingThatAnEarlierReleaseSaved(String release, @TempDir Path folder) throws Exception {
+    void aChangeWithNoPositionUndoesNothingThatAnEarlierReleaseSaved(String release, @TempDir Path folder)
+            throws Exception {
         var archive = Path.of("src/test/resources/stored", release + ".tar.gz").toAbsolutePath();
         StoredCluster.tar(folder, "--no-same-owner", "-xzf", archive.toString());
         try (var _ = StoredCluster.takeTurn();
                 var cluster = new LocalCluster(folder, 5)) {
             cluster.restart();
 
-            assertThat(post(cluster, "flags", "{'subject':'FREED','flag':'mule'}")).isEqualTo(428);
+            assertThat(post(cluster, "flags", "{'subject':'FREED','flag':'mule'}"))
+                    .isEqualTo(428);
             assertThat(post(cluster, "accounts", "{'account':'MULE'}")).isEqualTo(428);
-            assertThat(post(cluster, "high-risk", "{'country':'KP','remove':true}")).isEqualTo(428);
-            assertThat(post(cluster, "identifiers", "{'customer':'m','kind':'device','value':'d-1','remove':true}")).isEqualTo(428);
+            assertThat(post(cluster, "high-risk", "{'country':'KP','remove':true}"))
+                    .isEqualTo(428);
+            assertThat(post(cluster, "identifiers", "{'customer':'m','kind':'device','value':'d-1','remove':true}"))
+                    .isEqualTo(428);
             assertThat(post(cluster, "rules", "{'ring_window':null}")).isEqualTo(428);
             assertThat(post(cluster, "retention", "{'records':null}")).isEqualTo(428);
 
-            assertThat(post(cluster, "accounts", "{'account':'KIN','customer':'k'}")).isEqualTo(200);
-            assertThat(post(cluster, "flags", "{'subject':'MULE','flag':'mule'}")).isEqualTo(200);
+            assertThat(post(cluster, "accounts", "{'account':'KIN','customer':'k'}"))
+                    .isEqualTo(200);
+            assertThat(post(cluster, "flags", "{'subject':'MULE','flag':'mule'}"))
+                    .isEqualTo(200);
             assertThat(post(cluster, "rules", "{'policy':'graded'}")).isEqualTo(200);
         }
     }
@@ -39,8 +45,10 @@ class StoredChangesIT {
                 .header("Authorization", "Bearer " + cluster.folder().adminToken())
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString(singleQuotedJson.replace('\'', '"')));
-        try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return http.send(request.build(), HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
         }
     }
 }
