@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
@@ -17,8 +16,9 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  * to commit. Copying acknowledges nothing and commits nothing. It runs on the guard's thread.
  *
  * @param last where the lender's log ends
+ * @param term nothing is taken once this member is in a later one, whose winner it might then turn away
  */
-record Borrower(Context context, MemberLinks peers, Replica replica, Seat lender, Place last) {
+record Borrower(Context context, MemberLinks peers, Replica replica, Seat lender, Place last, long term) {
     /** Gives up at any refusal, and after a while. The guard's next round goes on from there. */
     void borrow() throws IOException {
         long from = replica.log().getNextIndex();
@@ -50,11 +50,10 @@ record Borrower(Context context, MemberLinks peers, Replica replica, Seat lender
             entries.add(LogEntryProto.parseFrom(entry));
         }
         var answer = tellSelf(
-                term -> new Message.Append(previous, new Message.Commit(term, -1, Place.NOWHERE, false), false),
-                entries);
+                new Message.Append(previous, new Message.Commit(term, -1, Place.NOWHERE, false), false), entries);
         if (lent.trimPoint() != null && answer instanceof Message.Differs(long from) && from <= previous.index()) {
             var point = InstallSnapshotRequestProto.parseFrom(lent.trimPoint());
-            var installed = tellSelf(term -> Message.Install.of(point, context, context.node(), term), List.of());
+            var installed = tellSelf(Message.Install.of(point, context, context.node(), term), List.of());
             return installed instanceof Message.Refused ? installed : new Message.Holds(previous.index());
         }
         return answer;
@@ -64,16 +63,9 @@ record Borrower(Context context, MemberLinks peers, Replica replica, Seat lender
      * Ratis takes entries only from a leader, so this member poses as its own until its next election. The check and the message
      * share one turn of the loop, in which no other entry arrives and none leaves.
      */
-    private Message tellSelf(LongFunction<Message> inTerm, List<LogEntryProto> entries) {
-        return CompletableFuture.completedFuture(inTerm)
-                .thenComposeAsync(
-                        message -> {
-                            long term = Math.max(replica.info().getCurrentTerm(), last.term());
-                            return isLeaderless() && isBehind()
-                                    ? deliver(new Frame(Frame.NO_CALL, message.apply(term), entries))
-                                    : CompletableFuture.completedFuture(new Message.Refused("A leader came first"));
-                        },
-                        context.loop())
+    private Message tellSelf(Message message, List<LogEntryProto> entries) {
+        return CompletableFuture.completedFuture(new Frame(Frame.NO_CALL, message, entries))
+                .thenComposeAsync(this::deliver, context.loop())
                 .orTimeout(Settings.CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionally(failure -> new Message.Refused(failure.toString()))
                 .join();
@@ -81,14 +73,12 @@ record Borrower(Context context, MemberLinks peers, Replica replica, Seat lender
 
     private CompletableFuture<Message> deliver(Frame frame) {
         try {
-            return replica.rpc().inbox().answer(context.node(), frame);
+            return Replica.isLeaderless(replica.info(), context.node()) && isBehind()
+                    ? replica.rpc().inbox().answer(context.node(), frame)
+                    : CompletableFuture.completedFuture(new Message.Refused("A leader came first"));
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    private boolean isLeaderless() {
-        return Replica.isLeaderless(replica.info(), context.node());
     }
 
     private boolean isBehind() {

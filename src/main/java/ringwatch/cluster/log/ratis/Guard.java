@@ -116,7 +116,15 @@ final class Guard {
         var lender = survey.lender(seating);
         if (gate.isOpen() && lender.isPresent()) {
             var seat = Seat.find(seating.everyone(), lender.get().node()).orElseThrow();
-            new Borrower(context, peers, replica, seat, lender.get().last()).borrow();
+            var last = lender.get().last();
+            new Borrower(
+                            context,
+                            peers,
+                            replica,
+                            seat,
+                            last,
+                            Math.max(survey.own().term(), last.term()))
+                    .borrow();
         }
         if (gate.counts() || (!seating.holds(context.node()) && !isNamed)) {
             waitingFor = List.of();

@@ -207,7 +207,8 @@ final class Inbox {
 
     private Message vote(RequestVoteRequestProto request) throws IOException {
         gate.admitVote(request);
-        return new Message.Vote(voteInOrder(request).toByteArray());
+        var granted = PreVote.grant(request, division());
+        return new Message.Vote((granted.isPresent() ? granted.get() : voteInOrder(request)).toByteArray());
     }
 
     private RequestVoteReplyProto voteInOrder(RequestVoteRequestProto request) throws IOException {

@@ -191,6 +191,26 @@ class RatisLogTest extends OnMembers {
     }
 
     @Test
+    void aMemberThatCannotWinKeepsNoOtherFromStanding() {
+        var others = List.of(b, c, d, e);
+        var last = end(b);
+        members.drop(FIVE, others);
+        members.await("nobody leads", () -> members.leaders(FIVE).isEmpty());
+
+        try (var hopeless = members.script(b, a)) {
+            // This outlasts the second in which a member may stand out of turn.
+            members.watch(() -> hopeless.askForPreVote(last));
+            members.reconnect(a);
+            members.await("the only member that all reach leads", () -> {
+                hopeless.askForPreVote(last);
+                return members.leaders(FIVE).contains(a);
+            });
+        }
+
+        assertLogHolds(FIVE, "first");
+    }
+
+    @Test
     void aMemberThatWasTrimmedPastGetsEveryLaterEntry() throws IOException {
         members.stop(List.of(d, e));
         members.wipe(e);

@@ -105,7 +105,16 @@ final class Script implements AutoCloseable {
     }
 
     boolean winsVote(long term, Place last) {
+        return wins(false, term, last);
+    }
+
+    void askForPreVote(Place last) {
+        var _ = wins(true, last.term(), last);
+    }
+
+    private boolean wins(boolean preVote, long term, Place last) {
         var request = RequestVoteRequestProto.newBuilder()
+                .setPreVote(preVote)
                 .setServerRequest(header)
                 .setCandidateTerm(term)
                 .setCandidateLastEntry(last.toTermIndex().toProto())
