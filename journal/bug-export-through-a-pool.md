@@ -18,6 +18,8 @@ PostgreSQL resets that value for each transaction but keeps its label. The test 
 | A certificate | The driver gives it the state of a lost connection | Told by its cause, or by the method that threw it |
 | A refusal by PgBouncer | It has the state `08P01` | Told by its text. The review proposed to make all of `08P01` lasting at login, but PgBouncer gives that state to outages too |
 | A wrong password, with a second host down | The driver reports only the last host | We try the hosts one by one, and report a lasting error first |
-| OAuth | Kafka's client needs Jackson 2 and does not declare it. The tests had it from the broker | We ship it. A missing class or file is lasting |
+| OAuth | Kafka's client needs Jackson 2 and jose4j, and declares neither. The tests had both from the broker | We ship them. A missing class or file is lasting |
+
+We first shipped only Jackson, which had been enough for the review's unsecured tokens. A login through a token endpoint then failed for lack of jose4j.
 
 **Tests.** `PgBouncerIT`, `PostgresHostsIT`, and `KafkaLoginIT`, which runs the launcher so that it has only a release's libraries.
