@@ -9,11 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.config.Lineage;
 import ringwatch.client.Reply;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /** A restored cluster gives the numbers beyond its backup to other items. */
 class RestoredFeedsIT {
@@ -74,10 +73,8 @@ class RestoredFeedsIT {
         }
         try (var second = up("second", "--restore", backup)) {
             second.run("down").succeeded();
-            var file = second.folder().dir().resolve("cluster.json");
-            var config = JsonMapper.shared().readTree(file);
-            ((ObjectNode) config.findParent("lineage")).remove("lineage");
-            Files.writeString(file, config.toString());
+            var folder = second.folder();
+            folder.complete(folder.config().withLineage(Lineage.NONE), false);
             second.restart();
             addToEveryFeed(second, "B");
             addToEveryFeed(second, "C");
