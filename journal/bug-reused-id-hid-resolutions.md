@@ -22,7 +22,8 @@ and after the second was forgotten too, all five listed both. Without this, all 
 
 An independent tester (a model) of the clients had found that this also ended an export for good, if the lost resolution was the last that its target had. That tester's run now exits 0 with all rows.
 
-That costs nothing in a cluster that has never forgotten a record. In another, each start reads the older resolutions whose transfers are still kept. A backup that holds such a record needs this release.
+That costs nothing in a cluster that has never forgotten a record. In another, the first start after the upgrade reads the older resolutions whose transfers are still kept.
+At first every start did. A copy that restarted after the first forgetting then recorded resolutions from before it, which need no record, and so differed from the others. `GradedPolicyTest` found that. A backup that holds such a record needs this release.
 
 **What cannot be closed.** If a later transfer was forgotten before the upgrade, the older release had dropped its resolution from the feed already. Two histories then leave the same
 facts: a rejection that lost a race for the first transfer, and one of a second transfer. Their dates come from different nodes' clocks, and listing a loser could pay what was rejected. So it stays out.

@@ -23,6 +23,11 @@ public final class FormatHistory {
         return Math.max(FIRST, FIRST - 1 + state.savedBeforeFormats().length);
     }
 
+    /** Whether a release of format 1 or 2 made the last entry in the state. */
+    public static boolean isBeforeFormat3(LedgerState state) {
+        return new FormatHistory(state).reached() < FIRST;
+    }
+
     /** The state of a cluster that is created in a format. */
     static long[] beginningIn(int format) {
         return new long[Math.max(0, format - FIRST + 1)];

@@ -36,7 +36,7 @@ public final class UnnamedResolutions {
                 .findFirst();
     }
 
-    /** For those that a shard has stored. It looks no further than the first that names its transfer, as all later ones do. */
+    /** For a checkpoint of format 1 or 2. At any later start it would add needless facts, which the other copies lack. */
     public static List<FactStore.Fact> factsOf(Keys keys, Facts facts, int shard, long through, Cutoff cutoff) {
         var found = new ArrayList<FactStore.Fact>();
         var resolved = new Indexes.Worklist.Resolved("").prefix();

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.write;
 
+import ringwatch.cluster.ledger.FormatHistory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -91,7 +92,7 @@ public final class GraphWriter {
         announcedThrough = state.announcedThrough();
         heldThrough = announcedThrough;
         cutoffs.add(state.announcedCutoff());
-        if (state.announcedCutoff().records() > 0) {
+        if (state.announcedCutoff().records() > 0 && FormatHistory.isBeforeFormat3(state)) {
             holdings.whole().stream()
                     .forEach(shard -> facts.write(
                             UnnamedResolutions.factsOf(keys, facts, shard, announcedThrough, state.announcedCutoff())));
