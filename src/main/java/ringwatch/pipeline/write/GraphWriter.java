@@ -1,6 +1,5 @@
 package ringwatch.pipeline.write;
 
-import ringwatch.cluster.ledger.FormatHistory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Alerted;
 import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Outcomes;
 import ringwatch.cluster.ledger.Rows;
