@@ -90,7 +90,9 @@ public final class SearchBenchmark {
             var costs = benchmark.run(Integer.parseInt(args[stage]));
             System.out.printf("%d checks. Cells are mean / p50 / p99 / p99.9 / p99.99 / max.%n", costs.size());
             report("ring", costs.stream().map(Costs::ring).toList());
-            report("no ring", costs.stream().map(Costs::ring).filter(cost -> !cost.found).toList());
+            report(
+                    "no ring",
+                    costs.stream().map(Costs::ring).filter(cost -> !cost.found).toList());
             report(
                     "strong ring",
                     costs.stream()
