@@ -1,5 +1,7 @@
 package ringwatch.tools.warmup;
 
+import ringwatch.client.Call;
+import io.vertx.core.http.HttpMethod;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -10,10 +12,18 @@ import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 
 /**
- * What the made-up workload lacks: reads, reference data, and transfers with plain names and no time. Without them the
+ * What the made-up workload lacks: reads, reference data, a pacs.008, and transfers with plain names and no time. Without them the
  * compiler takes those paths for dead, and throws its code away when a bank first uses one.
  */
 final class ExtraTraffic {
+    /** Its UETR is looked up, and its issuer claims a name. */
+    private static final String MESSAGE = """
+            <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-05T10:00:00Z</CreDtTm></GrpHdr><CdtTrfTxInf>
+            <PmtId><TxId>T</TxId><UETR>8a562c67-ca16-48ba-b074-STORY</UETR></PmtId><IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>
+            <DbtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></DbtrAcct>
+            <CdtrAgt><FinInstnId><BICFI>BNPAFRPP</BICFI></FinInstnId></CdtrAgt>
+            <CdtrAcct><Id><Othr><Id>47STORY</Id><Issr>North</Issr></Othr></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>""";
+
     private final RingwatchClient client;
 
     ExtraTraffic(RingwatchClient client) {
@@ -39,12 +49,18 @@ final class ExtraTraffic {
                 .thenCompose(_ -> all(
                         client.submit(leg(story, "c", "d", ",\"payee_country\":\"KP\"")),
                         client.submit(ring.getFirst()),
+                        client.call(message(story)),
                         client.transfer("ab" + story),
                         client.get("/v1/committed"),
                         client.get("/v1/status"),
                         client.page("decisions", null, 10),
                         client.page("alerts", null, 10),
                         client.page("cases", null, 10)));
+    }
+
+    private static Call message(int story) {
+        var xml = MESSAGE.replace("STORY", Long.toString(123_456_000_000L + story));
+        return new Call(HttpMethod.POST, "/v1/transfers", Call.XML, xml.getBytes(UTF_8), true);
     }
 
     private static byte[] leg(int story, String payer, String payee, String more) {
