@@ -25,11 +25,40 @@ We had argued that [no rule can be right](bug-names-that-cannot-be-mended.md) in
 **Old transfers.** `EarlierTransfers` is the old comparison, frozen. What was not stored cannot be compared, and there two rules pull apart: a resend must get its row, and a look-alike must not.
 "Possible duplicate" for all of them would fail every file that is submitted again after the upgrade. A look-alike needs the same id, accounts, amount and time, so its message was made with the first one's, before the upgrade.
 As a leg it would add no ring or chain that the first does not make. What can have changed is reference data. So the row stands, unless it approves a payment to an account that is now flagged as a mule.
-A payee that has only come near a mule, or whose country has been listed since, is not noticed. That remainder cannot grow, since it needs a transfer from an earlier release.
+A payee that has only come near a mule, or whose country has been listed since, is not noticed.
+We weighed running every check again. But a payee often comes near a mule by a later payment of the same file, so true resends of whole files would lose their rows.
+
+The first version doubted an old time only at the same place of a message some whole milliseconds apart, which missed a look-alike sent alone. It now doubts any other place, once the sender's clock could have ticked in between.
+It also took a UETR for proof against a first with no key. Senders do reuse UETRs, so that is now a presumption too, also where the first came as JSON.
 
 **A UETR's letter case.** New ones are saved in small letters. A stored one in capitals lies on another shard, so the ruling on ids cannot see it.
 Renaming it would change a row. Looking it up only on upgraded clusters would miss those from JSON and history. So each UETR costs one question before it is saved. A stored one in mixed case is found only in that same spelling.
 
 **Fillers.** `NONREF` and the UUID of zeros are absent now, so a payment that was saved under one would have been saved again under its new id. The same look-up finds it, if its time is the very same.
+
+**The cost in bytes.** One transfer, with two accounts of 21 characters, as the codecs encode it before any compression:
+
+| Transfer | In the log: `842b30a7`, now | Stored: `842b30a7`, now |
+| --- | --- | --- |
+| Plain JSON | 60, 60 | 79, 79 |
+| JSON with a `resend_key` | 69, 75 | 88, 94 |
+| pacs.008 with a UETR | 77, 83 | 106, 112 |
+| pacs.008 with only a `TxId` | 69, 81 | 88, 100 |
+| The same, with an `Issr` | 69, 87 | 88, 106 |
+
+**The cost in time.** Five nodes on six cores, and one client that sent random accounts. Each release ran twice, in turns. The machine's load was 50 to 115, so the same code differs by up to 70 percent between runs.
+"Alone" is the median of 60 single transfers. Processor time is that of all five nodes, over four requests of 5,000. None timed out or was refused.
+
+| Transfer | Alone, ms: `842b30a7` | Now | Processor, µs each: `842b30a7` | Now |
+| --- | --- | --- | --- | --- |
+| Plain JSON | 31, 31 | 31, 31 | 251, 147 | 216, 242 |
+| Only a `TxId` | 31, 31 | 31, 31 | 342, 200 | 386, 345 |
+| A UETR | 31, 31 | 41, 41 | 353, 236 | 488, 384 |
+| A known qualifier | 32, 31 | 36, 40 | 324, 304 | 462, 292 |
+| A new qualifier | 31, 31 | 52, 50 | 288, 260 | 958, 647 |
+
+The digests themselves are lost in that noise. The cost is in the look-ups: up to 10 ms for a UETR or a qualifier, though a third run of the new code showed none, and 20 ms and about three times the work for an account's first claim.
+
+**What we had not foreseen.** On a new cluster, 6 of the 10 payments of the first message timed out. The warm-up had never run the look-ups. It now sends a pacs.008 that makes a claim, and in two further starts none timed out.
 
 **Tests.** `Pacs008ReaderTest`, `TwinsTest` and `Version13Test` for the comparisons. `IdentityIT` sends each case by `submit` and by HTTP to five real nodes, and resends a message to restored backups of `fd837d6` and `842b30a7`.
