@@ -1,13 +1,13 @@
 package ringwatch.tools.warmup;
 
-import ringwatch.client.Call;
-import io.vertx.core.http.HttpMethod;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import ringwatch.base.model.Invariant;
+import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 
