@@ -36,7 +36,7 @@ final class KafkaTarget implements Target {
 
     /** Lasting errors that have no type of their own. The first is an OAuth provider's refusal. */
     private static final Pattern LASTING = Pattern.compile(
-            "will not attempt further retries|transaction timeout is larger|Failed to load (PEM )?SSL keystore|No LoginModule found");
+            "will not attempt further retries|Malformed JWT|transaction timeout is larger|Failed to load (PEM )?SSL keystore|No LoginModule found");
 
     private final String prefix;
     private final Optional<Integer> copies;

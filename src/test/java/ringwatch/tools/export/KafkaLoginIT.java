@@ -33,7 +33,7 @@ class KafkaLoginIT {
     private static KafkaStore kafka;
     private static String guarded;
     private static HttpServer provider;
-    private static CannedCluster cluster;
+    private static LocalCluster cluster;
 
     @BeforeAll
     static void start() throws Exception {
@@ -43,13 +43,17 @@ class KafkaLoginIT {
                 "listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s,SASL_PLAINTEXT://" + guarded,
                 "listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT",
                 "sasl.enabled.mechanisms=OAUTHBEARER",
+                "listener.name.sasl_plaintext.oauthbearer.sasl.server.callback.handler.class="
+                        + "org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallbackHandler",
+                // This one takes any signature.
+                "sasl.oauthbearer.jwt.validator.class=org.apache.kafka.common.security.oauthbearer.ClientJwtValidator",
                 "listener.name.sasl_plaintext.oauthbearer.sasl.jaas.config="
                         + "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;");
         provider = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", KafkaLoginIT::issueToken);
         provider.start();
-        cluster = new CannedCluster();
-        cluster.alert("mule", 5);
+        cluster = LocalCluster.up(scratch, 5);
+        Payments.sendWeakRing(cluster.client());
         ExportIT.open(kafka.target("ringwatch")).close();
     }
 
@@ -64,12 +68,13 @@ class KafkaLoginIT {
     void aProvidersTokenLetsItExport() throws Exception {
         export("").succeeded();
 
-        assertThat(kafka.read("ringwatch", Feed.ALERTS)).hasSize(5);
+        assertThat(kafka.read("ringwatch", Feed.DECISIONS)).hasSize(3);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             sasl.oauthbearer.client.credentials.client.id=unknown      | 401
+            sasl.oauthbearer.client.credentials.client.id=opaque       | Malformed JWT
             sasl.login.callback.handler.class=no.such.Handler          | no.such.Handler
             security.protocol=SASL_SSL ssl.truststore.location=missing | missing
             sasl.mechanism=MISSPELT                                    | MISSPELT
@@ -109,8 +114,7 @@ class KafkaLoginIT {
                         "export",
                         "kafka",
                         "--once",
-                        "--nodes=" + cluster.url(),
-                        "--token-file=" + Files.writeString(scratch.resolve("token"), "any"),
+                        "--dir=" + cluster.folder().dir(),
                         "--brokers=" + guarded,
                         "--properties=" + settings)
                 .redirectError(err.toFile());
@@ -128,15 +132,18 @@ class KafkaLoginIT {
 
     private static void issueToken(HttpExchange exchange) throws IOException {
         var basic = exchange.getRequestHeaders().getFirst("Authorization").substring("Basic ".length());
-        int status = switch (new String(Base64.getDecoder().decode(basic), UTF_8)) {
-            case "exports:hunter2" -> 200;
+        var login = new String(Base64.getDecoder().decode(basic), UTF_8);
+        int status = switch (login) {
+            case "exports:hunter2", "opaque:hunter2" -> 200;
             case "unlucky:hunter2" -> 503;
             default -> 401;
         };
         long now = Instant.now().getEpochSecond();
-        var token = part("{\"alg\":\"none\"}")
-                + part("{\"sub\":\"exports\",\"iat\":%d,\"exp\":%d}".formatted(now, now + 3600));
-        var body = (status == 200 ? "{\"access_token\":\"" + token + "\"}" : "{}").getBytes(UTF_8);
+        var token = login.startsWith("opaque")
+                ? ""
+                : part("{\"alg\":\"none\"}")
+                        + part("{\"sub\":\"exports\",\"iat\":%d,\"exp\":%d}".formatted(now, now + 3600));
+        var body = (status == 200 ? "{\"access_token\":\"" + token + "c2ln\"}" : "{}").getBytes(UTF_8);
         exchange.sendResponseHeaders(status, body.length);
         try (exchange) {
             exchange.getResponseBody().write(body);
