@@ -59,3 +59,5 @@ On five real nodes behind the tester's firewall, from the restarted node's first
 | --- | --- |
 | 36 after a kill. None needed to borrow | At most 0.5 s |
 | Two with an old disk, and one with an empty one. Each borrowed | 0.7, 0.6 and 1.0 s |
+
+That was before the borrower's term was fixed. With it, on a far busier machine, twelve kills took at most 1.6 s, and the three bad disks 1.1, 0.4 and 1.4 s.
