@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows one of the README's known issues. It runs, and must fail by an assertion: passing fails the build,
+ * Marks a test that shows one of the bugs in docs/known-issues.md. It runs, and must fail by an assertion: passing fails the build,
  * so that the mark goes with the bug, and so does any other exception, which would mean that the test itself is broken.
  */
 @Target(ElementType.METHOD)
