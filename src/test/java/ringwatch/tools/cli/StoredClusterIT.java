@@ -46,7 +46,8 @@ class StoredClusterIT {
                 var cluster = new LocalCluster(folder, 5)) {
             cluster.restart();
 
-            assertIsWhole(cluster);
+            assertAnswersAsThen(cluster);
+            assertGoesOn(cluster);
             for (int node = 0; node < 5; node++) {
                 assertThat(Files.readString(cluster.folder().dir().resolve("logs/node-" + node + ".log")))
                         .doesNotContain("set aside", "damaged");
@@ -57,13 +58,14 @@ class StoredClusterIT {
     @Test
     void itsBackupRestores() throws Exception {
         try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
+            assertAnswersAsThen(cluster);
             assertThat(as("bank", cluster, "/v1/transfers/B1").status()).isEqualTo(401);
             cluster.run("token enable", "--all").succeeded();
-            assertIsWhole(cluster);
+            assertGoesOn(cluster);
         }
     }
 
-    private void assertIsWhole(LocalCluster cluster) throws Exception {
+    private void assertAnswersAsThen(LocalCluster cluster) {
         var answers = read("answers.json");
         assertThat(answers.required("/v1/alerts").required("items"))
                 .map(alert -> alert.required("id").asString())
@@ -80,7 +82,9 @@ class StoredClusterIT {
             }
             assertHasAllOf(then, now, path);
         });
+    }
 
+    private void assertGoesOn(LocalCluster cluster) throws Exception {
         if (Files.exists(folder.resolve("calls.json"))) {
             read("calls.json").forEach(call -> assertIsAnsweredAsThen(cluster, call));
         }
