@@ -40,6 +40,10 @@ public final class MuleLegs {
             this.sketchedThrough = sketchedThrough;
         }
 
+        private long bytes() {
+            return sketch == null ? 0 : (long) Long.BYTES * sketch.words();
+        }
+
         /** What searches have read of the names behind a key. */
         public @Nullable FarEnds farEnds(long farKey) {
             return farEnds.get(farKey);
@@ -87,6 +91,7 @@ public final class MuleLegs {
     private final Map<Name, Hub> hubsByName = new LinkedHashMap<>();
     private volatile List<Hub> hubs = List.of();
     private long hubEdgeBytes;
+    private long sketchBytes;
 
     /** Sketches are not stored, so the hubs among stored entries are read again. */
     MuleLegs(LinkGraph.Context context, LinkGraph graph) {
@@ -133,6 +138,19 @@ public final class MuleLegs {
     /** It may say yes wrongly, and need not say so for a transfer that {@link #toMule} has. */
     public boolean mayTouch(Hub hub, long key) {
         return (hub.sketch != null && hub.sketch.mayHave(key)) || hasFollowed(hub, key);
+    }
+
+    /** The same for any of many hubs, with one look at the entries and one hashing for them all. */
+    boolean mayTouchAny(List<Hub> some, long key) {
+        boolean isFollowed = log.newest(HUB_EDGE, key) != EntryLog.NONE;
+        var hashes = Sketch.Hashes.of(key);
+        for (int i = 0; i < some.size(); i++) {
+            var hub = some.get(i);
+            if ((hub.sketch != null && hub.sketch.mayHave(hashes)) || (isFollowed && hasFollowed(hub, key))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean hasFollowed(Hub hub, long key) {
@@ -198,9 +216,7 @@ public final class MuleLegs {
     }
 
     long sketchBytes() {
-        return hubs.stream()
-                .mapToLong(hub -> hub.sketch == null ? 0 : (long) Long.BYTES * hub.sketch.words())
-                .sum();
+        return sketchBytes;
     }
 
     /**
@@ -215,7 +231,7 @@ public final class MuleLegs {
         }
         long room = Math.min(
                 MOST_BYTES, (limits.sharedBytes() - context.table().log().bytes()) / 2);
-        return log.bytes() + comingBytes < room ? limits.muleEdges() / FULL_DIVISOR : 0;
+        return log.bytes() + sketchBytes + comingBytes < room ? limits.muleEdges() / FULL_DIVISOR : 0;
     }
 
     private void fetch(LevelReads stage, Hub hub) {
@@ -279,6 +295,7 @@ public final class MuleLegs {
         if (known != null && known.sketchedThrough > hub.sketchedThrough) {
             return;
         }
+        sketchBytes += hub.bytes() - (known == null ? 0 : known.bytes());
         hubsByName.put(hub.name, hub);
         hubs = List.copyOf(hubsByName.values());
     }

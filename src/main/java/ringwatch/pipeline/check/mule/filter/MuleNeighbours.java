@@ -73,12 +73,7 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
     }
 
     private boolean mayTouchHub(long key) {
-        for (int i = 0; i < hubs.size(); i++) {
-            if (filter.legs.mayTouch(hubs.get(i), key)) {
-                return true;
-            }
-        }
-        return false;
+        return !hubs.isEmpty() && filter.legs.mayTouchAny(hubs, key);
     }
 
     private boolean leadsToMule(Level level, @Nullable Name name, long position) {
