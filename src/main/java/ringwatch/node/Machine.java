@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.pipeline.write.ShardPages;
@@ -65,6 +66,9 @@ public interface Machine {
     default ShardPages.Size pageSize() {
         return ShardPages.Size.USUAL;
     }
+
+    /** The same one at each call. */
+    HeapAccount heap();
 
     default boolean isHeapNearlyFull() {
         return false;

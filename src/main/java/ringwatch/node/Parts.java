@@ -141,7 +141,7 @@ final class Parts {
         var accounts = new AccountLookup(keys, kept.of(stores.edges()), kept);
         var readers = new Readers(keys, kept.of(stores.edges()), kept, storage.copies::whole);
         var slowLoop = machine.loop("slow");
-        hardSearches = new HardSearches(keys, slowLoop);
+        hardSearches = new HardSearches(keys, slowLoop, machine.heap());
         var mules = new MuleCheck(
                 keys,
                 stores.edges(),
@@ -149,7 +149,8 @@ final class Parts {
                 storage.copies::whole,
                 Thresholds.DEFAULT,
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
-                hardSearches);
+                hardSearches,
+                machine.heap());
         var suite = new Checks(keys, stores.edges(), kept, hardSearches, mules);
         var rings = suite.rings();
         var allChecks = suite.all().stream().map(fitting).toList();
@@ -246,7 +247,7 @@ final class Parts {
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
         queries = new Queries(keys, inquiries, lookup, accounts, new RowHistory(keys, kept));
-        backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background());
+        backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background(), machine.heap());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, stages);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Reason;
@@ -120,6 +121,29 @@ class BacktestTest {
         cluster.followers().forEach(host -> cluster.faults.stall(host, "background", Nanos.seconds(20)));
 
         assertThat(step(cluster, cluster.leader(), through)).isInstanceOf(Read.Unavailable.class);
+    }
+
+    @Test
+    void aBacktestGivesItsMemoryUpWhenTheNodeNeedsItAndGoesOnLater() {
+        var cluster = settledAfterWork();
+        var host = cluster.leader();
+        var heap = host.machine().heap();
+        long through = cluster.witness.announcedThrough();
+        long free = heap.freeBytes();
+        compareWithOracles(cluster, found(step(cluster, host, through)));
+        assertThat(heap.freeBytes()).isLessThan(free);
+
+        var others = new HeapAccount.Holding(heap);
+        others.resize(free - heap.bytes() / 10);
+        cluster.runFor(ofSeconds(1));
+        assertThat(step(cluster, host, through))
+                .isInstanceOfSatisfying(
+                        Read.Unavailable.class, refusal -> assertThat(refusal.cause()).contains("no memory"));
+
+        others.resize(0);
+        cluster.runFor(ofSeconds(12));
+        assertThat(heap.freeBytes()).isGreaterThanOrEqualTo(free);
+        compareWithOracles(cluster, found(step(cluster, host, through)));
     }
 
     private static SimulatedCluster settledAfterWork() {

@@ -6,6 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.log.RestoredLog;
@@ -32,6 +34,7 @@ final class SimulatedMachine implements Machine, Transport {
     private final Host host;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final SimulatedStorage storage;
+    private final HeapAccount heap = new HeapAccount(HeapBudget.accountBytes(4L << 30));
     private final long incarnation;
     private final long clockOffsetNanos;
     private Receiver receiver = (_, _) -> {};
@@ -64,6 +67,11 @@ final class SimulatedMachine implements Machine, Transport {
     @Override
     public ShardPages.Size pageSize() {
         return host.pageSize;
+    }
+
+    @Override
+    public HeapAccount heap() {
+        return heap;
     }
 
     @Override

@@ -4,7 +4,7 @@ import java.util.stream.Stream;
 
 /**
  * The bounds of what a node keeps only to save work. Each gets a share of the heap beyond {@link #FIXED_BYTES}, and has its full
- * size from 3 GiB on. The mule check has {@linkplain #muleCheckBytes what they leave}. None affects a verdict.
+ * size from 3 GiB on. The {@link HeapAccount} has {@linkplain #accountBytes what they and the stores leave}. None affects a verdict.
  */
 public enum HeapBudget {
     /** Payments of hubs that are tracked for dead ends. */
@@ -28,7 +28,7 @@ public enum HeapBudget {
     /** The most edges of hubs that a mule check reads into any heap. */
     public static final int MOST_KEPT_EDGES = 6_000_000;
 
-    /** Measured on a node that has taken an import and keeps nothing else. */
+    /** Measured on a node that has taken an import and keeps nothing else. Beyond the least heap, its stores take more. */
     private static final long IDLE_BYTES = 125 << 20;
 
     /** The launcher's least. An operator's smaller heap gets the same bounds. */
@@ -36,6 +36,8 @@ public enum HeapBudget {
 
     /** With one segment or slot, what is read back would push out what is being written. */
     private static final int LEAST_ITEMS = 2;
+
+    private static final long MOST_RECENT_BYTES = 96 << 20;
 
     /** Addresses of entries end at 2 GiB. */
     private static final int MOST_MULE_BYTES = 1 << 30;
@@ -63,14 +65,27 @@ public enum HeapBudget {
         return bound(heapBytes) * bytesEach;
     }
 
-    /**
-     * For the account table, the mule filters and the edges of hubs together. Hubs have what the others do not hold at the time.
-     * It leaves an eighth of the heap for the work under way, and no less than a third of the least heap.
-     */
-    public static long muleCheckBytes(long heapBytes) {
+    /** How much of the log may wait for the writer. During an import, it carries the cluster through one writer's stall. */
+    public static long backlogBytes(long heapBytes) {
+        return Math.max(1 << 20, Math.min(heapBytes / 32, (heapBytes - FIXED_BYTES) / 22));
+    }
+
+    /** How much the newest edges may take before a checkpoint is due. */
+    public static long recentBytes(long heapBytes) {
+        return Math.min(MOST_RECENT_BYTES, 3 * backlogBytes(heapBytes));
+    }
+
+    /** The size of the {@link HeapAccount}. A tenth of the heap stays free for the collector. */
+    public static long accountBytes(long heapBytes) {
         long heap = Math.max(LEAST_HEAP_BYTES, heapBytes);
         long caches = Stream.of(values()).mapToLong(cache -> cache.bytes(heap)).sum();
-        return heap - IDLE_BYTES - caches - Math.max(LEAST_HEAP_BYTES / 3, heap / 8);
+        long idle = IDLE_BYTES + storeBytes(heap) - storeBytes(LEAST_HEAP_BYTES);
+        return heap / 10 * 9 - idle - caches;
+    }
+
+    /** Of the account, for the account table and the mule filters. The rest lets requests and hard searches go on beside them. */
+    public static long muleCheckBytes(long heapBytes) {
+        return accountBytes(heapBytes) - Math.max(LEAST_HEAP_BYTES / 4, heapBytes / 8);
     }
 
     /**
@@ -94,6 +109,11 @@ public enum HeapBudget {
      */
     public static int chunkBits(long heapBytes) {
         return heapBytes < 3L << 30 ? 17 : 19;
+    }
+
+    /** The first part is the filter of ids, which only a store that began empty has. */
+    private static long storeBytes(long heapBytes) {
+        return heapBytes / 16 + backlogBytes(heapBytes) + recentBytes(heapBytes);
     }
 
     private static long spareBytes(long heapBytes) {

@@ -1,4 +1,4 @@
-/** How much of a node's heap its caches may take, so that they fit it together. */
+/** How much of a node's heap each large holder may take, so that they fit it together. */
 @NullMarked
 package ringwatch.base.memory;
 

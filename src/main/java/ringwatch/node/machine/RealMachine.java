@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.memory.HeapBudget;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
@@ -166,16 +167,19 @@ public final class RealMachine implements Machine, AutoCloseable {
         return EDGE_BYTES - EDGE_BYTES / 16;
     }
 
-    /** During an import, it carries the cluster through one writer's stall. Under 1 GiB, it follows what the heap can spare. */
     @Override
     public long maxBacklogBytes() {
-        long spare = Math.max(0, HEAP_BYTES - HeapBudget.FIXED_BYTES);
-        return Math.max(1 << 20, Math.min(HEAP_BYTES / 32, spare / 22));
+        return HeapBudget.backlogBytes(HEAP_BYTES);
     }
 
     @Override
     public long recentBytesToSeal() {
-        return Math.min(Machine.super.recentBytesToSeal(), 3 * maxBacklogBytes());
+        return HeapBudget.recentBytes(HEAP_BYTES);
+    }
+
+    @Override
+    public HeapAccount heap() {
+        return HeapAccount.OF_PROCESS;
     }
 
     @Override

@@ -3,10 +3,12 @@ package ringwatch.serve.api;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import ringwatch.base.memory.HeapAccount;
 
 /**
  * Shares out the memory that open requests and their replies may hold. Nobody gets more than is then left free, so one
- * holder alone gets half and a newcomer always finds room: the dynamic threshold of Choudhury and Hahne. Any thread may call.
+ * holder alone gets half and a newcomer always finds room: the dynamic threshold of Choudhury and Hahne. Free is the less of what its
+ * own bound and the heap's account leave. Any thread may call.
  */
 final class Budget {
     /** A token's name counts as three holders, so that its stuck downloads or uploads leave its transfers alone. */
@@ -22,9 +24,15 @@ final class Budget {
     private final Map<Holder, AtomicLong> held = new ConcurrentHashMap<>();
 
     private final AtomicLong freeBytes;
+    private final HeapAccount heap;
 
     Budget(long bytes) {
+        this(bytes, HeapAccount.OF_PROCESS);
+    }
+
+    Budget(long bytes, HeapAccount heap) {
         this.freeBytes = new AtomicLong(bytes);
+        this.heap = heap;
     }
 
     Lease lease(String name, Lane lane) {
@@ -32,7 +40,7 @@ final class Budget {
     }
 
     long freeBytes() {
-        return freeBytes.get();
+        return Math.min(freeBytes.get(), heap.freeBytes());
     }
 
     /** What one request holds. One thread at a time uses it. */
@@ -48,10 +56,13 @@ final class Budget {
             return bytes;
         }
 
-        /** It takes first and looks then, so that threads which race cannot both pass the bound. */
+        /** It looks before it takes, so that no cache gives way in vain, and after, so that threads which race cannot both pass. */
         boolean tryGrow(long more) {
-            bytes += more;
-            boolean fits = holderBytes.addAndGet(more) <= freeBytes.addAndGet(-more);
+            if (holderBytes.get() + more > freeBytes() - more) {
+                return false;
+            }
+            resize(bytes + more);
+            boolean fits = holderBytes.get() <= freeBytes();
             if (!fits) {
                 resize(bytes - more);
             }
@@ -63,6 +74,7 @@ final class Budget {
             if (newBytes != bytes) {
                 holderBytes.addAndGet(newBytes - bytes);
                 freeBytes.addAndGet(bytes - newBytes);
+                var _ = heap.take(newBytes - bytes);
                 bytes = newBytes;
             }
         }

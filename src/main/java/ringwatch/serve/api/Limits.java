@@ -3,17 +3,18 @@ package ringwatch.serve.api;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import ringwatch.base.memory.HeapBudget;
 
 /**
  * What a server spends on its clients.
  *
- * @param memoryBytes for all open requests and unsent replies
+ * @param memoryBytes for all open requests and unsent replies, as far as the heap's account has room
  * @param patience how long a client may take to send a body, and again to take a reply
  * @param idle how long a connection may stay silent
  */
 record Limits(long memoryBytes, int connections, Duration patience, Duration idle) {
     static final Limits DEFAULT = new Limits(
-            Math.clamp(Runtime.getRuntime().maxMemory() / 4, 128L << 20, 512L << 20),
+            Math.clamp(HeapBudget.HEAP_BYTES / 4, 128L << 20, 512L << 20),
             (int) Math.min(20_000, maxOpenFiles() / 2),
             Duration.ofSeconds(30),
             Duration.ofMinutes(5));

@@ -2,6 +2,7 @@ package ringwatch.serve.backtest;
 
 import java.util.Currency;
 import java.util.concurrent.CompletableFuture;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
@@ -27,11 +28,11 @@ public final class Backtester implements Backtests {
     private int openSteps;
 
     /** The router is the background loop's. */
-    public Backtester(Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router) {
+    public Backtester(Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router, HeapAccount heap) {
         this.inquiries = inquiries;
         this.router = router;
         this.archive = new SavedTransfers(keys, facts);
-        this.workshop = new Workshop(router, notice -> new Workbench(keys, edges, facts, copies, router, notice));
+        this.workshop = new Workshop(router, notice -> new Workbench(keys, edges, facts, copies, router, notice, heap));
     }
 
     public void serve(Answers answers) {
@@ -62,10 +63,14 @@ public final class Backtester implements Backtests {
         } else if (openSteps == MAX_OPEN_STEPS) {
             return unavailable("This node is busy with other steps of a backtest");
         }
+        var bench = workshop.benchFor(highest, present.notice);
+        if (bench.isEmpty()) {
+            return unavailable(Workshop.NO_ROOM);
+        }
         openSteps++;
         var result = new CompletableFuture<Read<Result>>();
         var tried = present.rules.after(change, present.rules.version());
-        new Step(router, present.notice, workshop.benchFor(highest, present.notice), present.rules, tried, read -> {
+        new Step(router, present.notice, bench.get(), present.rules, tried, read -> {
                     openSteps--;
                     result.complete(read);
                 })

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
@@ -46,16 +47,26 @@ final class Workbench {
     private final Job background;
     private final Map<Integer, Kind<?, ?>> kinds = new HashMap<>();
 
-    Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice) {
-        var hardSearches = new HardSearches(keys, router.loop());
-        this.checks = new Checks(keys, edges, facts, hardSearches, new MuleCheck(keys, edges, facts, copies::whole));
+    private final MuleCheck mules;
+
+    /** Its checks draw on an account of their own, and all that they hold is one holding in the node's. */
+    private final HeapAccount own;
+
+    private final HeapAccount.Holding memory;
+
+    Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice, HeapAccount heap) {
+        this.own = new HeapAccount(heap.bytes() / 2);
+        this.memory = new HeapAccount.Holding(heap);
+        this.mules = new MuleCheck(keys, edges, facts, copies::whole, own);
+        this.checks = new Checks(keys, edges, facts, new HardSearches(keys, router.loop(), own), mules);
         this.keys = keys;
         this.router = router;
         this.notice = notice;
         this.background = newJob(() -> {});
     }
 
-    void open() {
+    /** Once the node cannot spare what it holds, it builds no more and says so. */
+    void open(Runnable onOutOfRoom) {
         var answers = new Answers() {
             @Override
             public <A, Q extends Question<A>> void serve(Class<Q> kind, Class<A> answerKind, Handler<Q, A> handler) {
@@ -63,11 +74,12 @@ final class Workbench {
             }
         };
         checks.all().forEach(check -> check.serve(answers));
-        repeatNotice();
+        repeatNotice(onOutOfRoom);
     }
 
     void close() {
         background.callOff();
+        memory.resize(0);
     }
 
     boolean reaches(long position) {
@@ -124,13 +136,21 @@ final class Workbench {
                 done -> then.accept(kind.answer.decode(done.answer())));
     }
 
-    private void repeatNotice() {
-        if (!background.isCalledOff()) {
+    private void repeatNotice(Runnable onOutOfRoom) {
+        if (background.isCalledOff()) {
+            return;
+        }
+        long bytes = own.bytes() - own.freeBytes() + mules.hubBytes();
+        memory.resize(bytes);
+        if (!memory.canSpare(bytes)) {
+            background.callOff();
+            onOutOfRoom.run();
+        } else {
             // Background reads go to the stores alone, so any bench can answer them.
             Consumer<Consumer<Reads>> reads = work -> run(background, 0, work);
             checks.all().forEach(check -> check.onNotice(notice.through(), List.of(), reads));
             checks.all().forEach(check -> check.onAnnounced(notice.through(), List.of(), reads));
-            router.loop().after(REPEAT_NOTICE_NANOS, this::repeatNotice);
+            router.loop().after(REPEAT_NOTICE_NANOS, () -> repeatNotice(onOutOfRoom));
         }
     }
 }

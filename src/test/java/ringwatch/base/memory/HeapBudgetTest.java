@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 
 class HeapBudgetTest {
     private static final long MIB = 1 << 20;
@@ -37,14 +36,13 @@ class HeapBudgetTest {
     }
 
     @Test
-    void threeGibibytesGiveTheTableAndAFilterLessThanASixthButEnoughForFullSize() {
-        assertThat(HeapBudget.muleBytes(3072 * MIB) / MIB).isEqualTo(427);
-        assertThat(HeapBudget.muleBytes(3072 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
+    void aFullSizeNodeHasRoomForTheFullSizeInTheTableOrInAFilterAlone() {
+        assertThat(HeapBudget.muleBytes(4096 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
     }
 
     @Test
-    void sixGibibytesGiveTheTableAndAFilterTheirMost() {
-        assertThat(HeapBudget.muleBytes(6144 * MIB)).isEqualTo(1024 * MIB);
+    void eightGibibytesGiveTheTableAndAFilterTheirMost() {
+        assertThat(HeapBudget.muleBytes(8192 * MIB)).isEqualTo(1024 * MIB);
     }
 
     @Test
@@ -61,15 +59,16 @@ class HeapBudgetTest {
     @Test
     void allTogetherFitEveryHeap() {
         for (long heap = LEAST_HEAP; heap <= 8192 * MIB; heap += 16 * MIB) {
-            assertThat(allBytes(heap)).isLessThan(heap * 9 / 10);
+            long stores = (heap - LEAST_HEAP) / 16 + backlogAndRecent(heap) - backlogAndRecent(LEAST_HEAP);
+            assertThat(IDLE_BYTES + stores + cacheBytes(heap) + HeapBudget.accountBytes(heap))
+                    .isLessThanOrEqualTo(heap * 9 / 10);
         }
     }
 
     @Test
-    @KnownBug("A third full mule filter, or a backtest's, can exceed a heap that is otherwise full")
-    void oneMoreFullFilterFitsEveryHeapToo() {
+    void aFullTableAndTwoFullFiltersLeaveAnEighthOfEveryHeapInTheAccount() {
         for (long heap = LEAST_HEAP; heap <= 8192 * MIB; heap += 16 * MIB) {
-            assertThat(IDLE_BYTES + cacheBytes(heap) + 4 * fullLogBytes(heap)).isLessThan(heap);
+            assertThat(HeapBudget.accountBytes(heap) - 3 * fullLogBytes(heap)).isGreaterThanOrEqualTo(heap / 8);
         }
     }
 
@@ -81,7 +80,11 @@ class HeapBudgetTest {
         }
     }
 
-    /** Hubs fill what the table, a filter and the one that is being built leave. */
+    private static long backlogAndRecent(long heap) {
+        return HeapBudget.backlogBytes(heap) + HeapBudget.recentBytes(heap);
+    }
+
+    /** What never gives way. */
     private static long allBytes(long heap) {
         return IDLE_BYTES + cacheBytes(heap) + Math.max(3 * fullLogBytes(heap), HeapBudget.muleCheckBytes(heap));
     }
@@ -93,7 +96,7 @@ class HeapBudgetTest {
 
     /** An edge takes 50 bytes with its part of the margin. */
     private static long edgesKept(long heap, long tableAndFilterBytes) {
-        return (HeapBudget.muleCheckBytes(heap) - tableAndFilterBytes) / 50;
+        return (HeapBudget.accountBytes(heap) - tableAndFilterBytes) / 50;
     }
 
     private static long cacheBytes(long heap) {

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
@@ -95,7 +96,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
         var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, () -> false);
         ledger = new Ledger(first.ledger());
-        mules = new MuleCheck(keys, stores.edges(), facts, () -> this);
+        mules = new MuleCheck(keys, stores.edges(), facts, () -> this, HeapAccount.OF_PROCESS);
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);
         checkpointer = new Checkpointer(
                 first, stores, disk, loops, queue, writer, new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
@@ -38,8 +39,20 @@ public final class MuleCheck implements Check {
     private final Turns.Giver turns;
 
     /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. */
-    public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
-        this(keys, edges, facts, holdings, Thresholds.BESIDE_LIVE, Optional.empty(), Turns.UNCOUNTED);
+    public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings, HeapAccount heap) {
+        this(keys, edges, facts, holdings, Thresholds.BESIDE_LIVE, Optional.empty(), Turns.UNCOUNTED, heap);
+    }
+
+    /** One that shares its memory with nothing else. */
+    public MuleCheck(
+            Keys keys,
+            Edges edges,
+            Facts facts,
+            Supplier<Object> holdings,
+            Thresholds limits,
+            Optional<FilterFiles> files,
+            Turns.Giver turns) {
+        this(keys, edges, facts, holdings, limits, files, turns, new HeapAccount(limits.sharedBytes()));
     }
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
@@ -50,14 +63,16 @@ public final class MuleCheck implements Check {
             Supplier<Object> holdings,
             Thresholds limits,
             Optional<FilterFiles> files,
-            Turns.Giver turns) {
+            Turns.Giver turns,
+            HeapAccount heap) {
         this.turns = turns;
         this.keys = keys;
         this.edges = edges;
         this.facts = facts;
-        this.filters = new Filters(keys, limits, files);
+        this.filters = new Filters(keys, limits, files, heap);
         this.loads = new LoadServer(keys, edges, facts, limits, holdings);
-        this.prober = new Prober(keys, edges, filters, limits, holdings);
+        this.prober = new Prober(keys, edges, filters, limits, holdings, heap);
+        heap.whenTaken(prober::giveWay);
     }
 
     @Override
@@ -123,5 +138,10 @@ public final class MuleCheck implements Check {
     /** About how much of the heap the account table and the filters take. */
     public long filterBytes() {
         return filters.bytes();
+    }
+
+    /** And the edges of hubs, which the heap's account counts as free. */
+    public long hubBytes() {
+        return prober.bytes();
     }
 }

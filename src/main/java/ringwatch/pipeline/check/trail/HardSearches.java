@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
@@ -67,11 +69,16 @@ public final class HardSearches implements Turns.Giver {
      * @param maxTrails how many one search may remember, at 120 bytes each. One that reaches it may hold twice as many
      */
     record Limits(long freeWork, long quickWork, List<Level> levels, long maxTrails) {
-        /** All leases together hold at most what eight of the largest searches do, and get a quarter of the heap. */
+        /** All leases together hold at most what eight of the largest searches do, and at most a quarter of the heap. */
         static Limits forHeap(long heapBytes) {
             var levels = List.of(
                     new Level(65_536, 8), new Level(262_144, 4), new Level(2_097_152, 2), new Level(Long.MAX_VALUE, 2));
             return new Limits(Turns.FREE_WORK, 65_536, levels, Math.min(500_000, heapBytes / 4 / 8 / 240));
+        }
+
+        /** Each level's leases together hold what two of the largest searches do. */
+        long leaseBytes(int level) {
+            return 2 * maxTrails * 240 / levels.get(level).leases;
         }
     }
 
@@ -97,15 +104,15 @@ public final class HardSearches implements Turns.Giver {
     private volatile Set<String> crowded = Set.of();
 
     /** The loop is the one that {@link Reads#slowly} leads to. */
-    public HardSearches(Keys keys, Loop loop) {
-        this(keys, loop, Limits.forHeap(Runtime.getRuntime().maxMemory()));
+    public HardSearches(Keys keys, Loop loop, HeapAccount heap) {
+        this(keys, loop, Limits.forHeap(HeapBudget.HEAP_BYTES), heap);
     }
 
-    HardSearches(Keys keys, Loop loop, Limits limits) {
+    HardSearches(Keys keys, Loop loop, Limits limits, HeapAccount heap) {
         this.keys = keys;
         this.loop = loop;
         this.limits = limits;
-        this.leases = new Leases(limits.levels, shares.values());
+        this.leases = new Leases(limits, shares.values(), heap);
         this.stepping = new Coalescer(loop, 0, this::step);
         this.busyUntilNanos = loop.nowNanos();
     }

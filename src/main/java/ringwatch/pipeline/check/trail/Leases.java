@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.pipeline.check.trail.HardSearches.Level;
 
 /**
@@ -11,14 +12,21 @@ import ringwatch.pipeline.check.trail.HardSearches.Level;
  * it can use it. But one that rests behind its sender's cheap searches yields to another sender's that would run, so that no flood
  * keeps others out. Floods end in refusals, and then it starts again. And the last level sets no limit of work, so there a search
  * yields to one that may be far smaller.
+ *
+ * <p>A lease draws on the heap's account. A level's first is given in any case, so that every search ends, and the others only if the
+ * account can spare them beside all the first ones.
  */
 final class Leases {
+    private final HardSearches.Limits limits;
+    private final HeapAccount.Holding memory;
     private final List<Level> levels;
     private final Collection<SenderShare> shares;
 
     /** {@code shares} is a view of those that there are. */
-    Leases(List<Level> levels, Collection<SenderShare> shares) {
-        this.levels = levels;
+    Leases(HardSearches.Limits limits, Collection<SenderShare> shares, HeapAccount heap) {
+        this.limits = limits;
+        this.memory = new HeapAccount.Holding(heap);
+        this.levels = limits.levels();
         this.shares = shares;
     }
 
@@ -36,6 +44,7 @@ final class Leases {
         if (!levels.isEmpty() && isFull(levels.size() - 1)) {
             letSmallerIn(levels.size() - 1, nowNanos);
         }
+        memory.resize(leasedBytes(0));
     }
 
     /**
@@ -93,10 +102,24 @@ final class Leases {
     }
 
     private boolean isFull(int level) {
+        int taken = takenAt(level);
+        return taken >= levels.get(level).leases()
+                || (taken > 0 && !memory.canSpare(leasedBytes(1) + limits.leaseBytes(level)));
+    }
+
+    private long leasedBytes(int leastAtALevel) {
+        long bytes = 0;
+        for (int level = 0; level < levels.size(); level++) {
+            bytes += Math.max(leastAtALevel, takenAt(level)) * limits.leaseBytes(level);
+        }
+        return bytes;
+    }
+
+    private int takenAt(int level) {
         int taken = 0;
         for (var share : shares) {
             taken += share.leasedAt(level);
         }
-        return taken >= levels.get(level).leases();
+        return taken;
     }
 }

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.pipeline.check.Turns;
@@ -23,9 +22,7 @@ class FilterRoomTest extends MuleStory {
 
     @BeforeEach
     void start() {
-        graph.stop(check);
-        check = graph.start(new MuleCheck(
-                graph.keys(), graph.edges(), graph.facts(), holdings, SMALL, Optional.empty(), Turns.UNCOUNTED));
+        startWith(SMALL);
     }
 
     @ParameterizedTest
@@ -49,12 +46,8 @@ class FilterRoomTest extends MuleStory {
     }
 
     @Test
-    @KnownBug("A replaced filter follows a flagged hub's new payers until it has been idle for long")
     void aFilterThatWasReplacedStopsGrowingAtOnce() {
-        var patient = new Thresholds(100, 10_000, 2_000, 100, 64, 64, 0, 10, FULL_BYTES, 2_000, 10, SHARED_BYTES);
-        graph.stop(check);
-        check = graph.start(new MuleCheck(
-                graph.keys(), graph.edges(), graph.facts(), holdings, patient, Optional.empty(), Turns.UNCOUNTED));
+        keepIdleFiltersForLong();
         flagMules(1);
         payMules(1, 20_000);
 
@@ -62,8 +55,65 @@ class FilterRoomTest extends MuleStory {
     }
 
     @Test
+    void lateChecksBringNoThirdFilter() {
+        keepIdleFiltersForLong();
+        payMules(200, 50);
+        flagMules(200);
+        var late = IntStream.range(0, 3).mapToObj(i -> pay("P" + i, "LATE" + i)).toList();
+        pay("A", "B");
+        graph.settle();
+        keepIdleFiltersForLong();
+        graph.settle();
+        long withOne = check.filterBytes();
+
+        for (var subject : late.reversed()) {
+            assertThat(judge(subject)).isPresent();
+            assertThat(check.filterBytes()).isGreaterThan(withOne).isLessThan(withOne * 5 / 2);
+        }
+    }
+
+    @Test
+    void filtersStayInTheirRoomWhileAnImportOutrunsTheirReads() {
+        flagMules(1);
+        payMules(1, 3_000);
+        for (int i = 3_000; i < 30_000; i++) {
+            pay("P" + i, "M0");
+            if (i % 200 == 199) {
+                graph.announce();
+                assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
+            }
+        }
+
+        assertExact(1, 30_000);
+    }
+
+    @Test
+    void hundredsOfSketchesGiveAnInnocentHubHardlyAFalseLead() {
+        startWith(new Thresholds(100, 100_000, 100, 100, 4_096, 64, 0, 10, 1 << 30, 2_000, 10, 1 << 30));
+        payMules(400, 150);
+        flagMules(400);
+        IntStream.range(0, 50_000).forEach(i -> pay("CUSTOMER" + i, "SHOP"));
+        assertThat(judge(pay("A", "SHOP"))).isEmpty();
+
+        assertThat(questionsToJudge(pay("B", "SHOP"), false)).isLessThan(12);
+
+        pay("CUSTOMER77", "M399");
+        assertThat(judge(pay("C", "SHOP")).map(Evidence::accounts)).contains(names("SHOP", "CUSTOMER77", "M399"));
+    }
+
+    @Test
     void theLiveCheckKeepsSixMillionEdges() {
         assertThat(Thresholds.DEFAULT.keptEdges()).isEqualTo(6_000_000);
+    }
+
+    private void keepIdleFiltersForLong() {
+        startWith(new Thresholds(100, 10_000, 2_000, 100, 64, 64, 0, 10, FULL_BYTES, 2_000, 10, SHARED_BYTES));
+    }
+
+    private void startWith(Thresholds limits) {
+        graph.stop(check);
+        check = graph.start(new MuleCheck(
+                graph.keys(), graph.edges(), graph.facts(), holdings, limits, Optional.empty(), Turns.UNCOUNTED));
     }
 
     private void flagMules(int mules) {

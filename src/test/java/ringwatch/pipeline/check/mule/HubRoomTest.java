@@ -6,16 +6,18 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Flag;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 
-/** Hubs are kept in the bytes that the account table and the filters leave. */
+/** Hubs are kept in the bytes that are free in the heap's account. */
 class HubRoomTest extends MuleStory {
     private static final int ROOM_FOR_THE_HUB = 250_000;
 
     private final CountedStores stores = new CountedStores(graph.edges(), graph.facts());
+    private HeapAccount heap;
 
     @Test
     void aKeptHubGivesWayToAFilterThatGrows() {
@@ -29,6 +31,17 @@ class HubRoomTest extends MuleStory {
 
         assertThat(check.filterBytes()).isGreaterThan(ROOM_FOR_THE_HUB);
         assertThat(edgesReadToClear("C")).isGreaterThan(MANY);
+    }
+
+    @Test
+    void andAtOnceToAnyOtherHolder() {
+        startWithAHub(ROOM_FOR_THE_HUB);
+        assertThat(edgesReadToClear("A")).isGreaterThan(MANY);
+        assertThat(check.hubBytes()).isPositive();
+
+        new HeapAccount.Holding(heap).resize(ROOM_FOR_THE_HUB - 10_000);
+
+        assertThat(check.hubBytes()).isZero();
     }
 
     @ParameterizedTest
@@ -47,9 +60,10 @@ class HubRoomTest extends MuleStory {
 
     private void startWithAHub(int sharedBytes) {
         var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 1_000, 10, sharedBytes);
+        heap = new HeapAccount(sharedBytes);
         graph.stop(check);
         check = graph.start(
-                new MuleCheck(graph.keys(), stores, stores, holdings, limits, Optional.empty(), Turns.UNCOUNTED));
+                new MuleCheck(graph.keys(), stores, stores, holdings, limits, Optional.empty(), Turns.UNCOUNTED, heap));
         manyPay("BUSY");
         graph.settle();
     }

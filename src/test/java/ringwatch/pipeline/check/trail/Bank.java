@@ -3,6 +3,8 @@ package ringwatch.pipeline.check.trail;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
@@ -36,9 +38,10 @@ final class Bank {
 
     static HardSearches neverHard(Keys keys) {
         var idle = new RoundLoop(new OneProcessReads(List.of(), new SplittableRandom(1)));
-        return new HardSearches(keys, idle, unhindered(LIMITS.maxTrails()));
+        return new HardSearches(keys, idle, unhindered(LIMITS.maxTrails()), new HeapAccount(0));
     }
 
+    final HeapAccount heap = new HeapAccount(HeapBudget.accountBytes(4L << 30));
     final OneProcessGraph graph;
     final CountedEdges edges;
     final HardSearches hard;
@@ -54,7 +57,7 @@ final class Bank {
     Bank(Keys keys, int mostEdges, int exaggeration, HardSearches.Limits hardLimits, DeadEnds.Limits limits) {
         graph = new OneProcessGraph(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new MemoryFacts(), 1);
         edges = new CountedEdges(graph.edges(), mostEdges, exaggeration);
-        hard = new HardSearches(keys, new RoundLoop(graph.reads()), hardLimits);
+        hard = new HardSearches(keys, new RoundLoop(graph.reads()), hardLimits, heap);
         rings = graph.start(new RingCheck(keys, edges, graph.facts(), hard, limits));
         // The ring check's node answers all that the flow check asks.
         flows = new FlowCheck(keys, edges, graph.facts(), hard);

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
+import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.mesh.HardChecks;
@@ -306,6 +309,25 @@ final class HardSearchesTest {
         calledOff = false;
         bank.sendAs("flood");
         assertThat(bank.ring(crowds("N", 10_000, true))).isPresent();
+    }
+
+    @Test
+    void searchesTakeOnlyWhatTheHeapCanSpareAndStillAllEnd() {
+        long free = HeapBudget.accountBytes(4L << 30) - HeapBudget.muleCheckBytes(4L << 30);
+        new HeapAccount.Holding(bank.heap).resize(bank.heap.bytes() - free);
+        var least = new AtomicLong(free);
+        bank.heap.whenTaken(() -> least.accumulateAndGet(bank.heap.freeBytes(), Math::min));
+        begin(IntStream.range(0, 8)
+                .mapToObj(sender -> {
+                    bank.sendAs("bank" + sender);
+                    return crowds("S" + sender, 40_000, true);
+                })
+                .toList());
+
+        runUntilEnded(8);
+
+        assertThat(inRings).hasSize(8);
+        assertThat(least.get()).isBetween(0L, free - 1);
     }
 
     @Test

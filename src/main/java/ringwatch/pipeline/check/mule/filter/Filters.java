@@ -1,10 +1,12 @@
 package ringwatch.pipeline.check.mule.filter;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
@@ -18,13 +20,14 @@ import ringwatch.cluster.reads.Reads;
  * One node's account table and its filters, and the lock on changing them.
  *
  * <p>There is mostly one filter. Once much of it is stale, another is built from a higher floor to replace it. A check below
- * every floor has one built from a lower floor. There are never more than three.
+ * every floor has one built from a lower floor. There are never more than two, which is what the heap has room for. Once the
+ * newer is complete, the older serves only the positions below the newer's floor, and follows no more events.
  */
 public final class Filters {
     /** All that is stored. */
     record Image(long through, EntryLog.Image table, Filter.State state, EntryLog.Image filter) {}
 
-    private static final int MAX_FILTERS = 3;
+    private static final int MAX_FILTERS = 2;
 
     /** A batch with more events is taken for part of an import, which no check follows closely. */
     private static final int MOST_LIVE_EVENTS = 1_000;
@@ -32,6 +35,7 @@ public final class Filters {
     private final Keys keys;
     private final Thresholds limits;
     private final Optional<FilterFiles> files;
+    private final HeapAccount.Holding memory;
     private final Notices notices = new Notices(this);
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
     private final Consumer<Saved> follow = this::follow;
@@ -44,10 +48,9 @@ public final class Filters {
     /** The position that the node started from, or -1 before the first notice. */
     private volatile long start = -1;
 
-    private volatile long bytesAtNotice;
-
     /** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
-    public Filters(Keys keys, Thresholds limits, Optional<FilterFiles> files) {
+    public Filters(Keys keys, Thresholds limits, Optional<FilterFiles> files, HeapAccount heap) {
+        this.memory = new HeapAccount.Holding(heap);
         this.keys = keys;
         this.limits = limits;
         this.files = files;
@@ -122,12 +125,13 @@ public final class Filters {
             if (filters.length == 0) {
                 reachBack(start);
             }
+            shed();
             for (var filter : filters) {
                 filter.advance();
             }
             renew();
         }
-        bytesAtNotice = bytes();
+        memory.resize(bytes());
     }
 
     /** For a check that waits. The reads that an import has put off go at once, since no further notice may ever come. */
@@ -142,7 +146,7 @@ public final class Filters {
 
     /** See {@link Filter#prepare}. What is left of an earlier preparation holds checks up from now on. */
     public void prepare(List<Event> events) {
-        notices.change(() -> Stream.of(filters).forEach(filter -> filter.prepare(events)));
+        notices.change(() -> following().forEach(filter -> filter.prepare(events)));
     }
 
     /** Whether checks would have to wait for reads if the event were saved unprepared, as far as this node knows the mules. */
@@ -156,23 +160,18 @@ public final class Filters {
     }
 
     public synchronized boolean isPreparing() {
-        return Stream.of(filters).anyMatch(filter -> filter.graph.isPreparing());
+        return following().anyMatch(filter -> filter.graph.isPreparing());
     }
 
     /** A node that starts was not prepared for the flags that it replays, and reads for those first. */
     public synchronized boolean isWarm() {
-        return Stream.of(filters).anyMatch(filter -> filter.isWarm() && !filter.graph.holdsChecksUp());
+        return following().anyMatch(filter -> filter.isWarm() && !filter.graph.holdsChecksUp());
     }
 
     /** About how much of the heap all this takes. */
     public long bytes() {
         return table().log().bytes()
                 + Stream.of(filters).mapToLong(Filter::bytes).sum();
-    }
-
-    /** What all this left of {@link Thresholds#sharedBytes} at the last notice. From any thread. */
-    public long bytesLeft() {
-        return Math.max(0, limits.sharedBytes() - bytesAtNotice);
     }
 
     /** On a thread that may wait for the disk. */
@@ -182,10 +181,10 @@ public final class Filters {
 
     /** With the filter that reaches furthest back, of those that a start could use at once. */
     private synchronized Optional<Image> image() {
-        return Stream.of(filters)
+        return following()
                 .filter(Filter::isWarm)
                 .findFirst()
-                .or(() -> Stream.of(filters).findFirst())
+                .or(() -> following().findFirst())
                 .map(filter ->
                         new Image(notices.through, table().log().image(), filter.state(), filter.graph.log.image()));
     }
@@ -256,10 +255,23 @@ public final class Filters {
                 table().add(saved);
                 context.prefetch().follow(saved.event());
             }
-            for (var filter : filters) {
-                filter.follow(saved);
+            for (int i = firstFollowing(); i < filters.length; i++) {
+                filters[i].follow(saved);
             }
         }
+    }
+
+    private Stream<Filter> following() {
+        return Stream.of(filters).skip(firstFollowing());
+    }
+
+    private int firstFollowing() {
+        return isOlderReplaced() ? 1 : 0;
+    }
+
+    /** It then lacks events, so it must never outlast the newer. */
+    private boolean isOlderReplaced() {
+        return filters.length == MAX_FILTERS && filters[1].isComplete();
     }
 
     /** For one with a higher floor than the other. */
@@ -269,31 +281,44 @@ public final class Filters {
                         && !other.graph.hasRead(Level.NEIGHBOUR, other.graph.floor));
     }
 
+    /** While the newer of two is being built, the check has to wait and ask again. */
     private void reachBack(long position) {
         if (notices.isCurrent
                 && table().has(AccountTable.MULES)
                 && (filters.length == 0 || filters[0].graph.floor > position)) {
-            if (filters.length == MAX_FILTERS) {
-                drop(0);
+            if (isOlderReplaced()) {
+                dropOldest();
             }
-            var filter = build(Math.max(0, position - limits.lateness()), true);
-            filters = Stream.concat(Stream.of(filter), Stream.of(filters)).toArray(Filter[]::new);
+            if (filters.length < MAX_FILTERS) {
+                var filter = build(Math.max(0, position - limits.lateness()), true);
+                filters = Stream.concat(Stream.of(filter), Stream.of(filters)).toArray(Filter[]::new);
+            } else {
+                filters[1].graph.isAwaited = true;
+            }
         }
     }
 
+    /** A late check keeps the older filter while the newer is merely stale, but not while it grows for want of new sketches. */
     private void renew() {
-        if (filters.length > 1
-                && filters[filters.length - 1].isComplete()
-                && notices.count - filters[0].graph.lastUsedNotice > limits.idleNotices()) {
-            drop(0);
+        if (isOlderReplaced()
+                && (notices.count - filters[0].graph.lastUsedNotice > limits.idleNotices()
+                        || filters[1].legs.haveOutgrownSketches())) {
+            dropOldest();
         }
-        long floor = filters.length == 0 ? -1 : filters[filters.length - 1].betterFloor();
+        long floor = filters.length == 1 ? filters[0].betterFloor() : -1;
         if (floor >= 0) {
-            if (filters.length == MAX_FILTERS) {
-                drop(1);
+            filters = new Filter[] {filters[0], build(floor, false)};
+        }
+    }
+
+    /** Hubs can gain neighbours faster than a filter is built. Out of room, an outgrown one goes at once, and checks wait for the next. */
+    private void shed() {
+        while (Stream.of(filters).anyMatch(filter -> filter.legs.haveOutgrownSketches())
+                && bytes() > limits.sharedBytes()) {
+            dropOldest();
+            if (filters.length == 0) {
+                reachBack(notices.through);
             }
-            filters = Stream.concat(Stream.of(filters), Stream.of(build(floor, false)))
-                    .toArray(Filter[]::new);
         }
     }
 
@@ -305,9 +330,9 @@ public final class Filters {
         return filter;
     }
 
-    private void drop(int index) {
-        filters[index].close();
-        filters = Stream.of(filters).filter(filter -> !filter.isClosed()).toArray(Filter[]::new);
+    private void dropOldest() {
+        filters[0].close();
+        filters = Arrays.copyOfRange(filters, 1, filters.length);
     }
 
     private LinkGraph.Context newContext(EntryLog.Image table) {

@@ -16,7 +16,7 @@ import ringwatch.base.memory.HeapBudget;
  * @param maxBytes past this size, the account table and a filter take only what a verdict cannot do without
  * @param idleNotices what no check has needed for this many notices may go
  * @param chunkBits a chunk of entries is full at 2 to this power of bytes
- * @param sharedBytes for the account table, the filters and the edges of hubs together. The hubs give way
+ * @param sharedBytes for the account table and the filters together
  */
 public record Thresholds(
         int scanEdges,

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
@@ -24,16 +25,17 @@ import ringwatch.store.Ref;
 /**
  * Answers probes on an account's shard, from memory and the edge store alone. An account is scanned, at first only
  * until there is a lead. If a hub shows none early on, its edges are kept, within a limit for all hubs together: a
- * number of edges, and the bytes that the account table and the filters leave.
+ * number of edges, and the bytes that are free in the heap's account.
  *
  * <p>At the limit it reads no more, rather than forget a hub that is in use: hubs that pushed each other out would never be
- * read to their end. One is forced out only when new edges, selections or filters have used up a margin beyond the limit.
+ * read to their end. One is forced out only when new edges, selections or other holders have used up a margin beyond the limit.
  */
 public final class Prober {
     private final Keys keys;
     private final Edges edges;
     private final Filters filters;
     private final Thresholds limits;
+    private final HeapAccount heap;
     private final WhileHeld<KeptHubs> hubs;
     private final SavedEvents.Sieve touchesHub = (_, payer, payee) -> isKept(payer) || isKept(payee);
     private final Consumer<Saved> follow = this::follow;
@@ -42,7 +44,8 @@ public final class Prober {
     private long announced;
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
-    public Prober(Keys keys, Edges edges, Filters filters, Thresholds limits, Supplier<Object> holdings) {
+    public Prober(Keys keys, Edges edges, Filters filters, Thresholds limits, Supplier<Object> holdings, HeapAccount heap) {
+        this.heap = heap;
         this.keys = keys;
         this.edges = edges;
         this.filters = filters;
@@ -72,6 +75,17 @@ public final class Prober {
         makeRoom();
     }
 
+    /** Forgets hubs if they no longer fit. From any thread. */
+    public void giveWay() {
+        if (isOverfull()) {
+            makeRoom();
+        }
+    }
+
+    public long bytes() {
+        return hubs.get().bytes();
+    }
+
     private synchronized void makeRoom() {
         var kept = hubs.get();
         while (isFull() && !kept.all().isEmpty()) {
@@ -85,9 +99,7 @@ public final class Prober {
 
     private Probe.Leads fromKept(Probe probe, WantedKeys wanted) {
         // Selections grow with probes, and no notice need come between those.
-        if (isOverfull()) {
-            makeRoom();
-        }
+        giveWay();
         var hub = kept(probe.account());
         hub.lastUsedNotice = notices;
         boolean isSlow = probe.lane() == Question.Lane.SLOW;
@@ -185,11 +197,11 @@ public final class Prober {
 
     private boolean isFull() {
         var kept = hubs.get();
-        return kept.edges() > limits.keptEdges() || kept.bytes() > filters.bytesLeft() / 8 * 7;
+        return kept.edges() > limits.keptEdges() || kept.bytes() > Math.max(0, heap.freeBytes()) / 8 * 7;
     }
 
     private boolean isOverfull() {
         var kept = hubs.get();
-        return kept.edges() > 2 * limits.keptEdges() || kept.bytes() > filters.bytesLeft();
+        return kept.edges() > 2 * limits.keptEdges() || kept.bytes() > Math.max(0, heap.freeBytes());
     }
 }
