@@ -24,10 +24,12 @@ At 384 MiB, on a busy machine, 10,000 mules of 200 payers each were flagged at o
 
 ## Still open
 
+The import below has since been [mended](one-account-of-the-heap.md), and sketches are [sized differently](bug-the-errors-of-sketches-added-up.md).
+
 With 120 mules flagged first and 3 million transfers imported after, no node of 384 MiB ended and no answer was wrong. But heaps stayed at 270 to 330 MiB after collections, and 7 and 12 of 350 transfers were refused in two runs. A restart ended that.
 With 5 million, the import had not ended when we stopped the run after 280 s, on a busy machine.
 
-The likely cause is that a replaced filter goes on following the hubs' new payers until no check has used it for 2,000 notices. `FilterRoomTest.aFilterThatWasReplacedStopsGrowingAtOnce` shows that, and is expected to fail.
+The likely cause is that a replaced filter goes on following the hubs' new payers until no check has used it for 2,000 notices. `FilterRoomTest.aFilterThatWasReplacedStopsGrowingAtOnce` showed that.
 `Filters.renew` could drop an outgrown filter as soon as the newest is complete. There was no time to try that on real nodes.
 
 Sketches, a few hundred bytes for each mule, and the accounts that share a customer or an identifier with a mule also enter whatever the size.
