@@ -13,7 +13,7 @@ final class Masks {
             "^[A-Z]{2}\\d\\d(?:" + STAR + "|\\.\\.)\\d{4}$",
             STAR + "{2}[ -]?[\\d@]|\\d[ -]?" + STAR + "{2}",
             "(?:^|:)" + STAR + "\\d{3,}$|\\d\\u2026|\\u2026\\d",
-            SIGN + "{3}[ -]?\\d|\\d[ -]?" + SIGN + "{3}|_{4}\\d"));
+            SIGN + "{3}[ -]?\\d|\\d[ -]?" + SIGN + "{3}|_{4}\\d{1,6}(?!\\d)"));
 
     private static final Pattern BY_WORDS =
             Pattern.compile("(?i)REDACTED$|ANONYMI[SZ]ED$|^WITHHELD$|(?<![PSLV])ENDING ?(?:IN|WITH) ?\\d{2,4}$"

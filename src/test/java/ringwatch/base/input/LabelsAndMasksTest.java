@@ -103,6 +103,7 @@ class LabelsAndMasksTest {
                 "DE89*3000",
                 "DE89..3000",
                 "####4417",
+                "____4417",
                 "xxxx-xxxx-xxxx-4417",
                 "XXX4417",
                 "DE89 XXXX XXXX XXXX XX30 00",
@@ -116,6 +117,11 @@ class LabelsAndMasksTest {
             })
     void aMaskedIdNamesNobody(String id) {
         assertNamesNobody(id, "masked");
+    }
+
+    @Test
+    void underscoresBeforeAWholeNumberAreOnlyPadding() {
+        assertThat(Names.account("payee", "M9____0000000000000696")).isEqualTo("M9____0000000000000696");
     }
 
     @ParameterizedTest
