@@ -247,7 +247,8 @@ final class Parts {
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
         queries = new Queries(keys, inquiries, lookup, accounts, new RowHistory(keys, kept));
-        backtester = new Backtester(keys, stores.edges(), kept, storage.copies, inquiries, shards.background(), machine.heap());
+        backtester = new Backtester(
+                keys, stores.edges(), kept, storage.copies, inquiries, shards.background(), machine.heap());
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, stages);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);

@@ -138,7 +138,8 @@ class BacktestTest {
         cluster.runFor(ofSeconds(1));
         assertThat(step(cluster, host, through))
                 .isInstanceOfSatisfying(
-                        Read.Unavailable.class, refusal -> assertThat(refusal.cause()).contains("no memory"));
+                        Read.Unavailable.class,
+                        refusal -> assertThat(refusal.cause()).contains("no memory"));
 
         others.resize(0);
         cluster.runFor(ofSeconds(12));

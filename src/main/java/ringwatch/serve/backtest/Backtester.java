@@ -28,7 +28,8 @@ public final class Backtester implements Backtests {
     private int openSteps;
 
     /** The router is the background loop's. */
-    public Backtester(Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router, HeapAccount heap) {
+    public Backtester(
+            Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router, HeapAccount heap) {
         this.inquiries = inquiries;
         this.router = router;
         this.archive = new SavedTransfers(keys, facts);

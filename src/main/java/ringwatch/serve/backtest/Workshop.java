@@ -10,7 +10,8 @@ import ringwatch.cluster.reads.Router;
 
 /** Keeps this node's one {@link Workbench} for as long as backtests use it. Owned by the background loop. */
 final class Workshop {
-    static final String NO_ROOM = "This node has no memory to spare for a backtest. Try again later, or give it a larger heap";
+    static final String NO_ROOM =
+            "This node has no memory to spare for a backtest. Try again later, or give it a larger heap";
 
     private static final long IDLE_NANOS = Nanos.seconds(60);
 
@@ -29,7 +30,9 @@ final class Workshop {
         answers.serve(
                 Errand.class,
                 Errand.Done.class,
-                (shard, errand) -> benchFor(errand.position(), errand.notice()).orElseThrow(() -> new IllegalStateException(NO_ROOM)).answer(shard, errand));
+                (shard, errand) -> benchFor(errand.position(), errand.notice())
+                        .orElseThrow(() -> new IllegalStateException(NO_ROOM))
+                        .answer(shard, errand));
     }
 
     /**

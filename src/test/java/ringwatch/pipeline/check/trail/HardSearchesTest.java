@@ -327,7 +327,8 @@ final class HardSearchesTest {
         runUntilEnded(8);
 
         assertThat(inRings).hasSize(8);
-        long firstLeases = IntStream.range(0, 4).mapToLong(Bank.LIMITS::leaseBytes).sum();
+        long firstLeases =
+                IntStream.range(0, 4).mapToLong(Bank.LIMITS::leaseBytes).sum();
         assertThat(least.get()).isPositive().isBetween(free - firstLeases, free - 1);
     }
 

@@ -44,7 +44,8 @@ public final class Prober {
     private long announced;
 
     /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
-    public Prober(Keys keys, Edges edges, Filters filters, Thresholds limits, Supplier<Object> holdings, HeapAccount heap) {
+    public Prober(
+            Keys keys, Edges edges, Filters filters, Thresholds limits, Supplier<Object> holdings, HeapAccount heap) {
         this.heap = heap;
         this.keys = keys;
         this.edges = edges;
