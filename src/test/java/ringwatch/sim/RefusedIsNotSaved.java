@@ -32,8 +32,8 @@ final class RefusedIsNotSaved implements Checker {
             case Seen.Answered answered
             when answered.outcome() instanceof Outcome.Refused || answered.outcome() instanceof Outcome.NameTaken ->
                 allow(List.of(new Event.Live(answered.transfer())), -1);
-            case Seen.Receipted(var _, var events, var chunk, Receipt.Refused _)
-            when chunk == null -> allow(events, -1);
+            case Seen.Receipted(var _, var events, var chunk, var receipt)
+            when chunk == null && (receipt instanceof Receipt.Refused || receipt instanceof Receipt.Outdated) -> allow(events, -1);
             default -> {}
         }
     }
