@@ -57,14 +57,17 @@ final class AcknowledgedIsSaved implements Checker {
             case Outcome.PossibleDuplicate _ ->
                 require(
                         witness.usesSince(answered.sentNanos(), sent.id())
-                                .anyMatch(first -> sent.hasValuesOf(first.transfer()) && !sent.repeats(first.transfer())),
+                                .anyMatch(
+                                        first -> sent.hasValuesOf(first.transfer()) && !sent.repeats(first.transfer())),
                         "A possible duplicate looks like a transfer that was saved first, and is no plain resend",
                         answered);
             case Outcome.NameTaken taken ->
                 require(
                         sent.asRead().numberings().stream()
-                                .filter(given -> given.account().equals(taken.holder().account()))
-                                .anyMatch(given -> taken.holder().contradictionIn(given).isPresent()),
+                                .filter(given ->
+                                        given.account().equals(taken.holder().account()))
+                                .anyMatch(given ->
+                                        taken.holder().contradictionIn(given).isPresent()),
                         "A name is refused only to an account that contradicts its holder",
                         answered);
             case Outcome.BankUnknown _ -> require(false, "Only the API asks for an account's bank", answered);

@@ -33,7 +33,8 @@ final class RefusedIsNotSaved implements Checker {
             when answered.outcome() instanceof Outcome.Refused || answered.outcome() instanceof Outcome.NameTaken ->
                 allow(List.of(new Event.Live(answered.transfer())), -1);
             case Seen.Receipted(var _, var events, var chunk, var receipt)
-            when chunk == null && (receipt instanceof Receipt.Refused || receipt instanceof Receipt.Outdated) -> allow(events, -1);
+            when chunk == null && (receipt instanceof Receipt.Refused || receipt instanceof Receipt.Outdated) ->
+                allow(events, -1);
             default -> {}
         }
     }

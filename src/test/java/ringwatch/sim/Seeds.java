@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import ringwatch.base.model.Rules;
+import ringwatch.pipeline.check.Graded;
 
 /** Random runs: a seed chooses the cluster, the workload, the faults and every delay. */
 final class Seeds {
@@ -31,6 +33,13 @@ final class Seeds {
     /** Gives the run's fingerprint. */
     static long run(long seed) {
         return run(seed, Shape::draw, Mischief::play);
+    }
+
+    /** A run under the strict policy, which a cluster from an earlier release has. */
+    static long runStrict(long seed) {
+        var cluster = new SimulatedCluster(seed, Shape::draw);
+        cluster.clients.save(cluster.hosts.getFirst(), null, List.of(Graded.change(Rules.DEFAULT)));
+        return play(seed, cluster, Mischief::play);
     }
 
     /** A run in which nodes also join, leave and are restarted. */

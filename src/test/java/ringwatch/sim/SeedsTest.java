@@ -15,6 +15,12 @@ class SeedsTest {
                 .isEmpty();
     }
 
+    @Test
+    void strictRunsKeepEveryPromise() {
+        assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 100), Seeds::runStrict))
+                .isEmpty();
+    }
+
     /** The journal says what each of these found. */
     @ParameterizedTest
     @ValueSource(
