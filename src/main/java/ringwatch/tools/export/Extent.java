@@ -43,13 +43,6 @@ record Extent(String topic, String id, List<Long> ends) {
         }
     }
 
-    /** For a bookmark that has no extents. Each record takes an offset, as does the end of each transaction. */
-    void requireRoomFor(long records) {
-        if (ends.stream().mapToLong(Long::longValue).sum() < records) {
-            throw lost(topic);
-        }
-    }
-
     /** With records that were just appended. If one took an older one's offset, that is lost, though the end no longer shows it. */
     Extent with(List<RecordMetadata> appended) {
         var reached = new ArrayList<>(ends);
@@ -73,7 +66,7 @@ record Extent(String topic, String id, List<Long> ends) {
         return new Failure("Kafka: " + topic + " was deleted, with what was exported to it. " + CURE);
     }
 
-    private static Failure lost(String place) {
+    static Failure lost(String place) {
         return new Failure("Kafka: " + place + " has lost records that it had acknowledged. " + CURE);
     }
 }

@@ -3,16 +3,11 @@ package ringwatch.tools.export;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -30,7 +25,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class KafkaSession implements Target.Session {
     private static final String BOOKMARK = "bookmark";
     private static final String CLAIM = "claim";
-    private static final Duration POLL = Duration.ofMillis(100);
 
     private final Producer<String, String> producer;
     private final KafkaTopics topics;
@@ -67,9 +61,8 @@ final class KafkaSession implements Target.Session {
     private void begin() {
         producer.initTransactions();
         long claim = claim();
-        var consumer = target.consumer();
-        try {
-            var found = lastBookmark(consumer, claim);
+        try (var reader = new KafkaReader(target.consumer())) {
+            var found = reader.lastValue(bookmarks, claim + 1, BOOKMARK);
             first = found.map(Bookmark::parse).orElse(Bookmark.START);
             // A topic that has had results is never made again: its readers would miss them.
             topics.createMissing(KafkaTarget.FEEDS.stream()
@@ -77,13 +70,11 @@ final class KafkaSession implements Target.Session {
                     .map(feed -> KafkaTopics.Topic.ofResults(target.topic(feed)))
                     .toList());
             extents.putAll(topics.extents(target.topics()));
-            found.ifPresentOrElse(json -> resume(consumer, json), this::adopt);
+            found.ifPresentOrElse(json -> resume(reader, json), this::adopt);
         } catch (Failure failure) {
             // Fails if a rival has come since, in which case any strange records are its own.
             var _ = claim();
             throw failure;
-        } finally {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
         }
     }
 
@@ -93,28 +84,6 @@ final class KafkaSession implements Target.Session {
         var sent = send(toBookmarks(CLAIM, ""));
         producer.commitTransaction();
         return sent.join().offset();
-    }
-
-    private Optional<String> lastBookmark(Consumer<String, String> consumer, long claim) {
-        return lastValue(consumer, bookmarks, 0, claim + 1, BOOKMARK::equals);
-    }
-
-    /** Of the committed records with such a key, from one offset until at least another. */
-    private static Optional<String> lastValue(
-            Consumer<String, String> consumer, TopicPartition partition, long from, long end, Predicate<String> key) {
-        consumer.assign(List.of(partition));
-        consumer.seek(partition, from);
-        Optional<String> last = Optional.empty();
-        long startNanos = System.nanoTime();
-        while (consumer.position(partition) < end) {
-            if (System.nanoTime() - startNanos > KafkaTarget.PATIENCE.toNanos()) {
-                throw new Setback("Kafka: could not read " + partition.topic() + " to its end");
-            }
-            for (var record : consumer.poll(POLL)) {
-                last = key.test(record.key()) ? Optional.ofNullable(record.value()) : last;
-            }
-        }
-        return last;
     }
 
     /** A bookmark is committed before any result is sent, so records in topics that have none are someone else's. */
@@ -128,31 +97,53 @@ final class KafkaSession implements Target.Session {
     }
 
     /** The topics must hold what the bookmark says, and no more. */
-    private void resume(Consumer<String, String> consumer, String json) {
-        var stored = Objects.requireNonNullElse(
-                JsonMapper.shared().readValue(json, Stored.class).extents(), List.<Extent>of());
+    private void resume(KafkaReader reader, String json) {
+        var stored = JsonMapper.shared().readValue(json, Stored.class).extents();
+        var known = stored != null ? stored : target.countedOnce(json, () -> count(reader));
         for (var feed : KafkaTarget.FEEDS) {
             var now = extentOf(target.topic(feed));
-            for (var then : stored) {
+            for (var then : known) {
                 if (then.topic().equals(now.topic())) {
                     if (first.written(feed) > 0) {
                         then.requireWithin(now);
                     }
-                    requireNothingBetween(consumer, then, now);
+                    requireNothingBetween(reader, then, now);
                 }
             }
-            now.requireRoomFor(first.written(feed));
+        }
+        if (stored == null) {
+            write(List.of(), first);
         }
     }
 
+    /** Gives extents to a bookmark that has only counts, if the topics bear those out. It reads all their records. */
+    private List<Extent> count(KafkaReader reader) {
+        for (var feed : KafkaTarget.FEEDS) {
+            var now = extentOf(target.topic(feed));
+            long kept = now.partitions().stream()
+                    .mapToLong(partition -> reader.count(partition, 0, now.end(partition.partition())))
+                    .sum();
+            if (kept > first.written(feed)) {
+                throw unaccounted(now.topic());
+            } else if (kept + reader.expired(now) < first.written(feed)) {
+                throw Extent.lost(now.topic());
+            }
+        }
+        return extentsOfResults();
+    }
+
+    private List<Extent> extentsOfResults() {
+        return KafkaTarget.FEEDS.stream().map(target::topic).map(this::extentOf).toList();
+    }
+
     /** Aborted transactions take offsets too, so only reading tells whether a newer bookmark was lost. */
-    private void requireNothingBetween(Consumer<String, String> consumer, Extent then, Extent now) {
+    private void requireNothingBetween(KafkaReader reader, Extent then, Extent now) {
         for (var partition : now.partitions()) {
             long from = then.end(partition.partition());
             long end = now.end(partition.partition());
             // The first of those offsets marks the commit.
             if (end > from + 1
-                    && lastValue(consumer, partition, from, end, _ -> true).isPresent()) {
+                    && reader.count(partition, from, end) > 0) {
                 throw unaccounted(now.topic());
             }
         }
@@ -211,9 +202,8 @@ final class KafkaSession implements Target.Session {
     }
 
     private String withExtents(Bookmark bookmark) {
-        var ofResults = KafkaTarget.FEEDS.stream().map(target::topic).map(this::extentOf);
         ObjectNode json = JsonMapper.shared().valueToTree(bookmark);
-        ObjectNode beside = JsonMapper.shared().valueToTree(new Stored(ofResults.toList()));
+        ObjectNode beside = JsonMapper.shared().valueToTree(new Stored(extentsOfResults()));
         return json.setAll(beside).toString();
     }
 

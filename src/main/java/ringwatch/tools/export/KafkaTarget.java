@@ -1,5 +1,6 @@
 package ringwatch.tools.export;
 
+import java.util.function.Supplier;
 import java.nio.file.FileSystemException;
 import java.security.KeyStoreException;
 import java.security.UnrecoverableKeyException;
@@ -41,6 +42,7 @@ final class KafkaTarget implements Target {
     private final String prefix;
     private final Optional<Integer> copies;
     private final Map<String, Object> settings = new HashMap<>();
+    private final Map<String, List<Extent>> counted = new HashMap<>();
 
     /** The user's properties replace the tuning, but not the settings on which exactly-once rests. */
     KafkaTarget(String brokers, Properties properties, String prefix, Optional<Integer> copies) {
@@ -111,6 +113,11 @@ final class KafkaTarget implements Target {
 
     KafkaConsumer<String, String> consumer() {
         return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    }
+
+    /** A count outlives its session. Otherwise two exporters that take over from each other might never finish one. */
+    List<Extent> countedOnce(String bookmark, Supplier<List<Extent>> count) {
+        return counted.computeIfAbsent(bookmark, _ -> count.get());
     }
 
     private KafkaSession sessionOn(KafkaTopics topics) {

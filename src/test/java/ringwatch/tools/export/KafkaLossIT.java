@@ -117,6 +117,31 @@ class KafkaLossIT {
         assertRefused(() -> open("half").close(), "half.decisions has lost records");
     }
 
+    @Test
+    void anEarlierBookmarksCountIsNotMadeUpByTheMarkersOfTransactions() throws Exception {
+        export("marked", 10);
+        putEarlierBookmark("marked", 11);
+        assertRefused(() -> open("marked").close(), "marked.decisions has lost records");
+
+        putEarlierBookmark("marked", 9);
+        assertRefused(() -> open("marked").close(), "marked.decisions holds records");
+    }
+
+    @Test
+    void recordsThatExpiredUnderAnEarlierBookmarkAreNoLossAndTheRestAreCountedOnce() throws Exception {
+        export("aged", 30);
+        admin.deleteRecords(Map.of(new TopicPartition("aged.decisions", 0), RecordsToDelete.beforeOffset(2)))
+                .all()
+                .get();
+        putEarlierBookmark("aged", 31);
+        assertRefused(() -> open("aged").close(), "aged.decisions has lost records");
+
+        putEarlierBookmark("aged", 30);
+        open("aged").close();
+
+        assertThat(kafka.lastValue("aged.bookmark", "bookmark")).contains("extents");
+    }
+
     private static void writeAsEarlierReleases(String place, int written, int kept) throws Exception {
         admin.createTopics(List.of(
                         new NewTopic(place + ".bookmark", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
@@ -125,6 +150,10 @@ class KafkaLossIT {
         for (var item : Decisions.after(0, kept).items()) {
             kafka.put(place + ".decisions", item.required("id").asString(), item.toString());
         }
+        putEarlierBookmark(place, written);
+    }
+
+    private static void putEarlierBookmark(String place, int written) throws Exception {
         kafka.put(place + ".bookmark", "bookmark", """
                 {"format":1,"feeds":{"decisions":{"next":"%1$d","written":%1$d,"pageAfter":null,"pageItems":%1$d,"last":""}}}
                 """.formatted(written));
