@@ -17,6 +17,12 @@ public record Lineage(List<Fork> forks) {
      */
     public record Fork(String mark, long rows, long alerts, long positions) {}
 
+    /** After a restore that noted nothing. Its backup counts as empty, so no cursor without a mark is good. */
+    public Lineage precededBy(UUID unknown) {
+        var before = NONE.continuedBy(unknown, 0, 0, 0);
+        return new Lineage(Stream.concat(before.forks.stream(), forks.stream()).toList());
+    }
+
     public Lineage continuedBy(UUID cluster, long rows, long alerts, long positions) {
         var fork = new Fork(cluster.toString().substring(0, MARK_CHARS), rows, alerts, positions);
         return new Lineage(Stream.concat(forks.stream(), Stream.of(fork)).toList());

@@ -108,6 +108,11 @@ public final class Backup {
 
     /** That of the cluster which was backed up. */
     Lineage lineage() throws IOException {
+        var noted = notedLineage();
+        return snapshot().hasRestoresBeyond(noted) ? noted.precededBy(id()) : noted;
+    }
+
+    private Lineage notedLineage() throws IOException {
         if (manifest.digests().size() == snapshot().shards()) {
             return Lineage.NONE;
         }

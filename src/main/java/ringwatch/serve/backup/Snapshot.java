@@ -1,5 +1,7 @@
 package ringwatch.serve.backup;
 
+import ringwatch.cluster.ledger.FormatHistory;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Grant;
 import ringwatch.base.wire.Sealed;
@@ -18,6 +20,18 @@ public record Snapshot(
                 config.zone().getId(),
                 config.adminTokenHash(),
                 ledger.withoutRecentWrites());
+    }
+
+    /**
+     * Whether it shows more restores than are noted. The first two releases noted none, but each restore has left the admin
+     * token of the cluster before it. Since format 4 the cluster itself makes up for them.
+     */
+    boolean hasRestoresBeyond(Lineage noted) {
+        var own = adminGrant();
+        long left = ledger.grants().stream()
+                .filter(grant -> grant.role() == own.role() && grant.name().equals(own.name()))
+                .count();
+        return FormatHistory.formatOf(ledger) < 4 && left > noted.forks().size();
     }
 
     /** The token of the cluster's folder, as a restored cluster knows it. */
