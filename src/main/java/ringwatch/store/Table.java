@@ -51,5 +51,8 @@ public enum Table {
     RULES,
     /** An account and a position, to a claim on its name. */
     @Since(4)
-    NUMBERINGS
+    NUMBERINGS,
+    /** A digest of a UUID in capitals and a position, to the id in mixed case that was saved there. */
+    @Since(4)
+    MIXED_IDS
 }

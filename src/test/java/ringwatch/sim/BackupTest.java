@@ -77,6 +77,8 @@ class BackupTest {
                         new Event.Acted(
                                 new Action(Action.Target.TRANSFER, subject, Action.Verb.RELEASE, "ada", 0, "", 0, 0))));
         cluster.save(List.of(new Transfer(subject, subject, subject, 1, 0, true, null)));
+        var mixed = Name.of("aB%030d".formatted(name.length()));
+        cluster.save(List.of(new Transfer(mixed, subject, subject, 1, 0, true, null)));
         var ring = cluster.openRing(3);
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "check", Nanos.millis(300)));
         cluster.save(List.of(ring.closingLeg()));

@@ -94,6 +94,30 @@ public record Name(byte[] packed) implements Comparable<Name> {
         }
     }
 
+    /** Whether a packed name among other bytes is long enough for a UUID, and does not end in a usual one. */
+    public static boolean hasRoomForOddUuid(byte[] bytes, int offset, int length) {
+        int chars = bytes[offset] == ENDS_IN_DIGITS ? length - 2 + bytes[offset + 1] : length - 1;
+        return bytes[offset] != ENDS_IN_UUID && chars >= Uuids.DIGITS;
+    }
+
+    /** Rules out nearly every packed name that does not end in a UUID in mixed case, and makes no object. */
+    public static boolean mayEndInMixedUuid(byte[] bytes, int offset, int length) {
+        if (!hasRoomForOddUuid(bytes, offset, length)) {
+            return false;
+        }
+        int text = offset + (bytes[offset] == ENDS_IN_DIGITS ? 2 + bytes[offset + 1] : 1);
+        // Digits, capitals and small letters each have their own 32 codes of ASCII.
+        int blocks = 0;
+        for (int at = Math.max(text, offset + length - UUID_CHARS); at < offset + length; at++) {
+            blocks = bytes[at] == ':' ? 0 : blocks | blockOf(bytes[at]);
+        }
+        return (blocks | blockOf('0')) == (blockOf('0') | blockOf('A') | blockOf('a'));
+    }
+
+    private static int blockOf(int code) {
+        return 1 << (code >> 5);
+    }
+
     /** It lies at the same place in all names that differ only there. */
     public Serial serial() {
         return switch (packed[0]) {

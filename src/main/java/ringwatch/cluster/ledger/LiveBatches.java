@@ -1,5 +1,6 @@
 package ringwatch.cluster.ledger;
 
+import java.util.BitSet;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import java.util.List;
@@ -73,6 +74,21 @@ final class LiveBatches {
             }
         }
         return all;
+    }
+
+    /** The transfers whose ids {@linkplain Name#mayEndInMixedUuid may be UUIDs in mixed case}. */
+    static BitSet mixedIds(byte[] packed, int[] offsets) {
+        var found = new BitSet(0);
+        var in = new Input(packed);
+        for (int i = 0; i < offsets.length; i++) {
+            in.setPosition(offsets[i]);
+            FormatTag.pass(in);
+            int length = in.readVarInt(true);
+            if (Name.mayEndInMixedUuid(packed, in.position(), length)) {
+                found.set(i);
+            }
+        }
+        return found;
     }
 
     /** Moves to the next batch, once all the transfers of the last are passed. */

@@ -1,5 +1,6 @@
 package ringwatch.cluster.ledger;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,18 @@ record NameColumn(List<Stem> stems, NumberColumn stemNumbers, int width, byte[] 
         var packed = stem.blank.clone();
         stem.serial.fillIn(packed, fillings, index * width);
         return new Name(packed);
+    }
+
+    /** Those of the first so many names that {@linkplain Name#mayEndInMixedUuid may be UUIDs in mixed case}. */
+    BitSet mixedIds(int count) {
+        var found = new BitSet(0);
+        if (stems.stream().anyMatch(stem -> Name.hasRoomForOddUuid(stem.blank, 0, stem.blank.length))) {
+            for (int i = 0; i < count; i++) {
+                var packed = get(i).packed();
+                found.set(i, Name.mayEndInMixedUuid(packed, 0, packed.length));
+            }
+        }
+        return found;
     }
 
     /**

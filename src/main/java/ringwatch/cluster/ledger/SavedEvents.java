@@ -1,5 +1,6 @@
 package ringwatch.cluster.ledger;
 
+import java.util.BitSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,19 @@ public final class SavedEvents extends AbstractList<Saved> {
                 keys = known;
             }
             return known;
+        }
+
+        BitSet mixedIds() {
+            var some = new BitSet(0);
+            return switch (events) {
+                case Events.Live live -> LiveBatches.mixedIds(live.packed(), live.offsets());
+                case Events.History history -> history.ids().mixedIds(history.size());
+                case Events.Accounts _, Events.Identifiers _ -> some;
+                case Events.Plain _, Events.Encoded _ -> {
+                    some.set(0, events.size());
+                    yield some;
+                }
+            };
         }
     }
 
@@ -156,6 +170,16 @@ public final class SavedEvents extends AbstractList<Saved> {
                 if (known.length == 0 || sieve.mayMatter(known[at], known[at + 1], known[at + 2])) {
                     action.accept(stretch.get(i));
                 }
+            }
+        }
+    }
+
+    /** Visits the transfers whose ids are UUIDs in mixed case, and perhaps other events. */
+    public void siftMixedIds(Consumer<Saved> action) {
+        for (var stretch : stretches) {
+            var found = stretch.batch.mixedIds();
+            for (int i = found.nextSetBit(stretch.from); i >= 0 && i < stretch.to; i = found.nextSetBit(i + 1)) {
+                action.accept(stretch.get(i));
             }
         }
     }

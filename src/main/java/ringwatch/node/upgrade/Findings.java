@@ -1,5 +1,6 @@
 package ringwatch.node.upgrade;
 
+import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import ringwatch.store.Transfers;
 import ringwatch.store.legacy.StrayIds;
 import ringwatch.store.reference.StoredEvents;
 
-/** The stored events that have old names, shard by shard, in files beside the checkpoint. Owned by one thread. */
+/** The stored events that have old names or {@link MixedIds}, shard by shard, in files beside the checkpoint. Owned by one thread. */
 final class Findings {
     static final String FILE = "old-names";
 
@@ -138,7 +139,7 @@ final class Findings {
                 if (found.isPresent() && found.get().event() instanceof Event.Payment payment) {
                     hasStrayIds[0] |= strays.include(payment.transfer().id());
                 }
-                found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event()))
+                found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event()) || MixedIds.include(saved.event()))
                         .ifPresent(page::add);
                 if (page.size() == PAGE_EVENTS) {
                     turn.run();

@@ -1,5 +1,6 @@
 package ringwatch.node.upgrade;
 
+import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -32,7 +33,8 @@ import ringwatch.store.reference.ReferenceData;
 
 /**
  * Rewrites the stores of a node that is not running, as if the events that were found had always had today's names. Each
- * keeps its position. It also indexes the {@link StrayIds}. Every step can be repeated, so after a crash it all runs again.
+ * keeps its position. It also indexes the {@link StrayIds} and {@link MixedIds}.
+ * Every step can be repeated, so after a crash it all runs again.
  */
 public final class Respelling {
     private static final Logger LOG = LoggerFactory.getLogger(Respelling.class);
@@ -133,6 +135,10 @@ public final class Respelling {
         var fresh = new ArrayList<Fact>();
         for (var old : page) {
             var now = new Saved(old.position(), OldNames.respell(old.event()));
+            MixedIds.factOf(keys, old).filter(fact -> whole.get(fact.shard())).ifPresent(fresh::add);
+            if (now.equals(old)) {
+                continue;
+            }
             addFacts(old, gone::add);
             addFacts(now, fresh::add);
             if (old.event() instanceof Event.Payment was && now.event() instanceof Event.Payment is && isInGraph(old)) {

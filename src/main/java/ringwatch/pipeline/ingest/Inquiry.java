@@ -109,10 +109,10 @@ final class Inquiry {
     private void lookUpOtherIds(Transfer transfer) {
         for (var id : transfer.asRead().otherIds()) {
             if (!id.equals(transfer.id())) {
-                ifStored(id, first -> {
+                lookup.findOrInMixedCase(id, job, awaited(found -> found.ifPresent(first -> {
                     stored.put(id, first);
                     ifStored(transfer.id(), own -> stored.put(transfer.id(), own));
-                });
+                })));
             }
         }
     }
@@ -169,16 +169,20 @@ final class Inquiry {
                         == again.print().numbering();
     }
 
+    /** An id in some other mixed case comes last, so that a transfer which was saved before it keeps its row. */
     private Transfer underStoredId(Transfer transfer) {
+        var otherwise = transfer;
         for (var id : transfer.asRead().otherIds()) {
             var first = stored.get(id);
-            if (first != null
+            if (first != null && !first.payment().transfer().id().equals(id)) {
+                otherwise = transfer.under(first.payment().transfer().id());
+            } else if (first != null
                     && (id.toString().equalsIgnoreCase(transfer.id().toString())
                             || isItself(transfer.under(id), first))) {
                 return transfer.under(id);
             }
         }
-        return transfer;
+        return otherwise;
     }
 
     /** Many payments had the filler that an earlier release took for an id, so this one needs the very same time too. */

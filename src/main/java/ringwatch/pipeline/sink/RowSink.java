@@ -1,5 +1,7 @@
 package ringwatch.pipeline.sink;
 
+import ringwatch.base.model.Since;
+import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +22,11 @@ import ringwatch.store.Transfers;
 public final class RowSink {
     private static final Codec<Row> ROW = Codec.of(Row.class);
 
-    /** Asks for the first transfer with an id, if it is at or below a position. */
+    /** Asks for the first transfer with an id, if it is at or below a position, and perhaps for its {@link MixedIds}. */
     @WireId(210)
-    record Find(Name id, long lastPosition, Question.Lane lane) implements Question<Finding> {}
+    record Find(Name id, long lastPosition, Question.Lane lane, @Since(4) boolean withMixedIds) implements Question<Finding> {}
 
-    record Finding(@Nullable StoredTransfer stored) {}
+    record Finding(@Nullable StoredTransfer stored, @Since(4) List<Name> mixedIds) {}
 
     /** Asks for a shard's part of the feed, above one number and through another. */
     @WireId(211)
@@ -56,14 +58,15 @@ public final class RowSink {
     }
 
     private Finding find(int shard, Find find) {
+        var mixedIds = find.withMixedIds ? MixedIds.of(facts, shard, find.id, find.lastPosition) : List.<Name>of();
         long position = Transfers.positionOf(facts, shard, find.id).orElse(Long.MAX_VALUE);
         if (position > find.lastPosition) {
-            return new Finding(null);
+            return new Finding(null, mixedIds);
         }
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
         return new Finding(new StoredTransfer(
-                position, Transfers.at(facts, shard, position), row == null ? null : ROW.decode(row)));
+                position, Transfers.at(facts, shard, position), row == null ? null : ROW.decode(row)), mixedIds);
     }
 
     private Rows stretch(int shard, Stretch stretch) {

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.sink;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import ringwatch.base.model.Event;
@@ -55,17 +56,38 @@ public final class TransferLookup {
 
     /** Answers as of the ledger now or later, unless {@code job} is called off. */
     public void find(Name id, Question.Lane lane, Job job, Consumer<Optional<StoredTransfer>> then) {
-        var question = new RowSink.Find(id, ledger.lastPosition(), lane);
+        find(id, false, lane, job, then);
+    }
+
+    /** As {@link #find}. If the id is a UUID in capitals that no transfer has, it gives the oldest that has it in mixed case. */
+    public void findOrInMixedCase(Name id, Job job, Consumer<Optional<StoredTransfer>> then) {
+        find(id, true, Question.Lane.QUICK, job, then);
+    }
+
+    private void findFirstOf(List<Name> ids, Question.Lane lane, Job job, Consumer<Optional<StoredTransfer>> then) {
+        find(ids.getFirst(), lane, job, found -> {
+            if (found.isPresent() || ids.size() == 1) {
+                then.accept(found);
+            } else {
+                findFirstOf(ids.subList(1, ids.size()), lane, job, then);
+            }
+        });
+    }
+
+    private void find(Name id, boolean orMixed, Question.Lane lane, Job job, Consumer<Optional<StoredTransfer>> then) {
+        var question = new RowSink.Find(id, ledger.lastPosition(), lane, orMixed);
         ask(id, question, job, finding -> {
             var stored = finding.stored();
-            if (stored == null || stored.row() != null || stored.payment() instanceof Event.History) {
+            if (stored == null && !finding.mixedIds().isEmpty()) {
+                findFirstOf(finding.mixedIds(), lane, job, then);
+            } else if (stored == null || stored.row() != null || stored.payment() instanceof Event.History) {
                 then.accept(Optional.ofNullable(stored));
             } else if (ledger.owed().contains(stored.position())) {
                 // A timeout reaches the shard only after the notice, and until then only the ledger has its row.
                 var row = ledger.owed().timeoutRow(stored.position()).orElse(null);
                 then.accept(Optional.of(new StoredTransfer(stored.position(), stored.payment(), row)));
             } else {
-                find(id, lane, job, then); // It was decided while the answer was on its way.
+                find(id, orMixed, lane, job, then); // It was decided while the answer was on its way.
             }
         });
     }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.write;
 
+import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -154,6 +155,7 @@ public final class GraphWriter {
             Invariant.check(first == heldThrough + 1, "no gap in the log", first);
             heldThrough += events.size();
             unannounced.add(events);
+            events.siftMixedIds(saved -> MixedIds.factOf(keys, saved).ifPresent(this::addIfHeld));
             if (events.isHistory()) {
                 events.forEachLeg(
                         keys,
@@ -169,6 +171,12 @@ public final class GraphWriter {
 
     private boolean holds(long key) {
         return holdings.holds(keys.shard(key));
+    }
+
+    private void addIfHeld(FactStore.Fact fact) {
+        if (holdings.holds(fact.shard())) {
+            batch.add(fact);
+        }
     }
 
     private void save(Saved saved) {
@@ -220,9 +228,7 @@ public final class GraphWriter {
                 notice.events(),
                 keys,
                 (_, payer, payee) -> payer == payee,
-                saved -> SelfPayers.factOf(keys, saved)
-                        .filter(fact -> holdings.holds(fact.shard()))
-                        .ifPresent(batch::add));
+                saved -> SelfPayers.factOf(keys, saved).ifPresent(this::addIfHeld));
         if (!holdings.isAllWhole()) {
             SavedEvents.siftTransfers(notice.events(), keys, (id, _, _) -> holds(id), this::takeRulingFromNotice);
         }
@@ -256,8 +262,7 @@ public final class GraphWriter {
     private void record(Alerted alerted) {
         ruleVersions
                 .factOf(alerted.rules())
-                .filter(fact -> holdings.holds(fact.shard()))
-                .ifPresent(batch::add);
+.ifPresent(this::addIfHeld);
         int caseShard = alerted.caseShard();
         if (alerted.isWeak()) {
             int idShard = keys.shard(alerted.idKey(keys));

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.model.Uuids;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.vertx.core.http.HttpHeaders;
@@ -171,12 +172,17 @@ final class TransferRoutes {
             var answer = OutcomeViews.answer(outcomes.get(i));
             // A row never changes, so one that is stored under another spelling of the id shows that.
             if (outcomes.get(i) instanceof Outcome.Decided(Row row)
-                    && batch.values().get(i).asRead().otherIds().contains(row.id())) {
+                    && isUnderOtherId(batch.values().get(i), row)) {
                 answer = answer.withId(row.id().toString().substring(idPrefix.length()));
             }
             answers.add(answer);
         }
         return batch.reply(answers);
+    }
+
+    private static boolean isUnderOtherId(Transfer transfer, Row row) {
+        var ids = transfer.asRead().otherIds();
+        return !ids.isEmpty() && (ids.contains(row.id()) || Uuids.inCapitalsIfMixed(row.id()).filter(ids::contains).isPresent());
     }
 
     /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */

@@ -1,5 +1,6 @@
 package ringwatch.serve.iso;
 
+import ringwatch.base.model.Uuids;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,6 @@ import ringwatch.base.input.NonValues;
 
 /** The ids that a bank gives a transaction. */
 public final class References {
-    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
     private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\s]+");
 
     /** Without its punctuation. The last two are UUIDs: the highest, and zeros with the version that the schema demands. */
@@ -29,6 +29,6 @@ public final class References {
     /** In small letters, as the schema has it. What is no UUID stays as it was written. */
     public static String uetr(String written) {
         var small = written.toLowerCase(Locale.ROOT);
-        return small.equals(written) || !UUID.matcher(written).matches() ? written : small;
+        return small.equals(written) || !Uuids.isOne(written) ? written : small;
     }
 }

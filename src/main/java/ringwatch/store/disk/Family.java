@@ -40,7 +40,7 @@ enum Family {
                     ACTIONS,
                     WORKLISTS,
                     SELF_PAYERS,
-                    STRAY_IDS,
+                    STRAY_IDS, MIXED_IDS,
                     CITATIONS,
                     OPENED_ALERTS,
                     RULES,

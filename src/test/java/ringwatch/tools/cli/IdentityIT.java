@@ -1,5 +1,6 @@
 package ringwatch.tools.cli;
 
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.iso.Messages.document;
@@ -104,6 +105,61 @@ class IdentityIT {
             assertThat(statuses(cluster, "<File><PmtRtr/>" + fillers + first + "</File>"))
                     .containsExactly(200, 200, 200, 200, 400);
             assertThat(cluster.feed("decisions")).hasSize(7);
+        }
+    }
+
+    @Test
+    void aUetrThatJsonOrHistoryStoredInMixedCaseIsNotSavedAgainNorAfterARestore() throws Exception {
+        var mixed = UETR.replace('c', 'C');
+        var past = mixed.replace('8', '7');
+        var message = document("M", transaction("T", "5")).replace("</PmtId>", "<UETR>%s</UETR></PmtId>");
+        var json =
+                "{'id':'%s','payer':'DE89370400440532013000','payee':'BNPAFRPP:4711','amount':5,'payee_country':'FR','time':'2027-01-05T10:00:00Z'}";
+        String row;
+        try (var cluster = LocalCluster.up(folder, 5)) {
+            row = row(post(cluster, "/v1/transfers", json.formatted(mixed)));
+            var data = Files.createDirectory(folder.resolve("data-set"));
+            Files.writeString(
+                    data.resolve("history.csv"), "id,payer,payee,amount,time\n" + past + ",A,B,1,2027-01-05T10:00:00Z\n");
+            cluster.run("import", data).succeeded();
+
+            for (var spelling : List.of(UETR, UETR.toUpperCase(Locale.ROOT), UETR.replace('b', 'B'), mixed)) {
+                assertThat(bothWays(cluster, message.formatted(spelling)))
+                        .map(IdentityIT::row)
+                        .containsExactly(row);
+            }
+            assertThat(statuses(cluster, message.formatted(UETR).replace(">5<", ">6<")))
+                    .containsExactly(409);
+            assertThat(statuses(cluster, message.formatted(past.toLowerCase(Locale.ROOT))))
+                    .containsExactly(409);
+            assertThat(cluster.feed("decisions")).hasSize(1);
+            cluster.run("backup", folder.resolve("backup")).succeeded();
+        }
+        try (var cluster = restored()) {
+            assertThat(bothWays(cluster, message.formatted(UETR)))
+                    .map(IdentityIT::row)
+                    .containsExactly(row);
+
+            post(cluster, "/v1/transfers", json.formatted(UETR));
+            assertThat(cluster.feed("decisions")).as("JSON ids compare exactly").hasSize(2);
+        }
+    }
+
+    /** That release restored a backup of one row, though a reader had seen two. It then saved the message and another transfer. */
+    @Test
+    void anEarlierReleasesBackupOfARestoredClusterKeepsItsUetrInMixedCaseAndRefusesALostCursor() throws Exception {
+        var archive = Path.of("src/test/resources/stored/fd837d6-restored.tar.gz");
+        StoredCluster.tar(
+                folder, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
+        var message = Files.readString(folder.resolve("message.xml")).replaceFirst("(?i)" + UETR, UETR);
+        try (var cluster = restored();
+                var softly = new AutoCloseableSoftAssertions()) {
+            softly.assertThat(bothWays(cluster, message).getFirst().path("id").asString())
+                    .isEqualTo("8A562c67-CA16-48ba-b074-65581be6f011");
+            softly.assertThat(cluster.feed("decisions")).hasSize(3);
+            softly.assertThat(cluster.client().page("decisions", "2", 9).join().text())
+                    .contains("Read again from cursor 00");
+            cluster.run("audit").succeeded();
         }
     }
 
