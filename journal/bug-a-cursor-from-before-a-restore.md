@@ -26,8 +26,13 @@ before that restore and one with `812` from after it send the same request, and 
 But refusing both is safe. Such a cluster now counts its backup as empty, so it marks every cursor and refuses all unmarked ones. Its readers start over once,
 and the exporters, which have fingerprints, do not. That took three lines and no new mechanism.
 
-A backup that an earlier release took of such a cluster does not say that it was restored. So a reader that has not called since before both restores is still not told.
-We could refuse all unmarked cursors after the restore of any old backup, but that would break the promise to every reader of a cluster that was restored only once.
+**What we called incurable next.** We believed that an earlier release's backup of such a cluster does not say that it was restored. It does: every release's restore adds the old admin token to the ledger, under the name `admin`.
+If an earlier release's backup has more of those than notes, a restore now puts a note of an empty backup before the others, and so refuses all unmarked cursors. If an operator gave an admin token that name, readers start over once for nothing.
+
+**What stays.** Revoking that token removed it from the ledger, and we found no other trace. Then the backup is like that of a cluster which was never restored, and no default is safe for both.
+Refusing all unmarked cursors after the restore of any old backup would give every such reader its whole feed again, though the manual promised that a cursor within the backup stays good.
+A cluster that `842b30a7` has already made from such a backup keeps the notes that it got. They are in `cluster.json`, and notes worked out from the running ledger would change the cursors' text whenever a token is revoked.
+Either way, the reader that is not told is one that has not called since before both restores.
 
 **A slip in the fix.** The refusal names the cursor from which to read on. For a feed that was empty in the backup it named `0`, which means the oldest item that is kept.
 Under a retention, a reader that took the advice would have missed forgotten items with no 410. An independent tester (a model) of this fix read that in the code, and one of the operator's tools showed it on real nodes. It now names `00`.
@@ -35,6 +40,6 @@ Under a retention, a reader that took the advice would have missed forgotten ite
 **A second slip.** That tester backed a restored cluster up with the command of `fd837d6`, which knows no `lineage`. It succeeded. After its restore a good cursor got 400, and a lost one skipped five rows.
 A restored cluster now gives its snapshot only to a caller that says `with_lineage=true`. So a job with the old command fails there, and names the cure.
 
-**Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`.
+**Tests.** `RestoredFeedsIT`, through two restores on real nodes, and `CursorsTest`. `IdentityIT` restores a backup that `fd837d6` took of a cluster that it had restored.
 
 **Cost.** On a restored cluster, a program that turns cursors into numbers, or gives a position as a cursor, fails until it keeps the text or adds `plain=true`.

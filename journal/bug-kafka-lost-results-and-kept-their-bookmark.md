@@ -24,5 +24,14 @@ The exporter reads that stretch at its start, and refuses only committed records
 
 **Tests.** `KafkaLossIT` deletes topics and a partition's files under a real broker. `KafkaTopicsIT` has the settings.
 
-**What stays.** An earlier release's bookmark has no extents. At the first start we can only require that a topic's offsets have room for the count that was written.
-Each transaction's marker takes an offset too, so a loss from before the upgrade can pass if it is smaller than the number of markers.
+**Earlier bookmarks** have no extents, only counts. At first we required that a topic's offsets have room for the count. But each transaction's marker takes an offset too, so ten records passed for eleven.
+Now the first start reads the topics, counts their committed records, and commits the bookmark again with extents. It refuses a surplus too, since that bookmark would double results.
+The read may take long, so its patience counts from the last progress. Its result outlives the session, or two exporters could fence each other out of it for ever.
+
+**What stays.** An expired offset may have been a record or a marker, and Kafka does not remember which. We count it as a record, so a loss passes if it is no larger than the expired markers and aborted records. None of these was built:
+
+| Way | Why not |
+| --- | --- |
+| Refuse a topic that has expired offsets | Kafka keeps a week by default, so nearly every sound export would have to start anew, and its consumers would get everything twice |
+| Compare what is kept with the cluster's feed | Records have no number in the feed, so it reads the whole feed too, which the cluster may have forgotten. It says nothing of the expired part |
+| Count between older bookmarks | Compaction has removed all but the latest ones |

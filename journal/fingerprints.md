@@ -32,7 +32,19 @@ The first version doubted an old time only at the same place of a message some w
 It also took a UETR for proof against a first with no key. Senders do reuse UETRs, so that is now a presumption too, also where the first came as JSON.
 
 **A UETR's letter case.** New ones are saved in small letters. A stored one in capitals lies on another shard, so the ruling on ids cannot see it.
-Renaming it would change a row. Looking it up only on upgraded clusters would miss those from JSON and history. So each UETR costs one question before it is saved. A stored one in mixed case is found only in that same spelling.
+Renaming it would change a row. Looking it up only on upgraded clusters would miss those from JSON and history. So each UETR costs one question before it is saved.
+
+A stored one in mixed case was at first found only in that same spelling, and saved again under any other. Now each such id has a fact (`MixedIds`) on the shard of its capitals, and that one question returns it too.
+The writer adds the fact when the id is saved, and the upgrade's pass adds those of earlier releases. Its key ends in the transfer's position, which tells the retention and a backup what to do with it.
+
+| Option | Why not |
+| --- | --- |
+| Ask for every spelling | A UUID with 12 letters has 4,096 |
+| The fact on the shard of the small letters | A UETR's own id is ruled on only after it is saved, so that shard would need a second question for every UETR |
+| Shard all ids without letter case | It moves stored transfers, and each edge names its id's shard |
+| Refuse mixed case in JSON | It cures nothing that is stored, and JSON ids compare exactly |
+
+Other transfers get no further stored byte or question. The fact's node may hold none of the transfer's three shards, so every writer looks at each packed id. A UUID in small letters, or an id under 32 characters, is ruled out by its packing and length.
 
 **Fillers.** `NONREF` and the UUID of zeros are absent now, so a payment that was saved under one would have been saved again under its new id. The same look-up finds it, if its time is the very same.
 
@@ -61,4 +73,4 @@ The digests themselves are lost in that noise. The cost is in the look-ups: up t
 
 **What we had not foreseen.** On a new cluster, 6 of the 10 payments of the first message timed out. The warm-up had never run the look-ups. It now sends a pacs.008 that makes a claim, and in two further starts none timed out.
 
-**Tests.** `Pacs008ReaderTest`, `TwinsTest` and `Version13Test` for the comparisons. `IdentityIT` sends each case by `submit` and by HTTP to five real nodes, and resends a message to restored backups of `fd837d6` and `842b30a7`.
+**Tests.** `Pacs008ReaderTest`, `TwinsTest` and `Version13Test` for the comparisons, and `MixedIdsTest` for the spellings. `IdentityIT` sends each case by `submit` and by HTTP to five real nodes, and resends a message to restored backups of `fd837d6` and `842b30a7`.

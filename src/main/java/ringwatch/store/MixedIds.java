@@ -35,7 +35,10 @@ public final class MixedIds {
         var id = payment.transfer().id();
         return Uuids.inCapitalsIfMixed(id)
                 .map(capitals -> new FactStore.Fact(
-                        keys.shard(capitals), Table.MIXED_IDS, FactKey.of(stem(capitals), saved.position()), id.packed()));
+                        keys.shard(capitals),
+                        Table.MIXED_IDS,
+                        FactKey.of(stem(capitals), saved.position()),
+                        id.packed()));
     }
 
     /** The oldest first. */

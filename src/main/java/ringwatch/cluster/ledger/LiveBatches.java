@@ -1,8 +1,8 @@
 package ringwatch.cluster.ledger;
 
-import java.util.BitSet;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
+import java.util.BitSet;
 import java.util.List;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;

@@ -1,7 +1,7 @@
 package ringwatch.cluster.ledger;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import ringwatch.base.model.Keys;

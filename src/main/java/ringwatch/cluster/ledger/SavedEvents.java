@@ -1,9 +1,9 @@
 package ringwatch.cluster.ledger;
 
-import java.util.BitSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

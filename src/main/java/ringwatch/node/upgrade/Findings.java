@@ -1,6 +1,5 @@
 package ringwatch.node.upgrade;
 
-import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
+import ringwatch.store.MixedIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.legacy.StrayIds;
@@ -139,7 +139,8 @@ final class Findings {
                 if (found.isPresent() && found.get().event() instanceof Event.Payment payment) {
                     hasStrayIds[0] |= strays.include(payment.transfer().id());
                 }
-                found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event()) || MixedIds.include(saved.event()))
+                found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event())
+                                || MixedIds.include(saved.event()))
                         .ifPresent(page::add);
                 if (page.size() == PAGE_EVENTS) {
                     turn.run();

@@ -1,6 +1,5 @@
 package ringwatch.node.upgrade;
 
-import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
 import ringwatch.store.FactStore.Fact;
+import ringwatch.store.MixedIds;
 import ringwatch.store.SelfPayers;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;

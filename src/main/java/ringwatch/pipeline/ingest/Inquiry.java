@@ -109,10 +109,13 @@ final class Inquiry {
     private void lookUpOtherIds(Transfer transfer) {
         for (var id : transfer.asRead().otherIds()) {
             if (!id.equals(transfer.id())) {
-                lookup.findOrInMixedCase(id, job, awaited(found -> found.ifPresent(first -> {
-                    stored.put(id, first);
-                    ifStored(transfer.id(), own -> stored.put(transfer.id(), own));
-                })));
+                lookup.findOrInMixedCase(
+                        id,
+                        job,
+                        awaited(found -> found.ifPresent(first -> {
+                            stored.put(id, first);
+                            ifStored(transfer.id(), own -> stored.put(transfer.id(), own));
+                        })));
             }
         }
     }

@@ -1,12 +1,11 @@
 package ringwatch.pipeline.sink;
 
-import ringwatch.base.model.Since;
-import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Change;
@@ -15,6 +14,7 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.Facts;
+import ringwatch.store.MixedIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 
@@ -24,9 +24,14 @@ public final class RowSink {
 
     /** Asks for the first transfer with an id, if it is at or below a position, and perhaps for its {@link MixedIds}. */
     @WireId(210)
-    record Find(Name id, long lastPosition, Question.Lane lane, @Since(4) boolean withMixedIds) implements Question<Finding> {}
+    record Find(
+            Name id,
+            long lastPosition,
+            Question.Lane lane,
+            @Since(4) boolean withMixedIds) implements Question<Finding> {}
 
-    record Finding(@Nullable StoredTransfer stored, @Since(4) List<Name> mixedIds) {}
+    record Finding(
+            @Nullable StoredTransfer stored, @Since(4) List<Name> mixedIds) {}
 
     /** Asks for a shard's part of the feed, above one number and through another. */
     @WireId(211)
@@ -65,8 +70,10 @@ public final class RowSink {
         }
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
-        return new Finding(new StoredTransfer(
-                position, Transfers.at(facts, shard, position), row == null ? null : ROW.decode(row)), mixedIds);
+        return new Finding(
+                new StoredTransfer(
+                        position, Transfers.at(facts, shard, position), row == null ? null : ROW.decode(row)),
+                mixedIds);
     }
 
     private Rows stretch(int shard, Stretch stretch) {

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.write;
 
-import ringwatch.store.MixedIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +30,7 @@ import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.RuleVersions;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
+import ringwatch.store.MixedIds;
 import ringwatch.store.SelfPayers;
 import ringwatch.store.Transfers;
 import ringwatch.store.reference.ReferenceData;
@@ -260,9 +260,7 @@ public final class GraphWriter {
     }
 
     private void record(Alerted alerted) {
-        ruleVersions
-                .factOf(alerted.rules())
-.ifPresent(this::addIfHeld);
+        ruleVersions.factOf(alerted.rules()).ifPresent(this::addIfHeld);
         int caseShard = alerted.caseShard();
         if (alerted.isWeak()) {
             int idShard = keys.shard(alerted.idKey(keys));

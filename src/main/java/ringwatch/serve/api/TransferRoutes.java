@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.model.Uuids;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.vertx.core.http.HttpHeaders;
@@ -24,6 +23,7 @@ import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
@@ -182,7 +182,11 @@ final class TransferRoutes {
 
     private static boolean isUnderOtherId(Transfer transfer, Row row) {
         var ids = transfer.asRead().otherIds();
-        return !ids.isEmpty() && (ids.contains(row.id()) || Uuids.inCapitalsIfMixed(row.id()).filter(ids::contains).isPresent());
+        return !ids.isEmpty()
+                && (ids.contains(row.id())
+                        || Uuids.inCapitalsIfMixed(row.id())
+                                .filter(ids::contains)
+                                .isPresent());
     }
 
     /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */

@@ -1,10 +1,10 @@
 package ringwatch.serve.backup;
 
-import ringwatch.cluster.ledger.FormatHistory;
-import ringwatch.base.config.Lineage;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Grant;
 import ringwatch.base.wire.Sealed;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.LedgerState;
 
 /** All of a cluster but its shards: the ledger after one entry of the log, and the settings that give it its meaning. */

@@ -1,10 +1,10 @@
 package ringwatch.serve.iso;
 
-import ringwatch.base.model.Uuids;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.NonValues;
+import ringwatch.base.model.Uuids;
 
 /** The ids that a bank gives a transaction. */
 public final class References {

@@ -142,8 +142,7 @@ final class KafkaSession implements Target.Session {
             long from = then.end(partition.partition());
             long end = now.end(partition.partition());
             // The first of those offsets marks the commit.
-            if (end > from + 1
-                    && reader.count(partition, from, end) > 0) {
+            if (end > from + 1 && reader.count(partition, from, end) > 0) {
                 throw unaccounted(now.topic());
             }
         }

@@ -1,6 +1,5 @@
 package ringwatch.tools.export;
 
-import java.util.function.Supplier;
 import java.nio.file.FileSystemException;
 import java.security.KeyStoreException;
 import java.security.UnrecoverableKeyException;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;

@@ -29,7 +29,9 @@ class MixedIdsTest {
             var id = Name.of(prefix + uuid);
 
             for (var events : packings(new Transfer(id, Name.of("A"), Name.of("B"), 1, 1, false, null))) {
-                assertThat(found(events, Name.of(prefix + capitals))).as(uuid).isEqualTo(mixed ? List.of(id) : List.of());
+                assertThat(found(events, Name.of(prefix + capitals)))
+                        .as(uuid)
+                        .isEqualTo(mixed ? List.of(id) : List.of());
             }
         }
     }
@@ -60,7 +62,8 @@ class MixedIdsTest {
 
     private List<Name> found(Events events, Name capitals) {
         var written = new ArrayList<FactStore.Fact>();
-        SavedEvents.of(1, events).siftMixedIds(saved -> MixedIds.factOf(keys, saved).ifPresent(written::add));
+        SavedEvents.of(1, events)
+                .siftMixedIds(saved -> MixedIds.factOf(keys, saved).ifPresent(written::add));
         var facts = new MemoryFacts();
         facts.write(written);
         return MixedIds.of(facts, keys.shard(capitals), capitals, Long.MAX_VALUE);

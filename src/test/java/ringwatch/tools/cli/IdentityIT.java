@@ -1,6 +1,5 @@
 package ringwatch.tools.cli;
 
-import org.assertj.core.api.AutoCloseableSoftAssertions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.iso.Messages.document;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,7 +120,8 @@ class IdentityIT {
             row = row(post(cluster, "/v1/transfers", json.formatted(mixed)));
             var data = Files.createDirectory(folder.resolve("data-set"));
             Files.writeString(
-                    data.resolve("history.csv"), "id,payer,payee,amount,time\n" + past + ",A,B,1,2027-01-05T10:00:00Z\n");
+                    data.resolve("history.csv"),
+                    "id,payer,payee,amount,time\n" + past + ",A,B,1,2027-01-05T10:00:00Z\n");
             cluster.run("import", data).succeeded();
 
             for (var spelling : List.of(UETR, UETR.toUpperCase(Locale.ROOT), UETR.replace('b', 'B'), mixed)) {
