@@ -1,5 +1,6 @@
 package ringwatch.node.machine;
 
+import com.esotericsoftware.kryo.io.Input;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -41,6 +42,7 @@ import ringwatch.base.net.Doorway;
 import ringwatch.base.net.UnmetPeers;
 import ringwatch.base.tls.MutualTls;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.FormatTag;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.mesh.Transport;
 
@@ -51,6 +53,7 @@ import ringwatch.cluster.mesh.Transport;
  */
 final class TcpTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
+    private static final Codec<EarlierHello> EARLIER_HELLO = Codec.of(EarlierHello.class);
     private static final Codec<Hello> HELLO = Codec.of(Hello.class);
 
     private enum Line {
@@ -88,7 +91,18 @@ final class TcpTransport implements Transport, AutoCloseable {
             int from,
             int to,
             Line line,
-            @Since(4) @Nullable Formats formats) {}
+            @Since(4) @Nullable Formats formats) {
+        static Hello in(byte[] frame) {
+            if (FormatTag.pass(new Input(frame)) > Formats.LAST_UNTAGGED) {
+                return HELLO.decode(frame);
+            }
+            var earlier = EARLIER_HELLO.decode(frame);
+            return new Hello(earlier.cluster, earlier.from, earlier.to, Line.MAIN, null);
+        }
+    }
+
+    /** All that the greetings of formats 1 to 3 have in common. */
+    private record EarlierHello(String cluster, int from, int to) {}
 
     private record Caller(int node, Line line) {}
 
@@ -254,7 +268,7 @@ final class TcpTransport implements Transport, AutoCloseable {
             if (from != UNKNOWN) {
                 receiver.receive(from, frame);
             } else if (context.channel().isOpen()) {
-                greet(HELLO.decode(frame), context.channel());
+                greet(Hello.in(frame), context.channel());
             }
         }
 

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
@@ -229,9 +232,12 @@ class TcpTransportTest {
 
     record HelloOfFormat3(String cluster, int from, int to, int line) {}
 
-    @Test
-    void aNodeOfAnEarlierReleaseIsNamedAndNotHeard() throws IOException {
-        var hello = Codec.of(HelloOfFormat3.class).encode(new HelloOfFormat3(CLUSTER.toString(), 0, higher.id(), 1));
+    /** That of format 1 ends before the line. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aNodeOfAnEarlierReleaseIsNamedAndNotHeard(int format) throws IOException {
+        var whole = Codec.of(HelloOfFormat3.class).encode(new HelloOfFormat3(CLUSTER.toString(), 0, higher.id(), 1));
+        var hello = Arrays.copyOf(whole, whole.length - (format == 1 ? 1 : 0));
         var heard = new AtomicBoolean();
         try (var transport = new TcpTransport(CLUSTER, higher, Optional.empty());
                 var earlier = new Socket(higher.host(), higher.meshPort())) {
