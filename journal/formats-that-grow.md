@@ -42,9 +42,9 @@ The figures before are the review's estimates. Those after count the files, apar
 
 | | Before | After |
 | --- | --- | --- |
-| A setting of the rules | About 10 files, and a migration | 4: `Rules`, the check, the oracle and `openapi.json`. `ring_window` is in 6, with the strong search and `bench` |
-| A check | About 20, with the checks listed three times | 23, with one list |
+| A setting of the rules | About 10 files, and a migration | 5: `Rules`, the check, the oracle, the console and `openapi.json`. `ring_window` is in 7, with the strong search and `bench` |
+| A check | About 20, with the checks listed three times | 26, with one list |
 | An event that nobody stores | Acknowledged, and lost | Does not compile |
 
-So a check is no cheaper. Only 6 of its files run or record it. Ten word it for the API and analysts, which strength has added to, and 7 test it independently or describe it. We left those apart on purpose:
+So a check is no cheaper. Only 6 of its files run or record it. Eleven word it for the API and analysts, which strength has added to, and 9 test it independently. We left those apart on purpose:
 an oracle that is driven by the check's own table would share its mistakes.
