@@ -45,6 +45,7 @@ The writer adds the fact when the id is saved, and the upgrade's pass adds those
 | Refuse mixed case in JSON | It cures nothing that is stored, and JSON ids compare exactly |
 
 Other transfers get no further stored byte or question. The fact's node may hold none of the transfer's three shards, so every writer looks at each packed id. A UUID in small letters, or an id under 32 characters, is ruled out by its packing and length.
+In one warm loop over 1,000 transfers, that took 3 ns for each live one and under 1 ns in history. A UUID in capitals has to be read, which took 34 and 78 ns.
 
 **Fillers.** `NONREF` and the UUID of zeros are absent now, so a payment that was saved under one would have been saved again under its new id. The same look-up finds it, if its time is the very same.
 

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Currency;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
@@ -92,6 +94,27 @@ class RetentionTest {
         }
         assertThat(cluster.witness.usesSince(0, transfer.id())).hasSize(4);
         cluster.healAndCheck();
+    }
+
+    @Test
+    void aUuidInMixedCaseLeavesNoFactOnceItsTransferIsForgotten() {
+        cluster.retain(TWO_SECONDS);
+        cluster.decide(cluster.leader(), cluster.world.harmless().under(Name.of("aB" + "0".repeat(30))));
+        assertThat(mixedIds()).isEqualTo(1);
+
+        cluster.runFor(ofSeconds(5));
+        cluster.healAndCheck();
+
+        assertThat(mixedIds()).isZero();
+    }
+
+    private long mixedIds() {
+        var horizon = Horizon.of(cluster.ask(node -> node.controls().snapshot()).ledger());
+        return IntStream.range(0, Shape.FIVE_NODES.shards())
+                .mapToObj(shard -> new Cursor(horizon, shard, Table.MIXED_IDS, FactKey.NONE))
+                .flatMap(cursor -> cluster.ask(node -> node.controls().part(cursor)).facts().stream())
+                .filter(fact -> fact.table() == Table.MIXED_IDS)
+                .count();
     }
 
     @Test
