@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,7 +20,7 @@ public final class Currencies {
             .collect(Collectors.toUnmodifiableSet());
 
     private static final Set<String> OTHER_UNITS =
-            NonValues.words("BTC ETH USDT USDC CENT CENTS PENCE MINOR MINORUNITS THOUSANDS MILLIONS");
+            NonValues.words("EURO EUROS YEN BTC ETH USDT USDC CENT CENTS PENCE MINOR MINORUNITS THOUSANDS MILLIONS");
 
     private static final Map<String, List<String>> OTHER_NAMES = Map.of(
             "EUR", List.of("\u20ac"),
@@ -27,7 +29,38 @@ public final class Currencies {
             "JPY", List.of("YEN"),
             "INR", List.of("\u20b9"));
 
+    private static final Pattern SIGN = Pattern.compile("\\p{Lu}{0,2}\\p{Sc}");
+
+    /** Loading every currency's name takes a while, and few rows need them. */
+    private static final class Known {
+        static final Set<String> SPELLINGS = CODES.stream()
+                .flatMap(code -> spellings(Currency.getInstance(code)))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static final Map<Currency, Set<String>> SIGNS = new ConcurrentHashMap<>();
+
     private Currencies() {}
+
+    /** Such as {@code $} or {@code R$}. */
+    public static boolean isSign(String word) {
+        return SIGN.matcher(word).matches();
+    }
+
+    /** Whether it is a sign that some country writes for this currency, and others perhaps for theirs. */
+    static boolean mayBeSignOf(Currency currency, String text) {
+        return isSign(text)
+                && SIGNS.computeIfAbsent(
+                                currency,
+                                _ -> Locale.availableLocales().map(currency::getSymbol).collect(Collectors.toUnmodifiableSet()))
+                        .contains(text);
+    }
+
+    /** Whether the text is known as a spelling of any currency or unit of money. */
+    static boolean isKnown(String text) {
+        var word = Names.upperCaseWithoutSpaces(text);
+        return isUnit(word) || isSign(word) || Known.SPELLINGS.contains(word);
+    }
 
     /** Whether a word in upper case is a currency's code, or another unit in which money is counted. */
     public static boolean isUnit(String word) {
@@ -37,17 +70,15 @@ public final class Currencies {
     /** Takes its code or number in ISO 4217, or its English name. */
     static void require(Currency currency, String field, String text) {
         if (!text.equalsIgnoreCase(currency.getCurrencyCode())
-                && !names(currency, Names.upperCaseWithoutSpaces(text.strip()))) {
+                && spellings(currency).noneMatch(Names.upperCaseWithoutSpaces(text.strip())::equals)) {
             throw new BadInput(field, text, currency + ", the settlement currency");
         }
     }
 
-    private static boolean names(Currency currency, String word) {
+    private static Stream<String> spellings(Currency currency) {
         var name = Names.upperCaseWithoutSpaces(currency.getDisplayName(Locale.ENGLISH));
-        return List.of(currency.getCurrencyCode(), currency.getNumericCodeAsString(), name, name + "S")
-                        .contains(word)
-                || OTHER_NAMES
-                        .getOrDefault(currency.getCurrencyCode(), List.of())
-                        .contains(word);
+        return Stream.concat(
+                Stream.of(currency.getCurrencyCode(), currency.getNumericCodeAsString(), name, name + "S"),
+                OTHER_NAMES.getOrDefault(currency.getCurrencyCode(), List.of()).stream());
     }
 }

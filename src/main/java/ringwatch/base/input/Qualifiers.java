@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import ringwatch.base.input.Qualifier.Kind;
 
 /** The {@link Qualifier}s of a row. Each is read, or the row is refused. */
@@ -60,7 +61,7 @@ public record Qualifiers(List<Qualifier> all) {
         return !all.isEmpty() && all.stream().anyMatch(it -> it.kind().isZone());
     }
 
-    /** The row {@code hasOwn} if its field {@code currency} has a value. */
+    /** The most certain kind of column that has a value settles it. The row {@code hasOwn} if {@code currency} has one. */
     void requireCurrency(Fields row, Currency currency, boolean hasOwn) {
         if (all.isEmpty()) {
             return;
@@ -71,21 +72,46 @@ public record Qualifiers(List<Qualifier> all) {
                 Currencies.require(currency, BadInput.shown(column.name()), text);
             }
         }
-        var given = filled(row, Kind.CURRENCY);
-        for (var column : given.isEmpty() && !hasOwn ? filled(row, Kind.SOME_CURRENCY) : given) {
+        boolean isSettled = hasOwn;
+        for (var column : filled(row, Kind.CURRENCY)) {
             var text = valueOf(row, column);
-            boolean isDateOrSum = text.length() > 3 && Character.isDigit(text.charAt(0));
-            if (column.kind() == Kind.CURRENCY || !isDateOrSum) {
+            // A header such as "Amount ($)" gives no reason to doubt a cluster of dollars.
+            if (!(column.name().contains(text) && Currencies.mayBeSignOf(currency, text))) {
                 Currencies.require(currency, BadInput.shown(column.name()), text);
+                isSettled = true;
             }
+        }
+        if (!isSettled) {
+            otherCurrencies(row)
+                    .forEach(column -> Currencies.require(currency, BadInput.shown(column.name()), valueOf(row, column)));
         }
     }
 
+    private List<Qualifier> otherCurrencies(Fields row) {
+        var ofRow = filled(row, Kind.ROWS_CURRENCY);
+        return !ofRow.isEmpty()
+                ? ofRow
+                : Stream.concat(
+                                filled(row, Kind.SOME_CURRENCY).stream().filter(it -> !isDateOrSum(valueOf(row, it))),
+                                filled(row, Kind.MAYBE_CURRENCY).stream().filter(it -> Currencies.isKnown(valueOf(row, it))))
+                        .toList();
+    }
+
+    private static boolean isDateOrSum(String text) {
+        return text.length() > 3 && Character.isDigit(text.charAt(0));
+    }
+
     void requireState(Fields row, States states) {
-        for (int i = 0; i < all.size(); i++) {
-            var column = all.get(i);
+        if (all.isEmpty()) {
+            return;
+        }
+        // Beside a live payment's "status":"pending", a status_id need not be understood.
+        boolean isUnderstood = states == States.LIVE
+                && filled(row, Kind.STATE).stream().anyMatch(it -> states.admit(Kind.STATE, valueOf(row, it)));
+        for (var column : all) {
             var text = column.kind().isState() ? valueOf(row, column) : "";
-            if (!text.isEmpty() && !states.admit(column.kind(), text)) {
+            var kind = isUnderstood && column.kind() == Kind.STATE ? Kind.SOME_STATE : column.kind();
+            if (!text.isEmpty() && !states.admit(kind, text)) {
                 throw states.refusal(column, text, "If the row is to be saved all the same, leave this field out");
             }
         }

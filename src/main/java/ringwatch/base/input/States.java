@@ -1,5 +1,7 @@
 package ringwatch.base.input;
 
+import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -14,25 +16,41 @@ public enum States {
     /** Of an identifier, whose {@code state} may be part of an address. */
     NOT_ENDED("a state in which the row holds, such as active");
 
+    /** Each may be a column's name or its value. */
+    static final String ENDED_WORDS = "inactive|disabled|deactivated|expired|ended|archived|suspended|withdrawn|lifted"
+            + "|dismissed|invalid|false ?positive";
+
     private static final Set<String> MOVED = NonValues.words("""
             COMPLETED COMPLETE SETTLED BOOKED BOOK POSTED SUCCESS SUCCESSFUL SUCCEEDED EXECUTED PROCESSED CLEARED PAID DONE OK
             ACSC ACCC GEBUCHT AUSGEFÜHRT ABGESCHLOSSEN EXÉCUTÉ TERMINÉ COMPLETADO COMPLETATO ESEGUITO VOLTOOID""");
     private static final Set<String> ON_ITS_WAY = NonValues.words("""
             PENDING NEW CREATED INITIATED SUBMITTED RECEIVED QUEUED PROCESSING INPROGRESS ACCEPTED APPROVED AUTHORISED
-            AUTHORIZED CONFIRMED SENT ACTIVE VALID PDNG RCVD ACTC ACCP ACSP""");
+            AUTHORIZED CONFIRMED SENT ACTIVE VALID PDNG RCVD ACTC ACCP ACSP ACWC ACWP ACFC ACIS ACPD PATC
+            AWAITING WAITING REVIEW SCREENING HOLD HELD OPEN READY REQUESTED SCHEDULED VALIDATED PROGRESS PROCESS
+            UNSETTLED UNPAID""");
+
+    /** With one of these, as in {@code not_accepted} or {@code return_pending}, a good word proves nothing. */
+    private static final Set<String> TURNING = NonValues.words("NOT NO NON NICHT NIET BACK RETURN REFUND RECALL TIMEOUT");
+
     private static final Set<String> ACTIVE =
             NonValues.words("ACTIVE AKTIV CONFIRMED CURRENT VALID VERIFIED LISTED FLAGGED");
 
-    private static final Pattern NOT_MOVED =
-            Pattern.compile("FAIL|REJECT|RJCT|DECLIN|DENIED|REFUSED|CANCEL|^CANC$|REVER[ST]"
-                    + "|RETURNED|(?<!NOT)REFUNDED|VOID|ABORT|ERROR|STORN|ABGELEHNT|UNSETTLED|UNSUCCESS|CHARGEBACK"
-                    + "|EXPIRED|(?<!UN|NOT)BLOCKED|UNPAID|NOT(?:SETTLED|EXECUTED|BOOKED|PAID|COMPLETED|PROCESSED)");
-    private static final Pattern ENDED =
-            Pattern.compile("INACTIVE|DELETED|REMOVED|REVOKED|INVALID|FALSEPOSITIVE|DISMISSED");
+    private static final Pattern NOT_MOVED = saying("fail(?:ed|ure)?|reject(?:ed|ion)?|rjct|declined?|denied|refused"
+            + "|canc|cancel(?:l?ed|l?ation|ad[oa])?|revers(?:ed?|al)|revert(?:ed)?|returned|refunded|void(?:ed)?"
+            + "|abort(?:ed)?|error(?:s|ed)?|storn\\w+|abgelehnt|unsuccess\\w*|charge ?back|expired|blocked|deleted?"
+            + "|not ?(?:settled|executed|booked|paid|completed|processed)");
+    private static final Pattern NOT_YET_MOVED = saying("pending|unsettled|unpaid");
+    private static final Pattern ENDED = saying(ENDED_WORDS + "|deleted?|removed?|revoked?|cancell?ed|not ?active");
+    private static final Pattern ENDING = saying("^d$|del|deletion|removal|drop|clear(?:ed)?|cancel|disable|deactivate|unflag|delist");
 
-    private static final Set<String> NO = NonValues.words("FALSE F NO N 0 00 000 NEIN FALSCH NON FAUX");
+    /** Without their punctuation, so that {@code 1.0} is {@code 10}. */
+    private static final Set<String> YES = NonValues.words("TRUE T YES Y 1 10 X ON ENABLED JA J WAHR OUI VRAI SI SÍ");
+    private static final Set<String> NO = NonValues.words("FALSE F NO N 0 00 000 OFF NEIN FALSCH NON FAUX");
 
-    private static final Set<String> NO_FAULT = NonValues.words("OK SUCCESS NOERROR 0000");
+    /** What programs write for a time that has not come. */
+    private static final Pattern NEVER = Pattern.compile("0000-00-00|(?:0001|1900|1970)-01-01|9999-12-31");
+
+    private static final Set<String> NO_FAULT = NonValues.words("OK SUCCESS NOERROR NOERRORS 0000");
 
     private final String expected;
 
@@ -44,36 +62,60 @@ public enum States {
     public boolean admit(Qualifier.Kind kind, String value) {
         var word = NonValues.bare(value);
         return switch (kind) {
-            case HOLDS -> !NO.contains(word) && !isKnownNotToHold(word);
+            case IS_DONE -> (this == LIVE || !NO.contains(word)) && !isKnownNotToHold(value);
+            case HOLDS -> isOfPayment() ? !NO.contains(word) && !isKnownNotToHold(value) : isYes(word);
+            case IS_ENABLED -> isOfPayment() || isYes(word);
             case IS_PENDING -> this != SETTLED || NO.contains(word);
             case FAULT -> !isOfPayment() || NO.contains(word) || NO_FAULT.contains(word);
-            case IS_VOID -> NO.contains(word);
-            case STATE -> isKnownToHold(word);
-            default -> !isKnownNotToHold(word);
+            case IS_VOID -> NO.contains(word) || NEVER.matcher(value).lookingAt();
+            case IS_ENDED -> isOfPayment() || admit(Qualifier.Kind.IS_VOID, value);
+            case STATE -> isPlainlyGood(word) || (mayHold(value) && !isKnownNotToHold(value));
+            case OTHER_STATE -> this == LIVE || !isKnownNotToHold(value);
+            case ACTION -> !isKnownNotToHold(value) && (isOfPayment() || !ENDING.matcher(Words.of(value)).find());
+            default -> isPlainlyGood(word) || !isKnownNotToHold(value);
         };
     }
 
     public BadInput refusal(Qualifier column, String value, String advice) {
         var accepted = switch (column.kind()) {
-            case HOLDS -> "true";
-            case IS_VOID, IS_PENDING -> "false or nothing";
+            case HOLDS, IS_DONE, IS_ENABLED -> "true";
+            case IS_VOID, IS_ENDED, IS_PENDING -> "false or nothing";
             case FAULT -> "nothing, as in a payment that has not failed";
             default -> expected;
         };
         return new BadInput(BadInput.shown(column.name()), value, accepted + ". " + advice);
     }
 
-    private boolean isKnownToHold(String word) {
+    private boolean isPlainlyGood(String word) {
         return switch (this) {
             case SETTLED -> MOVED.contains(word);
             case LIVE -> MOVED.contains(word) || ON_ITS_WAY.contains(word);
-            case IN_FORCE -> ACTIVE.contains(word);
-            case NOT_ENDED -> !isKnownNotToHold(word);
+            case IN_FORCE, NOT_ENDED -> ACTIVE.contains(word);
         };
     }
 
-    private boolean isKnownNotToHold(String word) {
-        return (isOfPayment() ? NOT_MOVED : ENDED).matcher(word).find() || (this == SETTLED && word.equals("PENDING"));
+    /** For a live payment one good word is enough, as in {@code PENDING_REVIEW}. */
+    private boolean mayHold(String value) {
+        if (this != LIVE) {
+            return this == NOT_ENDED;
+        }
+        var words = List.of(Words.of(value).toUpperCase(Locale.ROOT).split(" ", -1));
+        return words.stream().anyMatch(this::isPlainlyGood) && words.stream().noneMatch(TURNING::contains);
+    }
+
+    private boolean isKnownNotToHold(String value) {
+        var words = Words.of(value);
+        return (isOfPayment() ? NOT_MOVED : ENDED).matcher(words).find()
+                || (this == SETTLED && NOT_YET_MOVED.matcher(words).find());
+    }
+
+    private static boolean isYes(String word) {
+        return YES.contains(word) || ACTIVE.contains(word);
+    }
+
+    /** Finds one of them as a whole word that is not denied: {@code irreversible} and {@code no_errors} say nothing bad. */
+    private static Pattern saying(String words) {
+        return Pattern.compile("\\b(?=\\w)(?<!\\b(?:no|not|non|without) )(?:" + words + ")\\b");
     }
 
     private boolean isOfPayment() {

@@ -1,6 +1,5 @@
 package ringwatch.base.input;
 
-import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -12,11 +11,17 @@ import java.util.stream.Collectors;
 
 /** Reads the ways in which a time zone is written. */
 public final class Zones {
-    private static final String A_ZONE = "an offset such as +02:00, or a zone such as Europe/Berlin";
+    static final String A_ZONE = "an offset such as +02:00, or a zone such as Europe/Berlin";
+
+    private static final int QUARTER_HOUR_SECONDS = 15 * 60;
+    private static final int MAX_OFFSET_SECONDS = 14 * 3600;
+
+    /** {@code -300} is five hours if it counts minutes, and three if it is {@code -0300} without its zero. */
+    private static final Pattern OF_UNKNOWN_UNIT = Pattern.compile("(?:UTC|GMT)? ?[+-]\\d{3}|[1-9]\\d*");
 
     /** A region in brackets adds nothing to the offset before it. */
     private static final Pattern OFFSET = Pattern.compile(
-            "(?:(?:UTC|GMT)? ?([+-])(\\d\\d?)(?::?(\\d\\d))?|Z|UTC?|GMT|0)(?:\\[.+\\]| \\(.+\\)| [A-Z]{3,5})?");
+            "(?:(?:UTC|GMT)? ?([+-])(?!(?!000)\\d{3}\\b)(\\d\\d?)(?::?(\\d\\d))?|Z|UTC?|GMT|0)(?:\\[.+\\]| \\(.+\\)| [A-Z]{3,5})?");
 
     /** Each region with its winter's and summer's names. CST, IST, BST and AST are left out: each names several zones. */
     private static final String REGIONS = """
@@ -83,7 +88,7 @@ public final class Zones {
         }
         var season = ABBREVIATIONS.get(name);
         if (season == null) {
-            return offset(field, text, name);
+            return CountedOffsets.read(field, text).orElseGet(() -> offset(field, text, name));
         } else if (!season.region.getRules().isValidOffset(time, season.offset)) {
             // Many write CET all the year round, and some mean it.
             throw new BadInput(field, text, A_ZONE + ": " + season.region + " did not keep " + name + " on that day");
@@ -91,20 +96,25 @@ public final class Zones {
         return season.offset;
     }
 
+    /** Whether a zone may be so far from UTC. */
+    static boolean isInUse(double offsetSeconds) {
+        return offsetSeconds % QUARTER_HOUR_SECONDS == 0 && Math.abs(offsetSeconds) <= MAX_OFFSET_SECONDS;
+    }
+
     private static ZoneOffset offset(String field, String text, String name) {
         var parts = OFFSET.matcher(name);
-        try {
-            if (parts.matches()) {
-                return parts.group(1) == null
-                        ? ZoneOffset.UTC
-                        : ZoneOffset.ofHoursMinutes(
-                                Integer.parseInt(parts.group(1) + parts.group(2)),
-                                parts.group(3) == null ? 0 : Integer.parseInt(parts.group(1) + parts.group(3)));
+        if (parts.matches()) {
+            int hours = parts.group(2) == null ? 0 : Integer.parseInt(parts.group(2));
+            int minutes = parts.group(3) == null ? 0 : Integer.parseInt(parts.group(3));
+            int seconds = hours * 3600 + minutes * 60;
+            if (minutes < 60 && isInUse(seconds)) {
+                return ZoneOffset.ofTotalSeconds("-".equals(parts.group(1)) ? -seconds : seconds);
             }
-        } catch (DateTimeException _) {
-            // Refused below, like any other text.
         }
-        throw new BadInput(field, text, A_ZONE + ": this names no zone, or several");
+        var cause = OF_UNKNOWN_UNIT.matcher(name).matches()
+                ? ": this number may count hours, minutes or both"
+                : ": this names no zone, or several";
+        throw new BadInput(field, text, A_ZONE + cause);
     }
 
     private static Map<String, Season> abbreviations() {

@@ -21,9 +21,10 @@ final class JsonRow implements Fields {
     /** Beyond this no exponent gives a valid amount, and writing its zeros out could take gigabytes. */
     private static final int MAX_SCALE = 1000;
 
-    private record Value(JsonToken token, String text) {}
+    /** It {@code isHollow} if it is an array or object with nothing in it. */
+    private record Value(JsonToken token, String text, boolean isHollow) {}
 
-    private static final Value REPEATED = new Value(JsonToken.NOT_AVAILABLE, "");
+    private static final Value REPEATED = new Value(JsonToken.NOT_AVAILABLE, "", false);
 
     private final Map<String, Value> values = new HashMap<>();
 
@@ -98,7 +99,7 @@ final class JsonRow implements Fields {
         var value = values.get(name);
         return value == null || value.token() == JsonToken.VALUE_NULL || value.equals(REPEATED)
                 ? get(name)
-                : value.text();
+                : value.isHollow() ? null : value.text();
     }
 
     @Nullable
@@ -117,12 +118,21 @@ final class JsonRow implements Fields {
             var text = token == JsonToken.START_ARRAY
                     ? "an array"
                     : token == JsonToken.START_OBJECT ? "an object" : json.getString();
-            values.merge(name, new Value(token, text), (_, _) -> REPEATED);
-            json.skipChildren();
+            values.merge(name, new Value(token, text, token.isStructStart() && skipContent(json) == 0), (_, _) -> REPEATED);
         }
         if (json.nextToken() != null) {
             throw new BadInput("JSON: got more after the object. Send many as " + Reply.NDJSON + ", one on each line");
         }
+    }
+
+    /** Reads to the end of an array or object, and counts the names and values directly in it. */
+    private static int skipContent(JsonParser json) {
+        int skipped = 0;
+        while (!json.nextToken().isStructEnd()) {
+            json.skipChildren();
+            skipped++;
+        }
+        return skipped;
     }
 
     private static String withoutExponent(String number) {

@@ -1,18 +1,21 @@
 package ringwatch.tools.dataset;
 
 import static java.util.Objects.requireNonNull;
+import static ringwatch.base.input.PickedColumn.AMOUNT;
+import static ringwatch.base.input.PickedColumn.TIME;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Currencies;
+import ringwatch.base.input.PickedColumn;
 import ringwatch.base.input.Qualifier;
 import ringwatch.base.input.Qualifiers;
 import ringwatch.base.input.Zones;
@@ -25,7 +28,7 @@ final class QualifierColumns {
     /** Makes any name that of a currency, also for the node to which a row is submitted. */
     private static final String CURRENCY = " currency";
 
-    private static final Pattern WORD = Pattern.compile("(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
+    private static final Pattern WORD = Pattern.compile("\\p{Lu}{0,2}\\p{Sc}|(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
 
     private final Header header;
     private final Map<String, Source> sources = new LinkedHashMap<>();
@@ -34,25 +37,27 @@ final class QualifierColumns {
 
     QualifierColumns(Header header, Meanings meanings, List<Integer> currencyPlaces) {
         this.header = header;
+        var names = new LinkedHashMap<Integer, String>();
         for (int place : header.otherPlaces()) {
             // Unlike JSON, a file has no field of its own under that name.
             var name = header.names().get(place).strip().replace("time_offset", "time offset");
             if (!meanings.ignores(name) && !isQualifier(name) && isQualifier(name + CURRENCY)) {
                 unknownPlaces.add(place);
             }
-            name = currencyPlaces.contains(place) ? name + CURRENCY : name;
-            sources.put(
-                    sources.containsKey(name) ? name + " #" + (place + 1) : name,
-                    Source.of(new Source.Cell(place, true)));
+            names.put(place, currencyPlaces.contains(place) ? name + CURRENCY : name);
         }
-        if (header.kind().hasValues()) {
-            addUnitOf("amount", CURRENCY, Currencies::isUnit);
-            addUnitOf("time", " time zone", Zones::isAbbreviation);
-        }
+        var heeded = names.values().stream().filter(name -> !meanings.ignores(name)).toList();
+        var currencies = currenciesOfAmount(heeded);
+        var zones = namedLike("time", TIME, heeded);
+        names.forEach((place, name) -> add(
+                currencies.contains(name) ? AMOUNT.asItsUnit(name) : zones.contains(name) ? TIME.asItsUnit(name) : name,
+                new Source.Cell(place, true)));
+        addUnitOf("amount", AMOUNT, meanings, word -> Currencies.isUnit(word) || Currencies.isSign(word));
+        addUnitOf("time", TIME, meanings, Zones::isAbbreviation);
         qualifiers = new Qualifiers(Qualifiers.among(sources.keySet()).all().stream()
                 .filter(column -> !meanings.ignores(column.name()))
                 .filter(column -> header.kind().hasValues()
-                        || (column.kind().isState() && header.kind().states().isPresent()))
+                        ? column.kind().concernsPayments() : column.kind().isState() && header.kind().states().isPresent())
                 .toList());
     }
 
@@ -89,22 +94,48 @@ final class QualifierColumns {
                 .toList();
     }
 
-    /** A header such as {@code Amount (USD)} or {@code time_utc} says what a column of its own would. */
-    private void addUnitOf(String column, String suffix, Predicate<String> isUnit) {
-        for (var cell :
-                header.sources().get(header.kind().columns().indexOf(column)).cells()) {
-            var name = header.names().get(cell.place()).strip();
-            unitIn(name, isUnit).ifPresent(unit -> sources.put(name + suffix, Source.of(new Source.Text(unit))));
-        }
+    /** If no currency is named like an amount that is not plainly the row's own, any may be its, and so all count. */
+    private List<String> currenciesOfAmount(List<String> names) {
+        var alike = namedLike("amount", AMOUNT, names);
+        boolean isClear = !alike.isEmpty()
+                || headersOf("currency").anyMatch(name -> !Header.spells(name, "currency"))
+                || headersOf("amount")
+                        .allMatch(name -> isRowsAmount(name) || wordsOf(name).anyMatch(Currencies::isUnit));
+        return isClear ? alike : names.stream().filter(AMOUNT::isAUnit).toList();
     }
 
-    private static Optional<String> unitIn(String name, Predicate<String> isUnit) {
-        return WORD.matcher(name)
-                .results()
-                .map(MatchResult::group)
-                .map(word -> word.toUpperCase(Locale.ROOT))
-                .filter(isUnit)
-                .findFirst();
+    private boolean isRowsAmount(String name) {
+        return header.has("amount") ? Header.spells(name, "amount") : PickedColumn.isOfRow(name);
+    }
+
+    private List<String> namedLike(String column, PickedColumn picked, List<String> names) {
+        return names.stream()
+                .filter(name -> headersOf(column).anyMatch(its -> picked.isUnitOf(its, name)))
+                .toList();
+    }
+
+    /** A header such as {@code Amount (USD)} or {@code time_utc} says what a column of its own would. */
+    private void addUnitOf(String column, PickedColumn picked, Meanings meanings, Predicate<String> isUnit) {
+        headersOf(column)
+                .filter(name -> !meanings.ignores(name))
+                .forEach(name -> wordsOf(name).filter(isUnit).forEach(unit -> add(picked.asItsUnit(name), new Source.Text(unit))));
+    }
+
+    private void add(String name, Source.Piece piece) {
+        int number = piece instanceof Source.Cell cell ? cell.place() : header.names().size() + sources.size();
+        sources.put(sources.containsKey(name) ? name + " #" + (number + 1) : name, Source.of(piece));
+    }
+
+    /** Of the cells that a column is read from. */
+    private Stream<String> headersOf(String column) {
+        int index = header.kind().columns().indexOf(column);
+        return index < 0
+                ? Stream.empty()
+                : header.sources().get(index).cells().stream().map(cell -> header.names().get(cell.place()).strip());
+    }
+
+    private static Stream<String> wordsOf(String name) {
+        return WORD.matcher(name).results().map(MatchResult::group).map(word -> word.toUpperCase(Locale.ROOT));
     }
 
     private static boolean isQualifier(String name) {

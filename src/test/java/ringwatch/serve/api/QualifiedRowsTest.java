@@ -51,10 +51,32 @@ class QualifiedRowsTest {
                 "'result':'Declined'",
                 "'gateway_status':'failed'",
                 "'reversed':true",
-                "'isSettled':false",
                 "'cancelled_at':'2026-06-14'",
                 "'TimeZone':'IST'",
                 "'tz':'CET'",
+                "'status':'NOT_ACCEPTED'",
+                "'status':'return_pending'",
+                "'status':'PendingCancellation'",
+                "'status_code':'RJCT','status':'pending'",
+                "'status_id':2",
+                "'success':false",
+                "'errors':['AC04']",
+                "'action':'cancel'",
+                "'currency_id':1",
+                "'local_currency':'PLN'",
+                "'sourcecurrency':'JPY'",
+                "'currency_sent':'US Dollar'",
+                "'utc_offset':-300",
+                "'utc_offset':'+120'",
+                "'utc_offset':-1800",
+                "'timezoneOffset':-120",
+                "'tz_offset_min':-120",
+                "'timezone_offset_minutes':-5",
+                "'offset_minutes':120",
+                "'utc_offset_minutes':'-0300'",
+                "'utc_offset_minutes':2",
+                "'utc_offset_hours':5.30",
+                "'utc_offset_hours':120",
                 "'utc_offset':120",
                 "'zone':'Mars/Olympus'"
             })
@@ -100,6 +122,32 @@ class QualifiedRowsTest {
                 "'cancelled_at':null",
                 "'tz':'UTC'",
                 "'offset':812",
+                "'status':'pending','is_settled':false",
+                "'status':'pending','status_description':'With the fraud desk'",
+                "'status':'pending','status_id':2",
+                "'status':'PENDING_REVIEW'",
+                "'status':'awaiting approval'",
+                "'status':'AcceptedSettlementInProcess'",
+                "'status':'ACWC'",
+                "'status':'unsettled'",
+                "'errors':[]",
+                "'error':{ }",
+                "'currency':'EUR','local_currency':'PLN','local_amount':'43'",
+                "'currency':'EUR','order_currency':'PLN'",
+                "'currency':'EUR','currency_id':1",
+                "'currency_exponent':2",
+                "'currency_type':'fiat'",
+                "'recurrency':'monthly'",
+                "'type':'irreversible'",
+                "'type':'cancellable'",
+                "'result':'no_error'",
+                "'sanctions_status':'no_errors'",
+                "'vop_status':'error'",
+                "'cancelled_at':'0001-01-01T00:00:00Z'",
+                "'enabled':false",
+                "'cleared':true",
+                "'operation':'D'",
+                "'timezoneOffset':0",
                 "'risk_zone':'red'",
                 "'memo':{'a':1.5}"
             })
@@ -113,6 +161,13 @@ class QualifiedRowsTest {
         "tz, pdt, 17:00",
         "time_zone, Europe/London, 09:00",
         "utcOffset, -03:30, 13:30",
+        "utc_offset_minutes, -300, 15:00",
+        "utc_offset_minutes, +120, 08:00",
+        "UTCOffsetMins, 60, 09:00",
+        "utc_offset_minutes, +02:00, 08:00",
+        "gmt_offset_seconds, 7200, 08:00",
+        "utc_offset_hours, 5.5, 04:30",
+        "tz_offset_hours, -5, 15:00",
         "offset, +0200, 08:00",
         "zone, GMT+2, 08:00"
     })
@@ -154,6 +209,41 @@ class QualifiedRowsTest {
         assertThat(parser.flag(row(flag + "'status':'active'")).remove()).isFalse();
         assertThat(parser.flag(row(flag + "'status':'cleared','remove':true")).remove())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "enabled, true, false",
+        "isEnabled, on, off",
+        "active, ja, nee",
+        "active_flag, Y, N",
+        "ACTIVE_YN, Y, N",
+        "inactive, false, true",
+        "is_disabled, 0, 1",
+        "soft_deleted, false, true",
+        "del_flag, N, Y",
+        "expired, no, yes",
+        "deactivated_at, 0000-00-00 00:00:00, 2026-06-13",
+        "action, add, delete",
+        "op, c, d",
+        "change_type, INSERT, REMOVE",
+        "event, flag.created, flag.deleted",
+        "exemption_status, granted, disabled"
+    })
+    void aRowThatAFieldMarksAsEndedIsRefused(String field, String holds, String ended) {
+        var start = "'subject':'M','flag':'exempt','country':'IR','customer':'c','kind':'device','value':'d7','" + field + "':'";
+        var bad = row(start + ended + "'");
+
+        assertThat(parser.flag(row(start + holds + "'")).remove()).isFalse();
+        assertThatThrownBy(() -> parser.flag(bad)).hasMessageStartingWith(field);
+        assertThatThrownBy(() -> parser.highRisk(bad)).hasMessageStartingWith(field);
+        assertThatThrownBy(() -> parser.identifier(bad)).hasMessageStartingWith(field);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'isSettled':false", "'stage':'unsettled'", "'acme_status':'failed'", "'status':'ACWC'"})
+    void whatALivePaymentMaySayIsStillRefusedInHistory(String fields) {
+        assertThatThrownBy(() -> parser.history(transferWith(fields))).hasMessageStartingWith(fields.split("'", -1)[1]);
     }
 
     private static Fields transferWith(String fields) {

@@ -52,6 +52,64 @@ class MeaningsTest extends ImportStory {
         assertThat(savedIds()).hasSize(3);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Amount Received | Receiving Currency | Payment Currency
+            Amount Paid     | Payment Currency   | Receiving Currency
+            InstdAmt        | InstdCcy           | SttlmCcy
+            INSTDAMT        | INSTDCCY           | STTLMCCY
+            original_amount | orig_currency      | fee_currency
+            payee_amount    | payee_currency     | payer_currency
+            settled_amount  | settlement_ccy     | transaction_ccy
+            amount_sent     | currency_sent      | currency_received
+            fee             | fee_currency       | payment_currency
+            """)
+    void aPickedAmountIsInTheCurrencyThatIsNamedLikeIt(String amount, String its, String other) throws IOException {
+        writeHistory(amount + "," + its + "," + other, "7,EUR,JPY", "16000,JPY,EUR");
+
+        assertThat(load(mapped(Map.of("amount", amount)))).isFalse();
+
+        assertThat(savedIds()).containsExactly("H0");
+        assertThat(problems.getLast()).contains("history.csv:3: " + its, "JPY");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "original_amount, original_currency, JPY, original_currency",
+        "credited, target_currency, JPY, target_currency",
+        "value, original_currency, JPY, original_currency",
+        "amount_usd, note, rent, amount_usd",
+        "Amount ($), note, rent, Amount ($)",
+        "The amount as it was first instructed by the customer at the counter in £, note, rent, The amount as it was first instructed by the customer at the counter in £"
+    })
+    void theCurrencyOfAnotherAmountDoesNotVouchForAPickedOne(String amount, String column, String value, String cause)
+            throws IOException {
+        writeHistory("currency," + amount + "," + column, "EUR,16000," + value);
+
+        assertThat(load(mapped(Map.of("amount", amount)))).isFalse();
+        assertThat(problems.getLast()).contains("(currency of the amount): got", "expected EUR");
+        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(cause), Optional.empty()))))
+                .isTrue();
+    }
+
+    @Test
+    void aSignInTheAmountsHeaderPassesIfItMayBeTheClustersAndSettlesNothing() throws IOException {
+        writeHistory("Amount (€),Payment Currency", "7,EUR", "7,JPY");
+
+        load(mapped(Map.of("amount", "Amount (€)")));
+
+        assertThat(savedIds()).containsExactly("H0");
+    }
+
+    @Test
+    void aPickedTimeIsInTheZoneThatIsNamedLikeIt() throws IOException {
+        writeHistory("device_time,device_timezone", "2026-06-13 12:00,Asia/Tokyo");
+
+        load(mapped(Map.of("time", "device_time")));
+
+        assertThat(savedClockTimes()).containsExactly("03:00");
+    }
+
     @Test
     void centsAreNotSavedAsEuros() throws IOException {
         Files.writeString(dir.resolve("history.csv"), "id,payer,payee,amount_cents,time\nH,A,B,500,2026-06-13 10:00\n");
