@@ -22,13 +22,16 @@ final class CountedOffsets {
         if (!unit.find()) {
             return Optional.empty();
         }
-        double seconds =
-                new BigDecimal(number.group()).multiply(secondsIn(unit.group(1))).doubleValue();
+        double seconds = new BigDecimal(number.group())
+                .multiply(secondsIn(unit.group(1)))
+                .doubleValue();
         if (seconds == 0) {
             return Optional.of(ZoneOffset.UTC);
         } else if (number.group(1) != null || !Zones.isInUse(seconds)) {
             throw new BadInput(field, text, Zones.A_ZONE + ": this is no zone's offset in " + unit.group(1));
-        } else if (!words.contains("utc") && !words.contains("gmt") && !unit.group(1).startsWith("h")) {
+        } else if (!words.contains("utc")
+                && !words.contains("gmt")
+                && !unit.group(1).startsWith("h")) {
             // JavaScript's getTimezoneOffset gives -120 for +02:00.
             throw new BadInput(field, text, Zones.A_ZONE + ": programs count this both east and west of UTC");
         }

@@ -52,7 +52,9 @@ public final class Currencies {
         return isSign(text)
                 && SIGNS.computeIfAbsent(
                                 currency,
-                                _ -> Locale.availableLocales().map(currency::getSymbol).collect(Collectors.toUnmodifiableSet()))
+                                _ -> Locale.availableLocales()
+                                        .map(currency::getSymbol)
+                                        .collect(Collectors.toUnmodifiableSet()))
                         .contains(text);
     }
 

@@ -17,7 +17,8 @@ public enum PickedColumn {
 
     private static final Pattern MEASURE =
             Pattern.compile("\\b(?:amount|amt|value|sum|total|betrag|time|timestamp|datetime|date|ts|at|in|of)\\b ?");
-    private static final Pattern RUN_ON = Pattern.compile("(?<=\\p{L}{3})(?<!con)(?=(?:amt|amount|ccy|curr|currency)\\b)");
+    private static final Pattern RUN_ON =
+            Pattern.compile("(?<=\\p{L}{3})(?<!con)(?=(?:amt|amount|ccy|curr|currency)\\b)");
     private static final Pattern ENDING = Pattern.compile("(?<=...)(?:ed|er|ing|e?ment|inal|s)$");
 
     private final Kind kind;

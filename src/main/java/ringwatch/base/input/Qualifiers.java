@@ -83,7 +83,8 @@ public record Qualifiers(List<Qualifier> all) {
         }
         if (!isSettled) {
             otherCurrencies(row)
-                    .forEach(column -> Currencies.require(currency, BadInput.shown(column.name()), valueOf(row, column)));
+                    .forEach(column ->
+                            Currencies.require(currency, BadInput.shown(column.name()), valueOf(row, column)));
         }
     }
 
@@ -93,7 +94,8 @@ public record Qualifiers(List<Qualifier> all) {
                 ? ofRow
                 : Stream.concat(
                                 filled(row, Kind.SOME_CURRENCY).stream().filter(it -> !isDateOrSum(valueOf(row, it))),
-                                filled(row, Kind.MAYBE_CURRENCY).stream().filter(it -> Currencies.isKnown(valueOf(row, it))))
+                                filled(row, Kind.MAYBE_CURRENCY).stream()
+                                        .filter(it -> Currencies.isKnown(valueOf(row, it))))
                         .toList();
     }
 

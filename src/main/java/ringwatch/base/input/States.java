@@ -30,7 +30,8 @@ public enum States {
             UNSETTLED UNPAID""");
 
     /** With one of these, as in {@code not_accepted} or {@code return_pending}, a good word proves nothing. */
-    private static final Set<String> TURNING = NonValues.words("NOT NO NON NICHT NIET BACK RETURN REFUND RECALL TIMEOUT");
+    private static final Set<String> TURNING =
+            NonValues.words("NOT NO NON NICHT NIET BACK RETURN REFUND RECALL TIMEOUT");
 
     private static final Set<String> ACTIVE =
             NonValues.words("ACTIVE AKTIV CONFIRMED CURRENT VALID VERIFIED LISTED FLAGGED");
@@ -41,10 +42,12 @@ public enum States {
             + "|not ?(?:settled|executed|booked|paid|completed|processed)");
     private static final Pattern NOT_YET_MOVED = saying("pending|unsettled|unpaid");
     private static final Pattern ENDED = saying(ENDED_WORDS + "|deleted?|removed?|revoked?|cancell?ed|not ?active");
-    private static final Pattern ENDING = saying("^d$|del|deletion|removal|drop|clear(?:ed)?|cancel|disable|deactivate|unflag|delist");
+    private static final Pattern ENDING =
+            saying("^d$|del|deletion|removal|drop|clear(?:ed)?|cancel|disable|deactivate|unflag|delist");
 
     /** Without their punctuation, so that {@code 1.0} is {@code 10}. */
     private static final Set<String> YES = NonValues.words("TRUE T YES Y 1 10 X ON ENABLED JA J WAHR OUI VRAI SI SÍ");
+
     private static final Set<String> NO = NonValues.words("FALSE F NO N 0 00 000 OFF NEIN FALSCH NON FAUX");
 
     /** What programs write for a time that has not come. */
@@ -71,7 +74,9 @@ public enum States {
             case IS_ENDED -> isOfPayment() || admit(Qualifier.Kind.IS_VOID, value);
             case STATE -> isPlainlyGood(word) || (mayHold(value) && !isKnownNotToHold(value));
             case OTHER_STATE -> this == LIVE || !isKnownNotToHold(value);
-            case ACTION -> !isKnownNotToHold(value) && (isOfPayment() || !ENDING.matcher(Words.of(value)).find());
+            case ACTION ->
+                !isKnownNotToHold(value)
+                        && (isOfPayment() || !ENDING.matcher(Words.of(value)).find());
             default -> isPlainlyGood(word) || !isKnownNotToHold(value);
         };
     }

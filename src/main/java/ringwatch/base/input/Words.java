@@ -6,12 +6,12 @@ import java.util.regex.Pattern;
 /** The words of which the names of columns are made, as patterns for the text that {@link #of} gives. */
 final class Words {
     /** Any number of words for the row itself, as against its parties, fees and origins. */
-    static final String OF_ROW = "(?:(?:transaction|txn?|trx|trans?|payment|pmt|pay|paid|transfer|booking|settlement|sttlm"
-            + "|processing|clearing|execution|order|entry|record|row|final|current|amount|amt|iso|time|timestamp|date"
-            + "|flag|buchungs|zahlungs|transaktions) ?)*";
+    static final String OF_ROW =
+            "(?:(?:transaction|txn?|trx|trans?|payment|pmt|pay|paid|transfer|booking|settlement|sttlm"
+                    + "|processing|clearing|execution|order|entry|record|row|final|current|amount|amt|iso|time|timestamp|date"
+                    + "|flag|buchungs|zahlungs|transaktions) ?)*";
 
-    static final String CODE =
-            "(?: ?(?:code|cd|id|iso|num|number|numeric|alpha|name|text|desc|description|symbol))*";
+    static final String CODE = "(?: ?(?:code|cd|id|iso|num|number|numeric|alpha|name|text|desc|description|symbol))*";
     static final String CURRENCY =
             "(?:currency|ccy|curr?|crncy|\\w*w(?:ä|ae?)hrungs?|whg|devise|monnaie|moneda|divisa|moeda|waluta|munt|waers|valuuta|měna|валюта)";
     static final String STATE = "(?:state|status|sts|statut|[eé]tat|estado|stato|zustand)";

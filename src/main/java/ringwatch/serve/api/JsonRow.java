@@ -118,7 +118,8 @@ final class JsonRow implements Fields {
             var text = token == JsonToken.START_ARRAY
                     ? "an array"
                     : token == JsonToken.START_OBJECT ? "an object" : json.getString();
-            values.merge(name, new Value(token, text, token.isStructStart() && skipContent(json) == 0), (_, _) -> REPEATED);
+            values.merge(
+                    name, new Value(token, text, token.isStructStart() && skipContent(json) == 0), (_, _) -> REPEATED);
         }
         if (json.nextToken() != null) {
             throw new BadInput("JSON: got more after the object. Send many as " + Reply.NDJSON + ", one on each line");

@@ -28,7 +28,8 @@ final class QualifierColumns {
     /** Makes any name that of a currency, also for the node to which a row is submitted. */
     private static final String CURRENCY = " currency";
 
-    private static final Pattern WORD = Pattern.compile("\\p{Lu}{0,2}\\p{Sc}|(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
+    private static final Pattern WORD =
+            Pattern.compile("\\p{Lu}{0,2}\\p{Sc}|(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
 
     private final Header header;
     private final Map<String, Source> sources = new LinkedHashMap<>();
@@ -46,7 +47,8 @@ final class QualifierColumns {
             }
             names.put(place, currencyPlaces.contains(place) ? name + CURRENCY : name);
         }
-        var heeded = names.values().stream().filter(name -> !meanings.ignores(name)).toList();
+        var heeded =
+                names.values().stream().filter(name -> !meanings.ignores(name)).toList();
         var currencies = currenciesOfAmount(heeded);
         var zones = namedLike("time", TIME, heeded);
         names.forEach((place, name) -> add(
@@ -57,7 +59,8 @@ final class QualifierColumns {
         qualifiers = new Qualifiers(Qualifiers.among(sources.keySet()).all().stream()
                 .filter(column -> !meanings.ignores(column.name()))
                 .filter(column -> header.kind().hasValues()
-                        ? column.kind().concernsPayments() : column.kind().isState() && header.kind().states().isPresent())
+                        ? column.kind().concernsPayments()
+                        : column.kind().isState() && header.kind().states().isPresent())
                 .toList());
     }
 
@@ -118,11 +121,15 @@ final class QualifierColumns {
     private void addUnitOf(String column, PickedColumn picked, Meanings meanings, Predicate<String> isUnit) {
         headersOf(column)
                 .filter(name -> !meanings.ignores(name))
-                .forEach(name -> wordsOf(name).filter(isUnit).forEach(unit -> add(picked.asItsUnit(name), new Source.Text(unit))));
+                .forEach(name -> wordsOf(name)
+                        .filter(isUnit)
+                        .forEach(unit -> add(picked.asItsUnit(name), new Source.Text(unit))));
     }
 
     private void add(String name, Source.Piece piece) {
-        int number = piece instanceof Source.Cell cell ? cell.place() : header.names().size() + sources.size();
+        int number = piece instanceof Source.Cell cell
+                ? cell.place()
+                : header.names().size() + sources.size();
         sources.put(sources.containsKey(name) ? name + " #" + (number + 1) : name, Source.of(piece));
     }
 
@@ -131,7 +138,8 @@ final class QualifierColumns {
         int index = header.kind().columns().indexOf(column);
         return index < 0
                 ? Stream.empty()
-                : header.sources().get(index).cells().stream().map(cell -> header.names().get(cell.place()).strip());
+                : header.sources().get(index).cells().stream()
+                        .map(cell -> header.names().get(cell.place()).strip());
     }
 
     private static Stream<String> wordsOf(String name) {

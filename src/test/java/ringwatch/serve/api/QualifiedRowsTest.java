@@ -231,7 +231,8 @@ class QualifiedRowsTest {
         "exemption_status, granted, disabled"
     })
     void aRowThatAFieldMarksAsEndedIsRefused(String field, String holds, String ended) {
-        var start = "'subject':'M','flag':'exempt','country':'IR','customer':'c','kind':'device','value':'d7','" + field + "':'";
+        var start = "'subject':'M','flag':'exempt','country':'IR','customer':'c','kind':'device','value':'d7','" + field
+                + "':'";
         var bad = row(start + ended + "'");
 
         assertThat(parser.flag(row(start + holds + "'")).remove()).isFalse();
