@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -227,10 +228,27 @@ final class Appender extends LogAppenderBase {
         attempt++;
     }
 
+    /**
+     * The point's file may be replaced at any moment. The next heartbeat then starts over. Ratis would send its newest seats, which
+     * the follower forgets again with the first entry that it gets.
+     */
     private boolean install() {
         try {
-            var point = Message.Install.of(TrimPoint.of(getServer()).pack(), context, seat.node(), term);
-            return !stopped && !(peers.call(seat, point, Settings.CALL_TIMEOUT).join() instanceof Message.Refused);
+            var point = TrimPoint.of(getServer()).pack();
+            for (var chunk : newInstallSnapshotRequests(UUID.randomUUID().toString(), point.file())) {
+                var request = chunk.toBuilder()
+                        .setLastRaftConfigurationLogEntryProto(point.seats())
+                        .build();
+                if (request.getLeaderTerm() != term
+                        || peers.call(seat, new Message.Install(request.toByteArray()), Settings.CALL_TIMEOUT)
+                                        .join()
+                                instanceof Message.Refused) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IllegalStateException replaced) {
+            return false;
         } catch (IOException e) {
             context.fatal().accept(e);
             return false;
@@ -253,26 +271,21 @@ final class Appender extends LogAppenderBase {
         }));
     }
 
+    /** Enough for one message, and none if the first is trimmed. */
     private List<LogEntryProto> read(long first) {
+        var entries = new ArrayList<LogEntryProto>();
         try {
-            return read(getRaftLog(), first);
+            for (long weight = 0; weight < MESSAGE_WEIGHT; weight += weight(entries.getLast())) {
+                var entry = Replica.entryAboveTrimPoint(getRaftLog(), first + entries.size());
+                if (entry == null) {
+                    break;
+                }
+                entries.add(entry);
+            }
         } catch (RaftLogIOException e) {
             if (isRunning()) {
                 context.fatal().accept(e);
             }
-            return List.of();
-        }
-    }
-
-    /** Enough for one message, and none if the first is trimmed. */
-    static List<LogEntryProto> read(RaftLog log, long first) throws RaftLogIOException {
-        var entries = new ArrayList<LogEntryProto>();
-        for (long weight = 0; weight < MESSAGE_WEIGHT; weight += weight(entries.getLast())) {
-            var entry = Replica.entryAboveTrimPoint(log, first + entries.size());
-            if (entry == null) {
-                break;
-            }
-            entries.add(entry);
         }
         return entries;
     }

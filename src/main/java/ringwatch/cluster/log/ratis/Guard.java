@@ -85,7 +85,7 @@ final class Guard {
         return Seat.find(seating.everyone(), context.node());
     }
 
-    /** Surveys the members while the gate is shut, and while there is no leader: the floor, the seats or its log may be stale. */
+    /** Surveys the members while the gate is shut, and while there is no leader: the floor or the seats may be stale. */
     void step(Replica replica, List<Seat> named) throws IOException, InterruptedException {
         boolean isNamed = Seat.among(named, context.node());
         if (gate.counts()) {
@@ -113,19 +113,6 @@ final class Guard {
         var survey = survey(inbox.report(), named, GuardRule.NO_FENCE);
         var ruling = survey.rule(seating);
         noteSeat(survey);
-        var lender = survey.lender(seating);
-        if (gate.isOpen() && lender.isPresent()) {
-            var seat = Seat.find(seating.everyone(), lender.get().node()).orElseThrow();
-            var last = lender.get().last();
-            new Borrower(
-                            context,
-                            peers,
-                            replica,
-                            seat,
-                            last,
-                            Math.max(survey.own().term(), last.term()))
-                    .borrow();
-        }
         if (gate.counts() || (!seating.holds(context.node()) && !isNamed)) {
             waitingFor = List.of();
             return;

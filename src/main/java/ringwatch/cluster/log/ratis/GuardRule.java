@@ -71,17 +71,6 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                 .map(GuardReport::seating);
     }
 
-    /** The member with the most advanced log, if this one reaches enough members to be elected but for that log. */
-    Optional<GuardReport> lender(Seating seating) {
-        boolean couldWin = seating.holds(own.node())
-                && seating.electorates().stream()
-                        .allMatch(seats -> nodes(seats, this::answered).size() >= MAJORITY);
-        return others.values().stream()
-                .filter(report ->
-                        couldWin && seating.holds(report.node()) && own.last().isBelow(report.last()))
-                .max(Comparator.comparing(GuardReport::last));
-    }
-
     Ruling rule(Seating seating) {
         // What only a node without a seat holds was never committed, and no member could reach such a floor.
         var seated = reports()

@@ -11,11 +11,6 @@ interface Hazards {
         return true;
     }
 
-    /** Whether this node may borrow entries. */
-    default boolean lendsTo(int node) {
-        return hears(node);
-    }
-
     /** Where a member listens, given where the others call it. */
     default int listeningPort(int calledPort) {
         return calledPort;

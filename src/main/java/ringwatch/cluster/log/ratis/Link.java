@@ -147,12 +147,6 @@ final class Link {
             }
         }
 
-        /** Part of a long answer ends a silence too. */
-        @Override
-        public void channelReadComplete(ChannelHandlerContext context) {
-            silentTicks = 0;
-        }
-
         @Override
         public void channelInactive(ChannelHandlerContext context) {
             drop(new IOException("The connection was closed"));

@@ -1,9 +1,5 @@
 package ringwatch.cluster.log.ratis;
 
-import java.util.List;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Since;
 import ringwatch.base.wire.Formats;
@@ -53,19 +49,7 @@ sealed interface Message {
     record Vote(byte[] bytes) implements Message {}
 
     /** The leader's trim point, for a follower that lacks that entry. */
-    record Install(byte[] bytes) implements Message {
-        static Install of(InstallSnapshotRequestProto point, Context sender, int to, long term) {
-            var header = RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(Seat.id(sender.node()).toByteString())
-                    .setReplyId(Seat.id(to).toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(sender.group()));
-            return new Install(point.toBuilder()
-                    .setServerRequest(header)
-                    .setLeaderTerm(term)
-                    .build()
-                    .toByteArray());
-        }
-    }
+    record Install(byte[] bytes) implements Message {}
 
     /** Asks the leader of a term to hand over. */
     record HandOver(long term, int successor) implements Message {}
@@ -93,12 +77,4 @@ sealed interface Message {
 
     /** The answer to any call that was not carried out. */
     record Refused(String why) implements Message {}
-
-    /** Asks a member that has no leader, and whose log still ends at {@code last}, for its entries from about an index. */
-    @Since(4)
-    record Borrow(Place last, long from) implements Message {}
-
-    /** The entries that follow {@code previous}, and the trim point if that is where it lies. */
-    @Since(4)
-    record Lent(Place previous, List<byte[]> entries, byte @Nullable [] trimPoint) implements Message {}
 }

@@ -45,7 +45,6 @@ final class PreVote {
         }
         long silentMillis =
                 info.getRoleInfoProto().getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
-        return Replica.isLeaderless(info, Seat.node(division.getId()))
-                || silentMillis >= Settings.ELECTION_MIN.toMillis();
+        return info.getLeaderId() == null || silentMillis >= Settings.ELECTION_MIN.toMillis();
     }
 }

@@ -90,12 +90,6 @@ final class Replica implements AutoCloseable {
         return entry == null ? null : Place.of(entry);
     }
 
-    /** A {@link Borrower} names itself as the leader, and is none. */
-    static boolean isLeaderless(DivisionInfo info, int self) {
-        var leader = info.getLeaderId();
-        return !info.isLeader() && (leader == null || Seat.node(leader) == self);
-    }
-
     /** Ratis may close the log at any moment. */
     Optional<Place> lastIfOpen() {
         try {

@@ -74,13 +74,7 @@ final class Rpc implements RaftServerRpc {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new Rpc(
-                    context,
-                    self,
-                    gate,
-                    peers,
-                    new Inbox(context, gate, peers, trimPoint, server),
-                    new Lender(context, server));
+            return new Rpc(context, self, gate, peers, new Inbox(context, gate, peers, trimPoint, server));
         }
 
         @Override
@@ -89,16 +83,12 @@ final class Rpc implements RaftServerRpc {
         }
     }
 
-    private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox, Lender lender) {
+    private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox) {
         this.gate = gate;
         this.peers = peers;
         this.inbox = inbox;
         appenders = new Appenders(context);
-        port = new Port(
-                context,
-                (from, frame) -> frame.message() instanceof Message.Borrow request
-                        ? CompletableFuture.completedFuture(lender.lend(from, request))
-                        : inbox.answer(from, frame));
+        port = new Port(context, inbox::answer);
         address = Port.addressOf(self, context);
     }
 

@@ -9,20 +9,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.storage.FileChunkReader;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -49,6 +45,9 @@ final class TrimPoint implements StateMachineStorage {
     private volatile @Nullable SnapshotInfo latest;
 
     record Content(Place place, byte[] seats) {}
+
+    /** A point as it is sent to a follower, with its seats in the form of an entry. */
+    record Parcel(SnapshotInfo file, LogEntryProto seats) {}
 
     TrimPoint(Path folder) {
         this.folder = folder;
@@ -117,27 +116,11 @@ final class TrimPoint implements StateMachineStorage {
         }
     }
 
-    /**
-     * The point as it is sent, still without sender and term. The file is written anew, so that no damage to it reaches another
-     * member. Ratis would send its newest seats, which the receiver forgets again with the first entry that it gets.
-     */
-    synchronized InstallSnapshotRequestProto pack() throws IOException {
+    /** Writes the file anew, so that no damage to it reaches another member. */
+    synchronized Parcel pack() throws IOException {
         var place = Place.of(Objects.requireNonNull(latest).getTermIndex());
         advance(place);
-        var name = Path.of(RaftStorageDirectory.STATE_MACHINE_DIR_NAME)
-                .resolve(file(place).getFileName());
-        try (var reader = FileChunkReader.newInstance(new FileInfo(file(place), null), name)) {
-            var whole = reader.readFileChunk(Integer.MAX_VALUE);
-            return InstallSnapshotRequestProto.newBuilder()
-                    .setLastRaftConfigurationLogEntryProto(asEntry(place, seatsAt(place)))
-                    .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
-                            .setRequestId(UUID.randomUUID().toString())
-                            .setTermIndex(place.toTermIndex().toProto())
-                            .addFileChunks(whole)
-                            .setTotalSize(whole.getData().size())
-                            .setDone(true))
-                    .build();
-        }
+        return new Parcel(Objects.requireNonNull(latest), asEntry(place, seatsAt(place)));
     }
 
     synchronized void load() throws IOException {

@@ -107,18 +107,6 @@ class GuardRuleTest {
                 .isEqualTo(new GuardRule.Floor(3, NEW));
     }
 
-    @Test
-    void aMemberBorrowsOnlyTheMostAdvancedLogOfAMajority() {
-        var ahead = started(2, NEW);
-
-        assertThat(survey(GuardRule.NO_FENCE, started(1, OLD), ahead).lender(SEATING))
-                .contains(ahead);
-        assertThat(survey(GuardRule.NO_FENCE, ahead).lender(SEATING)).isEmpty();
-        assertThat(survey(GuardRule.NO_FENCE, started(1, OLD), started(2, OLD), started(5, NEW))
-                        .lender(SEATING))
-                .isEmpty();
-    }
-
     private static GuardRule.Ruling rule(long fence, GuardReport... others) {
         return survey(fence, others).rule(SEATING);
     }

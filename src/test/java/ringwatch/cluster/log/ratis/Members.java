@@ -57,7 +57,6 @@ final class Members implements AutoCloseable {
     private final Map<Integer, Hazards> disks = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> diverted = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    private volatile boolean mayBorrow = true;
 
     Members(Path root) throws IOException {
         this(root, SPARE + 1);
@@ -166,11 +165,6 @@ final class Members implements AutoCloseable {
             }
 
             @Override
-            public boolean lendsTo(int borrower) {
-                return mayBorrow && hears(borrower);
-            }
-
-            @Override
             public int listeningPort(int calledPort) {
                 return diverted.getOrDefault(calledPort, calledPort);
             }
@@ -245,11 +239,6 @@ final class Members implements AutoCloseable {
     /** Heals the links of one node. */
     void reconnect(int node) {
         cuts.removeIf(link -> link.contains(node));
-    }
-
-    /** From now on entries pass only from a leader. */
-    void forbidBorrowing() {
-        mayBorrow = false;
     }
 
     /** Plays the part of one member toward another. */

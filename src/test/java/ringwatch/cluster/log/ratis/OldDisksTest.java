@@ -57,19 +57,18 @@ class OldDisksTest extends OnMembers {
 
     @Test
     void membersThatHaveSeenALongerLogElectNoShorterOne() throws IOException {
-        members.forbidBorrowing();
-        startWithAMuteHolder();
+        commitOnThree();
+        members.stop(List.of(a, b, c));
+        members.rollBack(b);
+        members.rollBack(c);
+        members.heal();
+        // The only holder answers the others' guards, but they hear none of its own requests.
+        members.drop(List.of(a), FIVE);
+        members.start(List.of(a, b, c));
 
         members.assertNoLeader(FIVE);
         members.heal();
         assertLogHolds(FIVE, "first", "saved");
-    }
-
-    @Test
-    void membersThatCanBorrowALongerLogGoOnWithAllOfIt() throws IOException {
-        startWithAMuteHolder();
-
-        assertLogHolds(List.of(b, c, d, e), "first", "saved");
     }
 
     @Test
@@ -180,17 +179,6 @@ class OldDisksTest extends OnMembers {
 
         members.assertNoLeader(FIVE);
         members.await("a says why", () -> members.log(a).state().waitingFor().equals(FIVE));
-    }
-
-    private void startWithAMuteHolder() throws IOException {
-        commitOnThree();
-        members.stop(List.of(a, b, c));
-        members.rollBack(b);
-        members.rollBack(c);
-        members.heal();
-        // The only holder answers the others' guards, but they hear none of its own requests.
-        members.drop(List.of(a), FIVE);
-        members.start(List.of(a, b, c));
     }
 
     private void commitOnThree() throws IOException {

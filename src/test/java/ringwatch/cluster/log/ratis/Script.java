@@ -12,8 +12,11 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,18 @@ final class Script implements AutoCloseable {
                 .thenApply(answer -> answer instanceof Message.Holds(long through) && through >= entry.getIndex());
     }
 
+    /** Sends a proposal, which may be of an earlier term than its sender. Completes once it is synced or refused. */
+    CompletableFuture<Message> append(long term, Place previous, long entryTerm, String text) {
+        var entry = LogEntryProto.newBuilder()
+                .setTerm(entryTerm)
+                .setIndex(previous.index() + 1)
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder()
+                                .setClientId(ClientId.randomId().toByteString())
+                                .setLogData(ByteString.copyFromUtf8(text)));
+        return call(after(term, previous), entry.build());
+    }
+
     /** Returns once the member has taken in all that was sent before, synced or not. */
     boolean heartbeat(long term) {
         return call(after(term, Place.NOWHERE)).join() instanceof Message.Holds;
@@ -72,7 +87,11 @@ final class Script implements AutoCloseable {
     }
 
     void commit(Place entry) {
-        call(new Message.Commit(entry.term(), entry.index(), entry, false)).join();
+        commit(entry.term(), entry);
+    }
+
+    void commit(long term, Place entry) {
+        call(new Message.Commit(term, entry.index(), entry, false)).join();
     }
 
     /** Returns whether the member stands. */
