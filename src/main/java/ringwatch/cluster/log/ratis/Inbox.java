@@ -75,6 +75,9 @@ final class Inbox {
         if (frame.message() instanceof Message.Append append) {
             return append(from, append, frame.entries());
         }
+        if (frame.message() instanceof Message.PassOn(var request)) {
+            return detour().passOn(RequestVoteRequestProto.parseFrom(request));
+        }
         return CompletableFuture.completedFuture(
                 switch (frame.message()) {
                     case Message.Commit commit -> onNotice(commit);
@@ -288,6 +291,10 @@ final class Inbox {
             server.leaderElectionManagement(request);
             mayStand = seated;
         }
+    }
+
+    VoteDetour detour() throws IOException {
+        return new VoteDetour(gate, peers, division());
     }
 
     boolean isCandidate() throws IOException {

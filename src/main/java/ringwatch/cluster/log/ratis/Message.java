@@ -77,4 +77,8 @@ sealed interface Message {
 
     /** The answer to any call that was not carried out. */
     record Refused(String why) implements Message {}
+
+    /** A request for another member's vote. The answer is that member's. */
+    @Since(4)
+    record PassOn(byte[] bytes) implements Message {}
 }

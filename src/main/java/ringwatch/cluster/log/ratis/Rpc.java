@@ -108,7 +108,7 @@ final class Rpc implements RaftServerRpc {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         gate.admitVote(request);
         var patience = inbox.isOutOfTurn(request) ? OUT_OF_TURN_PATIENCE : Settings.CALL_TIMEOUT;
-        var call = call(request.getServerRequest(), new Message.Vote(request.toByteArray()), patience);
+        var call = inbox.detour().ask(addressee(request.getServerRequest()), request, patience);
         var answer = Ballot.await(call, inbox::isCandidate);
         if (!(answer instanceof Message.Vote(var reply))) {
             throw new IOException(answer.toString());
@@ -123,13 +123,12 @@ final class Rpc implements RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
         var last = Place.of(TermIndex.valueOf(request.getLeaderLastEntry()));
-        var _ = call(request.getServerRequest(), new Message.Stand(last), Settings.CALL_TIMEOUT);
+        var _ = peers.call(addressee(request.getServerRequest()), new Message.Stand(last), Settings.CALL_TIMEOUT);
         return StartLeaderElectionReplyProto.getDefaultInstance();
     }
 
-    private CompletableFuture<Message> call(RaftRpcRequestProto header, Message message, Duration patience) {
-        var seat = seats.get(RaftPeerId.valueOf(header.getReplyId()));
-        return peers.call(Objects.requireNonNull(seat), message, patience);
+    private Seat addressee(RaftRpcRequestProto header) {
+        return Objects.requireNonNull(seats.get(RaftPeerId.valueOf(header.getReplyId())));
     }
 
     @Override

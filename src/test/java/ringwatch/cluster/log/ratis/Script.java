@@ -131,15 +131,27 @@ final class Script implements AutoCloseable {
         var _ = wins(true, last.term(), last);
     }
 
+    /** Asks the member to pass the request on to a voter. */
+    boolean winsVoteOf(int voter, long term, Place last) {
+        var request = voteRequest(term, last)
+                .setServerRequest(header.toBuilder().setReplyId(Seat.id(voter).toByteString()));
+        return isGranted(new Message.PassOn(request.build().toByteArray()));
+    }
+
     private boolean wins(boolean preVote, long term, Place last) {
-        var request = RequestVoteRequestProto.newBuilder()
-                .setPreVote(preVote)
+        return isGranted(new Message.Vote(voteRequest(term, last).setPreVote(preVote).build().toByteArray()));
+    }
+
+    private RequestVoteRequestProto.Builder voteRequest(long term, Place last) {
+        return RequestVoteRequestProto.newBuilder()
                 .setServerRequest(header)
                 .setCandidateTerm(term)
-                .setCandidateLastEntry(last.toTermIndex().toProto())
-                .build();
+                .setCandidateLastEntry(last.toTermIndex().toProto());
+    }
+
+    private boolean isGranted(Message request) {
         try {
-            return call(new Message.Vote(request.toByteArray())).join() instanceof Message.Vote(var reply)
+            return call(request).join() instanceof Message.Vote(var reply)
                     && RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
