@@ -60,10 +60,9 @@ final class Script implements AutoCloseable {
         var entry = LogEntryProto.newBuilder()
                 .setTerm(entryTerm)
                 .setIndex(previous.index() + 1)
-                .setStateMachineLogEntry(
-                        StateMachineLogEntryProto.newBuilder()
-                                .setClientId(ClientId.randomId().toByteString())
-                                .setLogData(ByteString.copyFromUtf8(text)));
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                        .setClientId(ClientId.randomId().toByteString())
+                        .setLogData(ByteString.copyFromUtf8(text)));
         return call(after(term, previous), entry.build());
     }
 
@@ -139,7 +138,8 @@ final class Script implements AutoCloseable {
     }
 
     private boolean wins(boolean preVote, long term, Place last) {
-        return isGranted(new Message.Vote(voteRequest(term, last).setPreVote(preVote).build().toByteArray()));
+        return isGranted(new Message.Vote(
+                voteRequest(term, last).setPreVote(preVote).build().toByteArray()));
     }
 
     private RequestVoteRequestProto.Builder voteRequest(long term, Place last) {
