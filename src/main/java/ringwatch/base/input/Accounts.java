@@ -1,6 +1,7 @@
 package ringwatch.base.input;
 
 import java.util.Optional;
+import java.util.regex.Pattern;
 import ringwatch.base.model.Iban;
 import ringwatch.base.model.Name;
 
@@ -12,11 +13,16 @@ public final class Accounts {
     private static final int BRANCH_BIC_CHARS = 11;
     private static final int BIC_COUNTRY = 4;
 
+    private static final Pattern SLASH_BEFORE_DIGIT = Pattern.compile(":/(?=\\p{Nd})");
+
+    /** In an MT message, a clearing code follows two slashes, and {@code /C/} or {@code /D/} marks a credit or debit. */
+    private static final Pattern LONE_SLASH = Pattern.compile(":/(?![CD]?/|$)");
+
     private Accounts() {}
 
     /** In Unicode's composed form. An IBAN loses its dashes, its dots and the words beside it, a head office's BIC its {@code XXX}. */
     static String spelling(String given) {
-        var id = Names.composed(given);
+        var id = withoutSlash(Names.composed(given));
         int colon = id.lastIndexOf(':');
         var iban = ibanFrom(id, colon + 1);
         if (!iban.isEmpty()) {
@@ -26,17 +32,27 @@ public final class Accounts {
         if (labelled != null && labelled.beside() != LabelledIban.Beside.NUMBERS) {
             return labelled.iban();
         }
-        var local = withoutSlash(id, colon);
-        return local.startsWith("XXX:", BIC_CHARS) && isBic(local, BIC_CHARS)
-                ? local.substring(0, BIC_CHARS).concat(local.substring(BRANCH_BIC_CHARS))
-                : local;
+        return id.startsWith("XXX:", BIC_CHARS) && isBic(id, BIC_CHARS)
+                ? id.substring(0, BIC_CHARS).concat(id.substring(BRANCH_BIC_CHARS))
+                : id;
     }
 
-    /** An MT103 writes one before a number. */
-    private static String withoutSlash(String id, int colon) {
-        boolean hasSlash =
-                id.startsWith(":/", colon) && colon + 2 < id.length() && Character.isDigit(id.charAt(colon + 2));
-        return hasSlash ? id.substring(0, colon + 1).concat(id.substring(colon + 2)) : id;
+    /** An MT103 writes one before a number. It goes only where the bank or a digit shows that the id is no path. */
+    private static String withoutSlash(String id) {
+        return id.contains(":/")
+                ? (startsWithBank(id) ? LONE_SLASH : SLASH_BEFORE_DIGIT).matcher(id).replaceAll(":")
+                : id;
+    }
+
+    /** Whether {@link #spelling} has left a slash before the number that may or may not be part of it. A URL's are. */
+    static boolean hasDoubtfulSlash(String id) {
+        return id.contains(":/") && (startsWithBank(id) || !id.contains("://"));
+    }
+
+    /** With a BIC, or with the digits of a clearing system's member. */
+    private static boolean startsWithBank(String id) {
+        var bank = id.substring(0, id.indexOf(':'));
+        return !countryOfBic(bank).isEmpty() || bank.chars().allMatch(c -> Character.isDigit(c) || c == '-');
     }
 
     /** Whether {@link #spelling} would leave the text as it is. It spares nearly every id that work. */

@@ -70,6 +70,8 @@ public final class Names {
         } else if (Accounts.hasDoubtfulIban(text)) {
             throw new BadInput(
                     field, text, "the IBAN alone: with the text beside it, it may be another account or the same");
+        } else if (Accounts.hasDoubtfulSlash(normal)) {
+            throw new BadInput(field, text, "the number alone: with a slash before it, it may be another account or the same");
         }
         return normal;
     }

@@ -90,6 +90,30 @@ class LabelsAndMasksTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"COBADEFF:/U849800", "123456:/SHOP", "COBADEFF:/+4479460", "COBADEFF:/SB/12", "COBADEFF:/7:12", "7:12:/\u00c41"})
+    void norIsItBeforeANumberThatStartsWithNoDigit(String text) {
+        var plain = text.replace(":/", ":");
+
+        assertThat(Names.account("payee", text)).isEqualTo(plain);
+        assertThat(afterUpgrade(text)).isEqualTo(plain);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COBADEFF://849800", "123456://SC849800", "COBADEFF:/C/849800", "WALLET:/U8", "COBADEFF:/"})
+    void slashesThatMayBeMoreThanThatAreRefusedAndAStoredNameStays(String text) {
+        assertThatThrownBy(() -> Names.account("payee", text)).hasMessageContainingAll("payee", "the number alone");
+        assertThat(afterUpgrade(text)).isEqualTo(text);
+        assertThat(Names.anyAccount("payee", text)).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COBADEFF:U/849800", "COBADEFF:C/849800", "HTTPS://PAY.EXAMPLE/ANN", "/U849800"})
+    void anyOtherSlashIsPartOfTheName(String text) {
+        assertThat(Names.account("payee", text)).isEqualTo(text);
+        assertThat(afterUpgrade(text)).isEqualTo(text);
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "****4417",
