@@ -7,6 +7,7 @@ import java.util.List;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Saved;
 import ringwatch.base.wire.Codec;
@@ -26,21 +27,19 @@ public final class Numberings {
     }
 
     /** Claims may race to the log. Each counts only if nothing before it contradicts it, so every copy has the same winner. */
-    public static Numbering of(Keys keys, Facts facts, Name account, long position) {
-        var held = new LinkedHashSet<Numbering.Qualifier>();
+    public static NameHolder of(Keys keys, Facts facts, Name account, long position) {
+        var held = new LinkedHashSet<Numbering>();
         for (var saved : changesThrough(keys, facts, account, position)) {
             var event = (Event.Numbered) saved.event();
             var given = event.numbering();
             if (event.verb() == Event.Numbered.Verb.REMOVE) {
-                given.qualifiers().forEach(held::remove);
+                held.remove(given);
             } else if (event.verb() == Event.Numbered.Verb.ADD
-                    || new Numbering(account, List.copyOf(held))
-                            .contradictionIn(given)
-                            .isEmpty()) {
-                held.addAll(given.qualifiers());
+                    || !new NameHolder(List.copyOf(held)).excludes(given)) {
+                held.add(given);
             }
         }
-        return new Numbering(account, List.copyOf(held));
+        return new NameHolder(List.copyOf(held));
     }
 
     /** The oldest first, and with the claims that lost. */

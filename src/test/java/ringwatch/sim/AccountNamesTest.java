@@ -8,12 +8,17 @@ import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Messages.transfers;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 
@@ -80,6 +85,121 @@ class AccountNamesTest {
 
         cluster.healAndCheck();
         assertThat(cluster.rows()).noneMatch(row -> row.id().toString().equals("N100"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "<SchmeNm><Cd>BBAN</Cd></SchmeNm>, <Issr>South</Issr>",
+        "<SchmeNm><Cd>BBAN</Cd></SchmeNm>, <SchmeNm><Cd>BBAN</Cd></SchmeNm><Issr>South</Issr>",
+        "<SchmeNm><Cd>BBAN</Cd></SchmeNm><Issr>South</Issr>, <Issr>South</Issr>"
+    })
+    void qualifiersCompareAsAWholeAndNoneMeansTheHolder(String first, String second) {
+        assertThat(send(SimulatedCluster.withSeed(1), qualified("A", first), qualified("B", second), qualified("C", first), qualified("D", "")))
+                .containsExactly("Decided", "NameTaken", "Decided", "Decided");
+    }
+
+    @Test
+    void aClearingSystemsMemberIsNotTheAgentToWhichAnIssuerGaveThatId() {
+        var bic = "<BICFI>BNPAFRPP</BICFI>";
+        var member = "<ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>123456</MmbId></ClrSysMmbId>";
+        var other = "<Othr><Id>123456</Id><Issr>RBA</Issr></Othr>";
+
+        assertThat(send(SimulatedCluster.withSeed(1), transaction("A", "5").replace(bic, member), transaction("B", "5").replace(bic, other)))
+                .containsExactly("Decided", "NameTaken");
+    }
+
+    @Test
+    void aTransactionWhoseIdIsStoredClaimsNothing() {
+        var cluster = SimulatedCluster.withSeed(1);
+        send(cluster, transaction("T", "5"));
+
+        assertThat(send(cluster, toAccount("T", "A1", "North"))).containsExactly("Conflict");
+        var underAnotherMessageId = transfers(document("M2", toAccount("T", "4711", "North")));
+        assertThat(cluster.submit(cluster.leader(), underAnotherMessageId.getFirst()))
+                .isInstanceOf(Outcome.PossibleDuplicate.class);
+
+        assertThat(send(cluster, toAccount("U", "A1", "South"), toAccount("V", "4711", "South")))
+                .containsExactly("Decided", "Decided");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 120})
+    void aTransactionThatLosesToAnEarlierOneOfItsMessageClaimsNothing(int between) {
+        var cluster = SimulatedCluster.withSeed(1);
+        var lines = new ArrayList<>(List.of(transaction("PLAIN", "5"), toAccount("FIRST", "A1", "North")));
+        IntStream.range(0, between).forEach(i -> lines.add(toAccount("T" + i, "F" + i, "North")));
+        lines.addAll(List.of(
+                toAccount("PLAIN", "A2", "North"),
+                toAccount("FIRST", "A3", "North"),
+                fromNorth("A4", toAccount("LOSER", "A1", "South")),
+                toAccount("S2", "A2", "South"),
+                toAccount("S3", "A3", "South"),
+                toAccount("LOSER", "A4", "South"),
+                toAccount("N4", "A4", "North")));
+
+        assertThat(send(cluster, lines.toArray(String[]::new)))
+                .endsWith("Conflict", "Conflict", "NameTaken", "Decided", "Decided", "Decided", "NameTaken");
+    }
+
+    @Test
+    void aTransactionBetweenTwoAccountsOfOneNameClaimsNothing() {
+        var cluster = SimulatedCluster.withSeed(1);
+
+        assertThat(send(cluster, fromNorth("A1", toAccount("T", "A1", "South")))).containsExactly("NameTaken");
+        assertThat(send(cluster, toAccount("U", "A1", "East"))).containsExactly("Decided");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aMessageIsAnsweredAsIfEachTransactionCameAlone(long seed) {
+        var random = new Random(seed);
+        var issuers = new HashMap<String, String>();
+        var ids = new HashSet<String>();
+        var lines = new ArrayList<String>();
+        var expected = new ArrayList<String>();
+        for (int i = 1; i <= 400; i++) {
+            var id = "T" + random.nextInt(500);
+            int number = random.nextInt(300);
+            var payer = "A" + number;
+            var payee = "A" + (number + 1 + random.nextInt(50));
+            var issuer = random.nextBoolean() ? "North" : "South";
+            lines.add(fromNorth(payer, toAccount(id, payee, issuer)).replace(">5<", ">" + i + "<"));
+            if (!issuers.getOrDefault(payer, "North").equals("North") || !issuers.getOrDefault(payee, issuer).equals(issuer)) {
+                expected.add("NameTaken");
+            } else if (ids.add(id)) {
+                issuers.put(payer, "North");
+                issuers.put(payee, issuer);
+                expected.add("Decided");
+            } else {
+                expected.add("Conflict");
+            }
+        }
+
+        assertThat(send(SimulatedCluster.withSeed(seed), lines.toArray(String[]::new))).isEqualTo(expected);
+    }
+
+    private static String qualified(String id, String qualifiers) {
+        return transaction(id, "5").replace("4711</Id>", "4711</Id>" + qualifiers);
+    }
+
+    private static String fromNorth(String number, String transaction) {
+        return transaction.replaceFirst(
+                "<DbtrAcct>.*</DbtrAcct>",
+                "<DbtrAcct><Id><Othr><Id>" + number + "</Id><Issr>North</Issr></Othr></Id></DbtrAcct>"
+                        + "<DbtrAgt><FinInstnId><BICFI>BNPAFRPP</BICFI></FinInstnId></DbtrAgt>");
+    }
+
+    /** In one message. Gives the kind of each outcome. */
+    private static List<String> send(SimulatedCluster cluster, String... transactions) {
+        var message = transfers(document("M", transactions));
+        var answered = new HashMap<Name, Integer>();
+        message.forEach(it -> answered.put(it.id(), cluster.clients.outcomes(it.id()).size()));
+        cluster.clients.submitOnce(cluster.leader(), message, _ -> {});
+        cluster.runUntil("it is answered", cluster.clients::areIdle);
+        return message.stream()
+                .map(it -> cluster.clients.outcomes(it.id()).get(answered.merge(it.id(), 1, Integer::sum) - 1))
+                .map(it -> it.getClass().getSimpleName())
+                .toList();
     }
 
     private static Transfer payment(String letter, int number, String issuer) {

@@ -24,7 +24,7 @@ public final class NumberingParser {
         return account.substring(0, Math.max(0, account.lastIndexOf(':')));
     }
 
-    /** An admin's row, which has an account and one qualifier. */
+    /** An admin's row, which has an account and either its bank or all the qualifiers that its transactions bring. */
     public static Event.Numbered row(Fields row) {
         var account = Names.anyAccount("account", Objects.requireNonNullElse(row.get("account"), ""));
         var qualifiers = new ArrayList<Numbering.Qualifier>();
@@ -34,15 +34,16 @@ public final class NumberingParser {
                 qualifiers.add(qualifier(kind.label(), kind, text));
             }
         }
-        if (qualifiers.size() != 1) {
+        var numbering = new Numbering(Name.of(account), qualifiers);
+        if (qualifiers.isEmpty() || (numbering.bank().isPresent() && qualifiers.size() > 1)) {
             var kinds = Arrays.stream(Numbering.Kind.values()).map(Numbering.Kind::label);
             throw new BadInput(
-                    kinds.collect(Collectors.joining(", ")) + ": got " + qualifiers.size() + " of these, expected one");
+                    kinds.collect(Collectors.joining(", ")) + ": got " + qualifiers.size() + " of these, expected all that the account's transactions have, or bank alone");
         }
         var remove = row.get("remove");
         var verb = remove != null && EventParser.bool("remove", remove)
                 ? Event.Numbered.Verb.REMOVE
                 : Event.Numbered.Verb.ADD;
-        return new Event.Numbered(new Numbering(Name.of(account), qualifiers), verb);
+        return new Event.Numbered(numbering, verb);
     }
 }

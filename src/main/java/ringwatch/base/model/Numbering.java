@@ -1,12 +1,13 @@
 package ringwatch.base.model;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
 /**
  * Who gave out an account's number, as far as its name does not say. Two accounts may have one name and differ in this.
- * A kind of qualifier that is not given is not known, and contradicts nothing.
+ * It compares as a whole: nothing shows that a number with only a scheme is the one with only an issuer.
  */
 public record Numbering(Name account, List<Qualifier> qualifiers) {
     /** The order is part of the stored format. */
@@ -27,21 +28,12 @@ public record Numbering(Name account, List<Qualifier> qualifiers) {
     /** The value is in upper case, and has no spaces. */
     public record Qualifier(Kind kind, String value) {}
 
-    public List<String> values(Kind kind) {
-        return qualifiers.stream()
-                .filter(it -> it.kind == kind)
-                .map(Qualifier::value)
-                .toList();
+    public Numbering {
+        qualifiers = qualifiers.stream().sorted(Comparator.comparing(Qualifier::kind)).toList();
     }
 
-    /** One of the other's qualifiers that shows it to be another account. */
-    public Optional<Qualifier> contradictionIn(Numbering other) {
-        return other.qualifiers.stream()
-                .filter(it -> !qualifiers.contains(it) && !values(it.kind).isEmpty())
-                .findFirst();
-    }
-
-    public boolean includes(Numbering other) {
-        return qualifiers.containsAll(other.qualifiers);
+    /** A numbering that has one has nothing else. */
+    public Optional<String> bank() {
+        return qualifiers.stream().filter(it -> it.kind == Kind.BANK).map(Qualifier::value).findFirst();
     }
 }

@@ -45,7 +45,7 @@ final class WriteSet {
         ACTIONS,
         ANY_CASE,
         ANY_CONFIRMATION,
-        QUALIFIER
+        NUMBERING
     }
 
     /** Of accounts and identifiers, which come by the million. */
@@ -141,15 +141,11 @@ final class WriteSet {
             case Event.HighRisk(var country, boolean remove) ->
                 put(thing(Kind.COUNTRY).putString(country).getAsLong(), value(remove));
             case Event.Numbered row -> {
+                var thing = thing(Kind.NUMBERING, row.numbering().account());
                 for (var qualifier : row.numbering().qualifiers()) {
-                    put(
-                            rows,
-                            thing(Kind.QUALIFIER, row.numbering().account())
-                                    .putInt(qualifier.kind().ordinal())
-                                    .putString(qualifier.value())
-                                    .getAsLong(),
-                            value(row.isRemoval()));
+                    thing.putInt(qualifier.kind().ordinal()).putString(qualifier.value());
                 }
+                put(rows, thing.getAsLong(), value(row.isRemoval()));
             }
             case Event.RulesChanged(var rules, var fields) ->
                 fields.forEach(

@@ -68,15 +68,16 @@ final class Identification {
         return true;
     }
 
-    /** Claims leave in the order of the lines, so that the first account of a message keeps the name. */
+    /** A claim waits for its rivals in earlier lines, so that the first account of a message keeps the name. */
     void advance(Submission submission) {
         var inquiries = open.isEmpty() ? null : open.get(submission);
         if (inquiries == null) {
             return;
         }
-        boolean mayClaim = true;
+        boolean earlierAreSettled = true;
         for (var inquiry : inquiries) {
-            mayClaim = inquiry.advance(mayClaim);
+            inquiry.advance(earlierAreSettled);
+            earlierAreSettled &= inquiry.isSettled();
         }
         while (!inquiries.isEmpty() && inquiries.element().isSettled()) {
             inquiries.remove().report(onIdentified, onAnswered);

@@ -1,6 +1,7 @@
 package ringwatch.pipeline.ingest;
 
 import ringwatch.base.model.Name;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Row;
 
@@ -19,7 +20,7 @@ public sealed interface Outcome {
     record PossibleDuplicate() implements Outcome {}
 
     /** Not saved, since one of its accounts is not the one that has that name. */
-    record NameTaken(boolean isPayee, Numbering holder, Numbering.Qualifier given) implements Outcome {}
+    record NameTaken(boolean isPayee, NameHolder holder, Numbering given) implements Outcome {}
 
     /** Not saved, since an earlier release stored the account's number without a bank, and nobody has said whose it is. */
     record BankUnknown(boolean isPayee, Name account) implements Outcome {}

@@ -24,6 +24,7 @@ final class Submission {
 
     private int waiting;
     private int answered;
+    private @Nullable EarlierLines earlierLines;
 
     Submission(Sender sender, List<Transfer> transfers, long arrivedNanos) {
         this.sender = sender;
@@ -83,6 +84,21 @@ final class Submission {
         if (++answered == outcomes.length) {
             result.complete(Arrays.asList(outcomes));
         }
+    }
+
+    /** Whether the line has an answer by which it does not have its id. */
+    boolean wasTurnedAway(int line) {
+        return switch (outcomes[line]) {
+            case Outcome.NameTaken _, Outcome.Refused _, Outcome.Conflict _, Outcome.PossibleDuplicate _ -> true;
+            case null, default -> false;
+        };
+    }
+
+    EarlierLines earlierLines() {
+        if (earlierLines == null) {
+            earlierLines = new EarlierLines(this);
+        }
+        return earlierLines;
     }
 
     private boolean waits(int line) {

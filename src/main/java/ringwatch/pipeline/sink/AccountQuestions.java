@@ -2,7 +2,7 @@ package ringwatch.pipeline.sink;
 
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Numbering;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -14,7 +14,7 @@ import ringwatch.store.reference.Span;
 /** What an account's shard is asked in order to tell which account or payment a request means. */
 public final class AccountQuestions {
     @WireId(250)
-    public record NumberingOf(Name account, long position, Question.Lane lane) implements Question<Numbering> {}
+    public record NumberingOf(Name account, long position, Question.Lane lane) implements Question<NameHolder> {}
 
     @WireId(251)
     record IsMule(Name account, long position) implements Question<Boolean> {}
@@ -23,7 +23,7 @@ public final class AccountQuestions {
 
     public static void serve(Keys keys, Facts facts, Answers answers) {
         var reference = new ReferenceData(keys, facts);
-        answers.serve(NumberingOf.class, Numbering.class, (_, q) -> Numberings.of(keys, facts, q.account, q.position));
+        answers.serve(NumberingOf.class, NameHolder.class, (_, q) -> Numberings.of(keys, facts, q.account, q.position));
         answers.serve(
                 IsMule.class,
                 Boolean.class,

@@ -20,7 +20,6 @@ import ringwatch.base.input.NumberingParser;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
@@ -205,7 +204,7 @@ final class FormerNames {
             var own = found(service.results().account(account));
             var holder = found(service.results().numbering(former));
             return CompletableFuture.allOf(old, own, holder).thenRun(() -> {
-                var banks = holder.join().orElseThrow().values(Numbering.Kind.BANK);
+                var banks = holder.join().orElseThrow().banks();
                 if (banks.contains(bank)) {
                     formerNames.put(account, former);
                 } else if ((banks.isEmpty() || bank.isEmpty()) && own.join().isEmpty()) {

@@ -6,6 +6,8 @@ import java.util.stream.Stream;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
+import java.util.stream.Collectors;
+import ringwatch.base.model.Numbering;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.iso.Status;
@@ -78,23 +80,29 @@ final class OutcomeViews {
     }
 
     private static Problem refusal(Outcome.NameTaken taken) {
-        var kind = taken.given().kind();
-        var element = switch (kind) {
+        return new Problem(
+                400,
+                "%s: %s names an account with %s, and this one has %s. Give it a number of its own. If the two are one account, an admin can say so at /v1/numberings"
+                        .formatted(
+                                side(taken.isPayee()),
+                                taken.given().account(),
+                                taken.holder().ofTransactions().stream().map(OutcomeViews::qualifiers).collect(Collectors.joining(" or with ")),
+                                qualifiers(taken.given())));
+    }
+
+    private static String qualifiers(Numbering numbering) {
+        return numbering.qualifiers().stream()
+                .map(it -> "%s (%s) %s".formatted(it.kind().label(), element(it.kind()), it.value()))
+                .collect(Collectors.joining(" and "));
+    }
+
+    private static String element(Numbering.Kind kind) {
+        return switch (kind) {
             case ISSUER, AGENT_ISSUER -> "Issr";
             case SCHEME -> "SchmeNm";
             case CLEARING_SYSTEM -> "ClrSysId or SchmeNm";
             case BANK -> "FinInstnId";
         };
-        return new Problem(
-                400,
-                "%s: %s names an account whose %s (%s) is %s, and this one's is %s. Give it a number of its own. If the two are one account, an admin can say so at /v1/numberings"
-                        .formatted(
-                                side(taken.isPayee()),
-                                taken.holder().account(),
-                                kind.label(),
-                                element,
-                                String.join(" or ", taken.holder().values(kind)),
-                                taken.given().value()));
     }
 
     private static Problem refusal(Outcome.BankUnknown unknown) {

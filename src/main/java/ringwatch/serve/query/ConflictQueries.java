@@ -87,7 +87,7 @@ public final class ConflictQueries {
             case Event.Identifier _ -> "this identifier";
             case Event.Flagged _ -> "this flag";
             case Event.HighRisk _ -> "this country";
-            case Event.Numbered _ -> "this qualifier";
+            case Event.Numbered _ -> "this numbering";
             default -> "this row";
         };
     }

@@ -9,7 +9,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Numbering;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
@@ -99,7 +99,7 @@ public final class Queries implements Results {
     }
 
     @Override
-    public CompletableFuture<Read<Numbering>> numbering(Name account) {
+    public CompletableFuture<Read<NameHolder>> numbering(Name account) {
         return inquiries.ofShards((moment, reads, done) -> reads.ask(
                 keys.shard(account),
                 new AccountQuestions.NumberingOf(account, moment.lastPosition(), Question.Lane.QUERY),

@@ -6,7 +6,7 @@ import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Numbering;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
@@ -57,7 +57,7 @@ public interface Results {
     CompletableFuture<Read<AccountView>> formerAccount(Name account);
 
     /** That of the account which has this name. It has no qualifier if nothing has claimed the name. */
-    CompletableFuture<Read<Numbering>> numbering(Name account);
+    CompletableFuture<Read<NameHolder>> numbering(Name account);
 
     CompletableFuture<Read<Long>> announcedThrough();
 

@@ -11,7 +11,7 @@ import ringwatch.store.Numberings;
 
 /**
  * Compares a row of reference data with the versions of its thing: an account's row, a customer's identifier, a flag, a
- * qualifier or a country. A transfer has none. Safe from any thread.
+ * numbering or a country. A transfer has none. Safe from any thread.
  */
 public final class RowHistory {
     private final Keys keys;
@@ -77,7 +77,7 @@ public final class RowHistory {
         if (row instanceof Event.Numbered numbered) {
             return Numberings.changesThrough(keys, facts, numbered.numbering().account(), through).reversed().stream()
                     .filter(saved -> saved.event() instanceof Event.Numbered other
-                            && other.numbering().includes(numbered.numbering())
+                            && other.numbering().equals(numbered.numbering())
                             && match.test(saved.position(), other.isRemoval() == numbered.isRemoval()))
                     .mapToLong(Saved::position)
                     .findFirst()

@@ -20,7 +20,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Numbering;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
@@ -263,8 +263,8 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
-    public CompletableFuture<Read<Numbering>> numbering(Name account) {
-        return found(new Numbering(account, List.of()));
+    public CompletableFuture<Read<NameHolder>> numbering(Name account) {
+        return found(new NameHolder(List.of()));
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredTransfer;
@@ -41,8 +42,8 @@ class FormerNamesTest {
         }
 
         @Override
-        public CompletableFuture<Read<Numbering>> numbering(Name account) {
-            return CompletableFuture.completedFuture(new Read.Found<>(new Numbering(account, named)));
+        public CompletableFuture<Read<NameHolder>> numbering(Name account) {
+            return CompletableFuture.completedFuture(new Read.Found<>(new NameHolder(List.of(new Numbering(account, named)))));
         }
 
         @Override

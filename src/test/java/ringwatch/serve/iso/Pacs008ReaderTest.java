@@ -14,7 +14,10 @@ import java.io.ByteArrayInputStream;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import ringwatch.base.input.NumberingParser;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
 
@@ -478,10 +482,21 @@ class Pacs008ReaderTest {
         var first = numbering(xml.replace(words[0], words[0] + words[1]));
 
         assertThat(first.account()).hasToString("7:4711");
-        assertThat(first.contradictionIn(numbering(xml.replace(words[0], words[0] + words[2]))))
-                .isPresent();
+        assertThat(new NameHolder(List.of(first)).excludes(numbering(xml.replace(words[0], words[0] + words[2]))))
+                .isTrue();
         assertThat(numbering(xml.replace(words[0], words[0] + words[1].replace("North", " NORTH"))))
                 .isEqualTo(first);
+    }
+
+    @Test
+    void anAdminsRowNamesAllOfATransactionsQualifiersOrABankAlone() {
+        var agent = "<Othr><Id>7</Id><SchmeNm><Cd>BSB</Cd></SchmeNm><Issr>RBA</Issr></Othr>";
+        var row = new HashMap<>(Map.of("account", "7:4711", "agent_issuer", "rba", "clearing_system", "BSB"));
+
+        assertThat(NumberingParser.row(row::get).numbering())
+                .isEqualTo(numbering(MESSAGE.replace("<BICFI>BNPAFRPP</BICFI>", agent)));
+        row.put("bank", "7");
+        assertThatThrownBy(() -> NumberingParser.row(row::get)).hasMessageContaining("bank alone");
     }
 
     @Test
