@@ -63,11 +63,9 @@ final class AcknowledgedIsSaved implements Checker {
                         answered);
             case Outcome.NameTaken taken ->
                 require(
-                        sent.asRead().numberings().stream()
-                                .filter(given ->
-                                        given.account().equals(taken.holder().account()))
-                                .anyMatch(given ->
-                                        taken.holder().contradictionIn(given).isPresent()),
+                        sent.asRead().numberings().contains(taken.given())
+ && taken.holder().numberings().stream().allMatch(it -> it.account().equals(taken.given().account()))
+ && taken.holder().excludes(taken.given()),
                         "A name is refused only to an account that contradicts its holder",
                         answered);
             case Outcome.BankUnknown _ -> require(false, "Only the API asks for an account's bank", answered);

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
@@ -46,41 +45,54 @@ final class Claims {
      * Those of the tickets that no earlier line can keep from being saved. One whose fate hangs on an earlier claim is left
      * for a later round, so that no claims mean that all are settled.
      *
-     * @param storedIds a ticket that has one of these is a resend
-     * @param firstUnder the line before all the tickets that takes an id
+     * @param firstLine that of their inquiry
+     * @param ofStoredIds what each ticket whose id is stored would get
      * @param onIdTaken gets each ticket that would need a claim, but has lost its id
      */
-    List<Event> nextRound(List<Ticket> tickets, Set<Name> storedIds, Function<Name, Optional<Transfer>> firstUnder, BiConsumer<Ticket, Outcome> onIdTaken) {
+    List<Event> nextRound(List<Ticket> tickets, int firstLine, Map<Ticket, Outcome> ofStoredIds, BiConsumer<Ticket, Outcome> onIdTaken) {
         var claims = new LinkedHashSet<Event>();
-        var takenIds = new HashMap<Name, Transfer>();
+        var takenIds = new HashMap<Name, Integer>();
         var wantedIds = new HashSet<Name>();
         var wantedNames = new HashMap<Name, Set<Numbering>>();
         for (var ticket : tickets) {
             var transfer = ticket.transfer;
             if (!areNeededBy(transfer)) {
                 if (refusalOf(transfer).isEmpty() && !wantedIds.contains(transfer.id())) {
-                    takenIds.putIfAbsent(transfer.id(), transfer);
+                    takenIds.putIfAbsent(transfer.id(), ticket.line);
                 }
                 continue;
             }
-            var first = firstUnder.apply(transfer.id()).orElse(takenIds.get(transfer.id()));
-            var match = first == null || storedIds.contains(transfer.id()) ? Match.SAME : transfer.match(first);
-            if (match == Match.OTHER || match == Match.UNSURE) {
-                onIdTaken.accept(ticket, match == Match.OTHER ? new Outcome.Conflict(false) : new Outcome.PossibleDuplicate());
+            var free = freeNames(transfer);
+            boolean hasRival = free.stream().anyMatch(given -> !Set.of(given).containsAll(wantedNames.getOrDefault(given.account(), Set.of())));
+            var loss = hasRival ? Optional.<Outcome>empty()
+                    : ofStoredIds.containsKey(ticket) ? Optional.of(ofStoredIds.get(ticket)).filter(Claims::isLossOfId)
+                    : ticket.submission.earlierLines().firstUnder(transfer.id(), firstLine)
+                            .or(() -> Optional.ofNullable(takenIds.get(transfer.id())))
+                            .flatMap(line -> lossTo(line, ticket));
+            if (loss.isPresent()) {
+                onIdTaken.accept(ticket, loss.get());
                 continue;
             }
-            boolean isUnrivalled = wantedIds.add(transfer.id());
-            var free = freeNames(transfer);
-            for (var given : free) {
-                var rivals = wantedNames.computeIfAbsent(given.account(), _ -> new HashSet<>());
-                rivals.add(given);
-                isUnrivalled &= rivals.size() == 1;
-            }
-            if (isUnrivalled) {
+            free.forEach(given -> wantedNames.computeIfAbsent(given.account(), _ -> new HashSet<>()).add(given));
+            if (wantedIds.add(transfer.id()) && !hasRival) {
                 free.forEach(given -> claims.add(new Event.Numbered(given, Event.Numbered.Verb.CLAIM)));
             }
         }
         return List.copyOf(claims);
+    }
+
+    private static boolean isLossOfId(Outcome outcome) {
+        return outcome instanceof Outcome.Conflict || outcome instanceof Outcome.PossibleDuplicate;
+    }
+
+    /** Empty if the ticket is that line's resend. */
+    private static Optional<Outcome> lossTo(int line, Ticket ticket) {
+        var match = ticket.transfer.match(ticket.submission.transfers.get(line));
+        if (match == Match.SAME || match == Match.PRESUMED) {
+            return Optional.empty();
+        }
+        ticket.submission.losesIdTo(ticket.line, line);
+        return Optional.of(match == Match.OTHER ? new Outcome.Conflict(false) : new Outcome.PossibleDuplicate());
     }
 
     private List<Numbering> freeNames(Transfer transfer) {

@@ -28,13 +28,13 @@ final class EarlierLines {
                 || transfer.asRead().numberings().stream().anyMatch(given -> haveOther(given, end));
     }
 
-    /** The one that takes the id. All before {@code end} must be past their inquiry. */
-    Optional<Transfer> firstUnder(Name id, int end) {
+    /** The line that takes the id. All before {@code end} must be past their inquiry. */
+    Optional<Integer> firstUnder(Name id, int end) {
         readUpTo(end);
         var lines = linesById.get(id);
         for (; lines != null && !lines.isEmpty() && lines.element() < end; lines.remove()) {
             if (!submission.wasTurnedAway(lines.element())) {
-                return Optional.of(submission.transfers.get(lines.element()));
+                return Optional.of(lines.element());
             }
         }
         return Optional.empty();

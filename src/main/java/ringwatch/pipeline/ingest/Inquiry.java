@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,6 +27,8 @@ final class Inquiry {
         NEW,
         LOOKING_UP,
         CLAIMING,
+        /** It waits for earlier lines, which compete for an id or a name. */
+        BEHIND,
         FINDING_RESENDS
     }
 
@@ -39,10 +40,16 @@ final class Inquiry {
     private final Runnable onAnswers;
     private final Job job = new Job(0);
     private final Map<Name, StoredTransfer> stored = new HashMap<>();
-    private final Map<Name, Numbering> holders = new HashMap<>();
+    private final Claims claims = new Claims();
+    private final Map<Ticket, Name> checkedIds = new HashMap<>();
+    private final Map<Ticket, Outcome> ofStoredIds = new HashMap<>();
     private final Map<Ticket, Outcome> outcomes = new HashMap<>();
     private Step step = Step.NEW;
-    private boolean hasClaimed;
+    private boolean hasStoredIds;
+
+    /** Whether all earlier lines were settled when the holders were looked up. */
+    private boolean sawEarlierLines;
+
     private int unanswered;
 
     /** {@code onAnswers} runs whenever it can {@link #advance}. */
@@ -75,19 +82,23 @@ final class Inquiry {
         return step == Step.FINDING_RESENDS && unanswered == 0;
     }
 
-    /** Takes the next step, if the last has all its answers. Returns whether later lines may claim names. */
-    boolean advance(boolean mayClaim) {
-        if (unanswered > 0 || step == Step.FINDING_RESENDS) {
-            return hasClaimed;
-        } else if (step == Step.NEW) {
-            tickets.forEach(ticket -> lookUpOtherIds(ticket.transfer));
-            lookUpHolders();
-        } else if (step == Step.CLAIMING) {
-            lookUpHolders();
-        } else if (mayClaim) {
-            claimOrSettle();
+    /** Takes the next step, if the last has all its answers. */
+    void advance(boolean earlierAreSettled) {
+        if (unanswered > 0) {
+            return;
         }
-        return hasClaimed;
+        if (step == Step.NEW) {
+            tickets.forEach(ticket -> lookUpOtherIds(ticket.transfer));
+            if (tickets.getFirst().submission.bringsNewNames) {
+                tickets.stream().filter(it -> !it.transfer.asRead().numberings().isEmpty()).forEach(this::checkId);
+            }
+            lookUpHolders(earlierAreSettled);
+        } else if (step == Step.CLAIMING || (step == Step.BEHIND && earlierAreSettled)) {
+            lookUpHolders(earlierAreSettled);
+        } else if (step == Step.LOOKING_UP) {
+            claimOrSettle();
+            advance(earlierAreSettled);
+        }
     }
 
     void report(Consumer<Ticket> onIdentified, BiConsumer<Ticket, Outcome> onAnswered) {
@@ -124,38 +135,63 @@ final class Inquiry {
         lookup.find(id, Question.Lane.QUICK, job, awaited(found -> found.ifPresent(then)));
     }
 
-    private void lookUpHolders() {
+    private void lookUpHolders(boolean earlierAreSettled) {
+        sawEarlierLines = earlierAreSettled;
         step = Step.LOOKING_UP;
         numberings()
                 .map(Numbering::account)
                 .distinct()
-                .forEach(account -> lookup.numbering(account, job, awaited(holder -> holders.put(account, holder))));
+                .forEach(account -> lookup.numbering(account, job, awaited(holder -> claims.onFound(account, holder))));
     }
 
-    /** A claim that lapsed leaves its name free, and so is made again. */
     private void claimOrSettle() {
-        hasClaimed = true;
-        var claims = tickets.stream()
-                .filter(ticket -> refusalOf(ticket.transfer).isEmpty())
-                .flatMap(ticket -> ticket.transfer.asRead().numberings().stream())
-                .filter(given -> !holderOf(given).includes(given))
-                .distinct()
-                .<Event>map(given -> new Event.Numbered(given, Event.Numbered.Verb.CLAIM))
-                .toList();
-        if (claims.isEmpty()) {
+        var head = tickets.getFirst();
+        var claimants = open().filter(ticket -> claims.areNeededBy(ticket.transfer)).toList();
+        if (!hasStoredIds) {
+            hasStoredIds = true;
+            tickets.forEach(ticket -> ticket.transfer = underStoredId(ticket.transfer));
+            head.submission.bringsNewNames = !claimants.isEmpty();
+        }
+        claimants.forEach(this::checkId);
+        if (unanswered > 0) {
+            return;
+        }
+        if (claimants.isEmpty()) {
             step = Step.FINDING_RESENDS;
-            tickets.forEach(this::settle);
+            open().forEach(this::settle);
+        } else if (!sawEarlierLines && claimants.stream().anyMatch(it -> head.submission.earlierLines().haveRival(it.transfer, head.line))) {
+            step = Step.BEHIND;
         } else {
-            step = Step.CLAIMING;
-            unanswered++;
-            log.offer(claims, this::onAnswer);
+            claim(head);
         }
     }
 
-    private void settle(Ticket ticket) {
-        ticket.transfer = underStoredId(ticket.transfer);
+    /** A transfer whose id is another's will not be saved, and so must claim nothing. */
+    private void checkId(Ticket ticket) {
         var transfer = ticket.transfer;
-        refusalOf(transfer).ifPresent(refusal -> {
+        if (!transfer.id().equals(checkedIds.put(ticket, transfer.id()))) {
+            ofStoredIds.remove(ticket);
+            ifStored(transfer.id(), first -> resends.answer(transfer, first, job, awaited(outcome -> ofStoredIds.put(ticket, outcome))));
+        }
+    }
+
+    /** A claim that lapsed leaves its name free, and so is made again. */
+    private void claim(Ticket head) {
+        var round = claims.nextRound(open().toList(), head.line, ofStoredIds, outcomes::put);
+        if (!round.isEmpty()) {
+            step = Step.CLAIMING;
+            unanswered++;
+            log.offer(round, this::onAnswer);
+        }
+    }
+
+    private Stream<Ticket> open() {
+        return tickets.stream().filter(ticket -> !outcomes.containsKey(ticket));
+    }
+
+    private void settle(Ticket ticket) {
+        var transfer = ticket.transfer;
+        claims.refusalOf(transfer).ifPresent(refusal -> {
             outcomes.put(ticket, refusal);
             ifStored(transfer.id(), first -> {
                 if (mayHaveHadItsAccounts(first, transfer) && resends.match(transfer, first) != Match.OTHER) {
@@ -199,24 +235,8 @@ final class Inquiry {
                 && resends.match(underFiller, first) != Match.OTHER;
     }
 
-    private Optional<Outcome> refusalOf(Transfer transfer) {
-        for (var given : transfer.asRead().numberings()) {
-            var holder = holderOf(given);
-            var contradiction = holder.contradictionIn(given);
-            if (contradiction.isPresent()) {
-                return Optional.of(
-                        new Outcome.NameTaken(given.account().equals(transfer.payee()), holder, contradiction.get()));
-            }
-        }
-        return Optional.empty();
-    }
-
     private Stream<Numbering> numberings() {
         return tickets.stream().flatMap(ticket -> ticket.transfer.asRead().numberings().stream());
-    }
-
-    private Numbering holderOf(Numbering given) {
-        return Objects.requireNonNull(holders.get(given.account()));
     }
 
     private <T> Consumer<T> awaited(Consumer<T> then) {

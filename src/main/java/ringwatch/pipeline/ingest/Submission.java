@@ -1,7 +1,9 @@
 package ringwatch.pipeline.ingest;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Transfer;
@@ -16,8 +18,14 @@ final class Submission {
 
     private final Outcome[] outcomes;
 
+    /** For each line that lost its id before it reached the log, the line that took it. */
+    private final Map<Integer, Integer> takers = new HashMap<>();
+
     /** Why a line got no stamp. No later line then asks for one, since its stamp would come before that of the line's resend. */
     Stamps.@Nullable Refusal unstamped;
+
+    /** Whether its latest {@link Inquiry} had to claim any. The next then looks up its ids along with its names, to save a trip. */
+    boolean bringsNewNames;
 
     /** No line before this one waits. */
     private int next;
@@ -82,7 +90,19 @@ final class Submission {
     void answer(int line, Outcome outcome) {
         outcomes[line] = outcome;
         if (++answered == outcomes.length) {
+            takers.forEach(this::refuseUnlessSaved);
             result.complete(Arrays.asList(outcomes));
+        }
+    }
+
+    /** The line's 409 then stands only if the earlier one is saved. */
+    void losesIdTo(int line, int taker) {
+        takers.put(line, taker);
+    }
+
+    private void refuseUnlessSaved(int line, int taker) {
+        if (!(outcomes[taker] instanceof Outcome.Decided || outcomes[taker] instanceof Outcome.Undecided)) {
+            outcomes[line] = new Outcome.Refused("An earlier line has its id, and may not have been saved");
         }
     }
 

@@ -7,7 +7,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Numbering;
+import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Job;
@@ -42,7 +42,7 @@ public final class TransferLookup {
     }
 
     /** That of the account which has the name, as of the ledger now. */
-    public void numbering(Name account, Job job, Consumer<Numbering> then) {
+    public void numbering(Name account, Job job, Consumer<NameHolder> then) {
         ask(account, new AccountQuestions.NumberingOf(account, ledger.lastPosition(), Question.Lane.QUICK), job, then);
     }
 
