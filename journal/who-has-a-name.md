@@ -38,6 +38,9 @@ Now a transaction that needs a claim looks up its id first. Within a request it 
 | Claim after saving | Two rivals would both be saved |
 | Send the loser to the log without a claim, to be voided there | If the earlier line's entry lapses, it is saved under a name that is still free |
 
+At first the id was always looked up after the names. On an overloaded machine a message of 10,000 new accounts then took 19 to 34 s, against 6.5 to 8.6 s before, probably because the pacer shrinks its window once answers are slow.
+Now a request that has needed claims asks for both at once. With about half that load it took 3.0 to 4.6 s, against 3.4 to 4.3 s before. Each range is of three runs on five local nodes.
+
 Two requests that race for one id can both claim, as the id and the name are ruled on by different shards. That errs toward a 400 with its cause.
 
 ## A slash before a number

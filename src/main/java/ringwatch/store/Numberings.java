@@ -34,8 +34,7 @@ public final class Numberings {
             var given = event.numbering();
             if (event.verb() == Event.Numbered.Verb.REMOVE) {
                 held.remove(given);
-            } else if (event.verb() == Event.Numbered.Verb.ADD
-                    || !new NameHolder(List.copyOf(held)).excludes(given)) {
+            } else if (event.verb() == Event.Numbered.Verb.ADD || !new NameHolder(List.copyOf(held)).excludes(given)) {
                 held.add(given);
             }
         }

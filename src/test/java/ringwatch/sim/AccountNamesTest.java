@@ -94,7 +94,12 @@ class AccountNamesTest {
         "<SchmeNm><Cd>BBAN</Cd></SchmeNm><Issr>South</Issr>, <Issr>South</Issr>"
     })
     void qualifiersCompareAsAWholeAndNoneMeansTheHolder(String first, String second) {
-        assertThat(send(SimulatedCluster.withSeed(1), qualified("A", first), qualified("B", second), qualified("C", first), qualified("D", "")))
+        assertThat(send(
+                        SimulatedCluster.withSeed(1),
+                        qualified("A", first),
+                        qualified("B", second),
+                        qualified("C", first),
+                        qualified("D", "")))
                 .containsExactly("Decided", "NameTaken", "Decided", "Decided");
     }
 
@@ -104,7 +109,10 @@ class AccountNamesTest {
         var member = "<ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>123456</MmbId></ClrSysMmbId>";
         var other = "<Othr><Id>123456</Id><Issr>RBA</Issr></Othr>";
 
-        assertThat(send(SimulatedCluster.withSeed(1), transaction("A", "5").replace(bic, member), transaction("B", "5").replace(bic, other)))
+        assertThat(send(
+                        SimulatedCluster.withSeed(1),
+                        transaction("A", "5").replace(bic, member),
+                        transaction("B", "5").replace(bic, other)))
                 .containsExactly("Decided", "NameTaken");
     }
 
@@ -145,7 +153,8 @@ class AccountNamesTest {
     void aTransactionBetweenTwoAccountsOfOneNameClaimsNothing() {
         var cluster = SimulatedCluster.withSeed(1);
 
-        assertThat(send(cluster, fromNorth("A1", toAccount("T", "A1", "South")))).containsExactly("NameTaken");
+        assertThat(send(cluster, fromNorth("A1", toAccount("T", "A1", "South"))))
+                .containsExactly("NameTaken");
         assertThat(send(cluster, toAccount("U", "A1", "East"))).containsExactly("Decided");
     }
 
@@ -164,7 +173,8 @@ class AccountNamesTest {
             var payee = "A" + (number + 1 + random.nextInt(50));
             var issuer = random.nextBoolean() ? "North" : "South";
             lines.add(fromNorth(payer, toAccount(id, payee, issuer)).replace(">5<", ">" + i + "<"));
-            if (!issuers.getOrDefault(payer, "North").equals("North") || !issuers.getOrDefault(payee, issuer).equals(issuer)) {
+            if (!issuers.getOrDefault(payer, "North").equals("North")
+                    || !issuers.getOrDefault(payee, issuer).equals(issuer)) {
                 expected.add("NameTaken");
             } else if (ids.add(id)) {
                 issuers.put(payer, "North");
@@ -175,7 +185,8 @@ class AccountNamesTest {
             }
         }
 
-        assertThat(send(SimulatedCluster.withSeed(seed), lines.toArray(String[]::new))).isEqualTo(expected);
+        assertThat(send(SimulatedCluster.withSeed(seed), lines.toArray(String[]::new)))
+                .isEqualTo(expected);
     }
 
     private static String qualified(String id, String qualifiers) {
@@ -193,7 +204,8 @@ class AccountNamesTest {
     private static List<String> send(SimulatedCluster cluster, String... transactions) {
         var message = transfers(document("M", transactions));
         var answered = new HashMap<Name, Integer>();
-        message.forEach(it -> answered.put(it.id(), cluster.clients.outcomes(it.id()).size()));
+        message.forEach(
+                it -> answered.put(it.id(), cluster.clients.outcomes(it.id()).size()));
         cluster.clients.submitOnce(cluster.leader(), message, _ -> {});
         cluster.runUntil("it is answered", cluster.clients::areIdle);
         return message.stream()

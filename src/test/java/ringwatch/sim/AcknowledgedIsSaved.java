@@ -64,8 +64,10 @@ final class AcknowledgedIsSaved implements Checker {
             case Outcome.NameTaken taken ->
                 require(
                         sent.asRead().numberings().contains(taken.given())
- && taken.holder().numberings().stream().allMatch(it -> it.account().equals(taken.given().account()))
- && taken.holder().excludes(taken.given()),
+                                && taken.holder().numberings().stream()
+                                        .allMatch(it -> it.account()
+                                                .equals(taken.given().account()))
+                                && taken.holder().excludes(taken.given()),
                         "A name is refused only to an account that contradicts its holder",
                         answered);
             case Outcome.BankUnknown _ -> require(false, "Only the API asks for an account's bank", answered);

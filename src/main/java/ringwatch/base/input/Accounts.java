@@ -40,7 +40,9 @@ public final class Accounts {
     /** An MT103 writes one before a number. It goes only where the bank or a digit shows that the id is no path. */
     private static String withoutSlash(String id) {
         return id.contains(":/")
-                ? (startsWithBank(id) ? LONE_SLASH : SLASH_BEFORE_DIGIT).matcher(id).replaceAll(":")
+                ? (startsWithBank(id) ? LONE_SLASH : SLASH_BEFORE_DIGIT)
+                        .matcher(id)
+                        .replaceAll(":")
                 : id;
     }
 

@@ -71,7 +71,8 @@ public final class Names {
             throw new BadInput(
                     field, text, "the IBAN alone: with the text beside it, it may be another account or the same");
         } else if (Accounts.hasDoubtfulSlash(normal)) {
-            throw new BadInput(field, text, "the number alone: with a slash before it, it may be another account or the same");
+            throw new BadInput(
+                    field, text, "the number alone: with a slash before it, it may be another account or the same");
         }
         return normal;
     }

@@ -37,8 +37,8 @@ public final class NumberingParser {
         var numbering = new Numbering(Name.of(account), qualifiers);
         if (qualifiers.isEmpty() || (numbering.bank().isPresent() && qualifiers.size() > 1)) {
             var kinds = Arrays.stream(Numbering.Kind.values()).map(Numbering.Kind::label);
-            throw new BadInput(
-                    kinds.collect(Collectors.joining(", ")) + ": got " + qualifiers.size() + " of these, expected all that the account's transactions have, or bank alone");
+            throw new BadInput(kinds.collect(Collectors.joining(", ")) + ": got " + qualifiers.size()
+                    + " of these, expected all that the account's transactions have, or bank alone");
         }
         var remove = row.get("remove");
         var verb = remove != null && EventParser.bool("remove", remove)

@@ -29,11 +29,16 @@ public record Numbering(Name account, List<Qualifier> qualifiers) {
     public record Qualifier(Kind kind, String value) {}
 
     public Numbering {
-        qualifiers = qualifiers.stream().sorted(Comparator.comparing(Qualifier::kind)).toList();
+        qualifiers = qualifiers.stream()
+                .sorted(Comparator.comparing(Qualifier::kind))
+                .toList();
     }
 
     /** A numbering that has one has nothing else. */
     public Optional<String> bank() {
-        return qualifiers.stream().filter(it -> it.kind == Kind.BANK).map(Qualifier::value).findFirst();
+        return qualifiers.stream()
+                .filter(it -> it.kind == Kind.BANK)
+                .map(Qualifier::value)
+                .findFirst();
     }
 }

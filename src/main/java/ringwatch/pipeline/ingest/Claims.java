@@ -31,11 +31,13 @@ final class Claims {
     Optional<Outcome> refusalOf(Transfer transfer) {
         for (var given : transfer.asRead().numberings()) {
             if (holderOf(given).excludes(given)) {
-                return Optional.of(new Outcome.NameTaken(given.account().equals(transfer.payee()), holderOf(given), given));
+                return Optional.of(
+                        new Outcome.NameTaken(given.account().equals(transfer.payee()), holderOf(given), given));
             }
         }
         var free = freeNames(transfer);
-        boolean sidesClash = free.size() == 2 && free.getFirst().account().equals(free.getLast().account());
+        boolean sidesClash = free.size() == 2
+                && free.getFirst().account().equals(free.getLast().account());
         return sidesClash
                 ? Optional.of(new Outcome.NameTaken(true, new NameHolder(List.of(free.getFirst())), free.getLast()))
                 : Optional.empty();
@@ -49,7 +51,11 @@ final class Claims {
      * @param ofStoredIds what each ticket whose id is stored would get
      * @param onIdTaken gets each ticket that would need a claim, but has lost its id
      */
-    List<Event> nextRound(List<Ticket> tickets, int firstLine, Map<Ticket, Outcome> ofStoredIds, BiConsumer<Ticket, Outcome> onIdTaken) {
+    List<Event> nextRound(
+            List<Ticket> tickets,
+            int firstLine,
+            Map<Ticket, Outcome> ofStoredIds,
+            BiConsumer<Ticket, Outcome> onIdTaken) {
         var claims = new LinkedHashSet<Event>();
         var takenIds = new HashMap<Name, Integer>();
         var wantedIds = new HashSet<Name>();
@@ -63,17 +69,24 @@ final class Claims {
                 continue;
             }
             var free = freeNames(transfer);
-            boolean hasRival = free.stream().anyMatch(given -> !Set.of(given).containsAll(wantedNames.getOrDefault(given.account(), Set.of())));
-            var loss = hasRival ? Optional.<Outcome>empty()
-                    : ofStoredIds.containsKey(ticket) ? Optional.of(ofStoredIds.get(ticket)).filter(Claims::isLossOfId)
-                    : ticket.submission.earlierLines().firstUnder(transfer.id(), firstLine)
-                            .or(() -> Optional.ofNullable(takenIds.get(transfer.id())))
-                            .flatMap(line -> lossTo(line, ticket));
+            boolean hasRival = free.stream()
+                    .anyMatch(given -> !Set.of(given).containsAll(wantedNames.getOrDefault(given.account(), Set.of())));
+            var loss = hasRival
+                    ? Optional.<Outcome>empty()
+                    : ofStoredIds.containsKey(ticket)
+                            ? Optional.of(ofStoredIds.get(ticket)).filter(Claims::isLossOfId)
+                            : ticket.submission
+                                    .earlierLines()
+                                    .firstUnder(transfer.id(), firstLine)
+                                    .or(() -> Optional.ofNullable(takenIds.get(transfer.id())))
+                                    .flatMap(line -> lossTo(line, ticket));
             if (loss.isPresent()) {
                 onIdTaken.accept(ticket, loss.get());
                 continue;
             }
-            free.forEach(given -> wantedNames.computeIfAbsent(given.account(), _ -> new HashSet<>()).add(given));
+            free.forEach(given -> wantedNames
+                    .computeIfAbsent(given.account(), _ -> new HashSet<>())
+                    .add(given));
             if (wantedIds.add(transfer.id()) && !hasRival) {
                 free.forEach(given -> claims.add(new Event.Numbered(given, Event.Numbered.Verb.CLAIM)));
             }
@@ -96,7 +109,10 @@ final class Claims {
     }
 
     private List<Numbering> freeNames(Transfer transfer) {
-        return transfer.asRead().numberings().stream().filter(given -> !holderOf(given).has(given)).distinct().toList();
+        return transfer.asRead().numberings().stream()
+                .filter(given -> !holderOf(given).has(given))
+                .distinct()
+                .toList();
     }
 
     private NameHolder holderOf(Numbering given) {

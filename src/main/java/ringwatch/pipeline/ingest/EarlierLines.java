@@ -50,7 +50,9 @@ final class EarlierLines {
             var transfer = submission.transfers.get(read);
             linesById.computeIfAbsent(transfer.id(), _ -> new ArrayDeque<>(1)).add(read);
             for (var given : transfer.asRead().numberings()) {
-                firstLinesByAccount.computeIfAbsent(given.account(), _ -> new LinkedHashMap<>()).putIfAbsent(given, read);
+                firstLinesByAccount
+                        .computeIfAbsent(given.account(), _ -> new LinkedHashMap<>())
+                        .putIfAbsent(given, read);
             }
         }
     }

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
@@ -90,7 +89,9 @@ final class Inquiry {
         if (step == Step.NEW) {
             tickets.forEach(ticket -> lookUpOtherIds(ticket.transfer));
             if (tickets.getFirst().submission.bringsNewNames) {
-                tickets.stream().filter(it -> !it.transfer.asRead().numberings().isEmpty()).forEach(this::checkId);
+                tickets.stream()
+                        .filter(it -> !it.transfer.asRead().numberings().isEmpty())
+                        .forEach(this::checkId);
             }
             lookUpHolders(earlierAreSettled);
         } else if (step == Step.CLAIMING || (step == Step.BEHIND && earlierAreSettled)) {
@@ -146,7 +147,8 @@ final class Inquiry {
 
     private void claimOrSettle() {
         var head = tickets.getFirst();
-        var claimants = open().filter(ticket -> claims.areNeededBy(ticket.transfer)).toList();
+        var claimants =
+                open().filter(ticket -> claims.areNeededBy(ticket.transfer)).toList();
         if (!hasStoredIds) {
             hasStoredIds = true;
             tickets.forEach(ticket -> ticket.transfer = underStoredId(ticket.transfer));
@@ -159,7 +161,9 @@ final class Inquiry {
         if (claimants.isEmpty()) {
             step = Step.FINDING_RESENDS;
             open().forEach(this::settle);
-        } else if (!sawEarlierLines && claimants.stream().anyMatch(it -> head.submission.earlierLines().haveRival(it.transfer, head.line))) {
+        } else if (!sawEarlierLines
+                && claimants.stream()
+                        .anyMatch(it -> head.submission.earlierLines().haveRival(it.transfer, head.line))) {
             step = Step.BEHIND;
         } else {
             claim(head);
@@ -171,7 +175,10 @@ final class Inquiry {
         var transfer = ticket.transfer;
         if (!transfer.id().equals(checkedIds.put(ticket, transfer.id()))) {
             ofStoredIds.remove(ticket);
-            ifStored(transfer.id(), first -> resends.answer(transfer, first, job, awaited(outcome -> ofStoredIds.put(ticket, outcome))));
+            ifStored(
+                    transfer.id(),
+                    first ->
+                            resends.answer(transfer, first, job, awaited(outcome -> ofStoredIds.put(ticket, outcome))));
         }
     }
 

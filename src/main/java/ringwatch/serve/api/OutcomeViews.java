@@ -4,10 +4,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.model.Decision;
+import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
-import java.util.stream.Collectors;
-import ringwatch.base.model.Numbering;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.iso.Status;
@@ -86,7 +85,9 @@ final class OutcomeViews {
                         .formatted(
                                 side(taken.isPayee()),
                                 taken.given().account(),
-                                taken.holder().ofTransactions().stream().map(OutcomeViews::qualifiers).collect(Collectors.joining(" or with ")),
+                                taken.holder().ofTransactions().stream()
+                                        .map(OutcomeViews::qualifiers)
+                                        .collect(Collectors.joining(" or with ")),
                                 qualifiers(taken.given())));
     }
 

@@ -90,7 +90,15 @@ class LabelsAndMasksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"COBADEFF:/U849800", "123456:/SHOP", "COBADEFF:/+4479460", "COBADEFF:/SB/12", "COBADEFF:/7:12", "7:12:/\u00c41"})
+    @ValueSource(
+            strings = {
+                "COBADEFF:/U849800",
+                "123456:/SHOP",
+                "COBADEFF:/+4479460",
+                "COBADEFF:/SB/12",
+                "COBADEFF:/7:12",
+                "7:12:/\u00c41"
+            })
     void norIsItBeforeANumberThatStartsWithNoDigit(String text) {
         var plain = text.replace(":/", ":");
 

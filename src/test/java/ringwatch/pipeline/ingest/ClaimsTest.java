@@ -27,7 +27,11 @@ class ClaimsTest {
         var claims = new Claims();
         claims.onFound(message.getLast().payee(), new NameHolder(List.of()));
 
-        assertThat(claims.nextRound(List.of(submission.letInNext(0)), 1, Map.of(), (ticket, outcome) -> submission.answer(ticket.line, outcome)))
+        assertThat(claims.nextRound(
+                        List.of(submission.letInNext(0)),
+                        1,
+                        Map.of(),
+                        (ticket, outcome) -> submission.answer(ticket.line, outcome)))
                 .isEmpty();
 
         submission.answer(0, ofFirst);

@@ -43,7 +43,8 @@ class FormerNamesTest {
 
         @Override
         public CompletableFuture<Read<NameHolder>> numbering(Name account) {
-            return CompletableFuture.completedFuture(new Read.Found<>(new NameHolder(List.of(new Numbering(account, named)))));
+            return CompletableFuture.completedFuture(
+                    new Read.Found<>(new NameHolder(List.of(new Numbering(account, named)))));
         }
 
         @Override
