@@ -67,7 +67,7 @@ class RetentionIT {
                             .run("init", "--hosts", "a,b,c,d,e", "--restore", backup)
                             .succeeded()
                             .err())
-                    .contains("even if they were revoked", "bank     north", "admin    admin");
+                    .contains("are disabled", "bank     north", "admin    admin");
         }
         try (var cluster = LocalCluster.up(scratch.resolve("second"), 5, "--restore", backup)) {
             assertThat(cluster.feed("decisions"))
