@@ -1,6 +1,7 @@
 """Work that is costly for the cluster though no node fails: imports, hubs and hard searches.
 
-The judge knows only the live transfers. So the history has shapes that can add no ring, chain or path to a mule.
+The judge searches only the live transfers. So the history has shapes that can add no ring, chain or path to a mule.
+It does make the hubs busy, so their spokes go into the record.
 """
 
 import asyncio
@@ -16,7 +17,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from bank import Bank
-from record import HARD, CallLog, Json
+from judge import micros
+from record import HARD, CallLog, Json, Spokes, write_spokes
 from senders import enrol
 from stories import EPOCH, Stage
 from tasks import Tasks
@@ -45,16 +47,20 @@ GROUPS = {
 }
 
 
-def load(launcher: Path, cluster: Path, prefix: str, size: str, hub_edges: int) -> None:
+def load(launcher: Path, cluster: Path, record: Path, prefix: str, size: str, hub_edges: int) -> None:
     """Imports the groups of that size, and two hubs with so many edges each way."""
     rng = random.Random(size)
     rows = itertools.chain(_trade(prefix, GROUPS[size], rng), _spokes(prefix, size, hub_edges, rng))
+    spokes: Spokes = {hub: [] for hub in _hubs(prefix, size)}
     with tempfile.TemporaryDirectory() as folder:
         with (Path(folder) / "history.csv").open("w") as file:
             print("id,payer,payee,amount,time", file=file)
             for number, (payer, payee, cents) in enumerate(rows):
                 when = _time(rng.randrange(DAY_SECONDS))
                 print(f"{prefix}H{size}{number},{payer},{payee},{cents // 100}.{cents % 100:02},{when}", file=file)
+                for hub in spokes.keys() & {payer, payee}:
+                    spokes[hub].append([micros(when), cents])
+        write_spokes(record, size, spokes)
         subprocess.run([launcher, "import", f"--dir={cluster}", folder], check=True)
 
 

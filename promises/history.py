@@ -168,7 +168,7 @@ class History:
                 latest.append(Change(last.answer["position"], last.call.path, last.sent))
             position = first.answer["position"] if first.acknowledged else self.positions.before(first.call.began) + 0.5
             earliest.append(Change(position, first.call.path, first.sent))
-        return World(legs, earliest), World(legs, latest)
+        return World(legs, earliest, self.record.spokes), World(legs, latest, self.record.spokes)
 
     def _sort(self, call: Call) -> None:
         route = urlsplit(call.path).path.split("/")[2:]

@@ -1,12 +1,13 @@
-"""The rules of the manual by brute force: every path is tried, and nothing is indexed by amount or time."""
+"""The rules of the manual by brute force: every path is tried, and no leg is indexed by amount or time."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 from decimal import Decimal
 from typing import NamedTuple
 
-from record import Json
+from record import Json, Spokes
 
 MOST_LEGS = 8
 REASONS = ("ring", "mule", "near_mule", "high_risk_flow")
@@ -52,7 +53,8 @@ def decision_for(reasons: list[str]) -> str:
 class World:
     """Every saved event. Each question names the position at which it is asked."""
 
-    def __init__(self, legs: list[Leg], changes: list[Change]) -> None:
+    def __init__(self, legs: list[Leg], changes: list[Change], spokes: Spokes) -> None:
+        self._spokes = spokes
         self.legs = {leg.id: leg for leg in legs}
         self._out: dict[str, list[Leg]] = defaultdict(list)
         self._in: dict[str, list[Leg]] = defaultdict(list)
@@ -96,6 +98,13 @@ class World:
 
     def legs_of(self, account: str, at: int) -> list[Leg]:
         return [leg for leg in self._out.get(account, []) + self._in.get(account, []) if leg.position <= at]
+
+    def amounts_of_spokes(self, account: str, start: int, end: int) -> Iterator[Decimal]:
+        """A hub's import has ended before any story pays it, so all its spokes lie below every position asked for."""
+        spokes = self._spokes.get(account, [])
+        return (
+            Decimal(spokes[i][1]) / 100 for i in range(bisect_left(spokes, [start]), bisect_left(spokes, [end + 1]))
+        )
 
     def steps(self, near: str, far: str, at: int) -> list[Leg | str]:
         paid = (leg for leg in self.legs_of(near, at) if far in (leg.payer, leg.payee))

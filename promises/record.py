@@ -9,6 +9,8 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
+# For each hub, its imported transfers as pairs of microseconds and cents.
+Spokes = dict[str, list[list[int]]]
 Kind = Literal["restart", "tolerated", "degraded", "outage", "overload"]
 
 FORMAT = 1
@@ -70,6 +72,7 @@ class Record:
     swept_from: float
     calls: list[Call]
     faults: list[Fault]
+    spokes: Spokes
 
 
 class CallLog:
@@ -88,6 +91,10 @@ class CallLog:
 def write_summary(folder: Path, prefix: str, nodes: int, swept_from: float) -> None:
     summary = {"format": FORMAT, "prefix": prefix, "nodes": nodes, "swept_from": swept_from}
     (folder / "run.json").write_text(json.dumps(summary | {"unix_offset": time.time() - time.monotonic()}))
+
+
+def write_spokes(folder: Path, name: str, spokes: Spokes) -> None:
+    (folder / f"{name}.spokes.json").write_text(json.dumps(spokes))
 
 
 def add_fault(folder: Path, fault: Fault) -> None:
@@ -112,4 +119,6 @@ def load(folder: Path) -> Record:
             for moment in ("begun", "applied", "lifted", "recovered"):
                 fault[moment] -= offset
             faults.append(Fault(**fault))
-    return Record(run["prefix"], run["nodes"], run["swept_from"], sorted(calls, key=lambda c: c.ended), faults)
+    files = (json.loads(file.read_text()) for file in folder.glob("*.spokes.json"))
+    spokes = {hub: sorted(pairs) for hubs in files for hub, pairs in hubs.items()}
+    return Record(run["prefix"], run["nodes"], run["swept_from"], sorted(calls, key=lambda c: c.ended), faults, spokes)

@@ -193,7 +193,7 @@ def misbehave(scene: Scene, how: str, seconds: int) -> Iterator[None]:
 
 
 def load(scene: Scene, size: str, hub_edges: int, seconds: int) -> Iterator[None]:
-    burdens.load(scene.machines.launcher, scene.machines.cluster, scene.prefix, size, hub_edges)
+    burdens.load(scene.machines.launcher, scene.machines.cluster, scene.record, scene.prefix, size, hub_edges)
     yield from misbehave(scene, f"hubs --size={size}", seconds)
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from decimal import Decimal
-from itertools import pairwise, product
+from itertools import chain, islice, pairwise, product
 from typing import NamedTuple
 
 from judge import Leg, World
@@ -78,4 +78,6 @@ class Grader(NamedTuple):
 
     def _is_busy(self, account: str, start: int, end: int, amount: Decimal, tested: list[Leg]) -> bool:
         others = set(self.world.legs_of(account, self.judged.position)) - {self.judged, *tested}
-        return sum(start <= leg.time <= end and 2 * leg.amount >= amount for leg in others) > BUSY_LIMIT
+        live = (leg.amount for leg in others if start <= leg.time <= end)
+        large = (paid for paid in chain(live, self.world.amounts_of_spokes(account, start, end)) if 2 * paid >= amount)
+        return len(list(islice(large, BUSY_LIMIT + 1))) > BUSY_LIMIT

@@ -81,7 +81,7 @@ def conduct(launcher: Path, cluster: Path, folder: Path, prefix: str, at: float,
         else:
             begun = time.monotonic()
             if slot.how.startswith("hubs"):
-                burdens.load(launcher, cluster, prefix, "tenfold", HUB_EDGES)
+                burdens.load(launcher, cluster, folder, prefix, "tenfold", HUB_EDGES)
             applied, places = time.monotonic(), [f"--dir={cluster}", f"--record={folder}", f"--prefix={prefix}"]
             subprocess.run([*MAIN, *slot.how.split(), *places, f"--seconds={slot.seconds}"], check=True)
             lifted = applied + slot.seconds
