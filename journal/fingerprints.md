@@ -47,6 +47,10 @@ The writer adds the fact when the id is saved, and the upgrade's pass adds those
 Other transfers get no further stored byte or question. The fact's node may hold none of the transfer's three shards, so every writer looks at each packed id. A UUID in small letters, or an id under 32 characters, is ruled out by its packing and length.
 In one warm loop over 1,000 transfers, that took 3 ns for each live one and under 1 ns in history. A UUID in capitals has to be read, which took 34 and 78 ns.
 
+Saving in small letters broke something that an independent tester (a model) found: a UETR in capitals, sent as a pacs.008 and then as JSON with that very id, was saved twice. `842b30a7` had saved it once.
+Now a JSON id that is a UUID with a capital asks for its small form, and takes that transfer only if it came as a UETR. So senders of such ids pay one question, as a UETR does. We did not time that.
+Saving a UETR as it is written would spare them, but two spellings that arrive at once would then both be saved.
+
 **Fillers.** `NONREF` and the UUID of zeros are absent now, so a payment that was saved under one would have been saved again under its new id. The same look-up finds it, if its time is the very same.
 
 **The cost in bytes.** One transfer, with two accounts of 21 characters, as the codecs encode it before any compression:

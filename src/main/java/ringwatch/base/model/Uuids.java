@@ -1,5 +1,6 @@
 package ringwatch.base.model;
 
+import java.util.function.UnaryOperator;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -21,10 +22,18 @@ public final class Uuids {
         if (!Name.mayEndInMixedUuid(id.packed(), 0, id.packed().length)) {
             return Optional.empty();
         }
+        return respelt(id, uuid -> uuid.toUpperCase(Locale.ROOT));
+    }
+
+    /** The id as a UETR is saved, if after any bank's prefix it is a UUID with some capital. */
+    public static Optional<Name> inSmallLettersIfNot(Name id) {
+        return respelt(id, uuid -> uuid.toLowerCase(Locale.ROOT));
+    }
+
+    private static Optional<Name> respelt(Name id, UnaryOperator<String> spelling) {
         var text = id.toString();
         int start = text.lastIndexOf(':') + 1;
-        return Optional.of(text.substring(start))
-                .filter(Uuids::isOne)
-                .map(uuid -> Name.of(text.substring(0, start) + uuid.toUpperCase(Locale.ROOT)));
+        var uuid = spelling.apply(text.substring(start));
+        return text.endsWith(uuid) || !isOne(uuid) ? Optional.empty() : Optional.of(Name.of(text.substring(0, start) + uuid));
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.model.Fingerprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -223,12 +224,18 @@ final class Inquiry {
             if (first != null && !first.payment().transfer().id().equals(id)) {
                 otherwise = transfer.under(first.payment().transfer().id());
             } else if (first != null
-                    && (id.toString().equalsIgnoreCase(transfer.id().toString())
+                    && (shareAUetr(transfer, first.payment().transfer())
                             || isItself(transfer.under(id), first))) {
                 return transfer.under(id);
             }
         }
         return otherwise;
+    }
+
+    /** Ids compare exactly, unless one of them came as a UETR. */
+    private static boolean shareAUetr(Transfer one, Transfer other) {
+        return one.id().toString().equalsIgnoreCase(other.id().toString())
+                && Stream.of(one, other).anyMatch(it -> it.print().kind() == Fingerprint.Kind.UETR);
     }
 
     /** Many payments had the filler that an earlier release took for an id, so this one needs the very same time too. */

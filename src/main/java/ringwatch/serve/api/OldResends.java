@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import ringwatch.base.model.Uuids;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,13 +65,17 @@ final class OldResends {
     private Transfer identified(Fields row, Transfer parsed) {
         if (row instanceof Transaction transaction) {
             return transaction.identify(parsed, parser, idPrefix);
-        } else if (maxLookups == 0 || !row.qualifiers().hasZone()) {
+        }
+        var spellings = Uuids.inSmallLettersIfNot(parsed.id())
+                .map(uetr -> List.of(parsed.id(), uetr))
+                .orElse(List.of());
+        boolean mayBeMisread = maxLookups > 0 && row.qualifiers().hasZone(); // Earlier releases ignored the zone.
+        if (spellings.isEmpty() && !mayBeMisread) {
             return parsed;
         }
-        // Earlier releases ignored the zone.
-        var misread = parser.transferWithAnyNames(row, idPrefix).orElse(null);
+        var misread = mayBeMisread ? parser.transferWithAnyNames(row, idPrefix).orElse(null) : null;
         return parsed.with(
-                parsed.print(), new Reading(parsed.asRead().resendTime(), false, misread, List.of(), List.of()));
+                parsed.print(), new Reading(parsed.asRead().resendTime(), false, misread, spellings, List.of()));
     }
 
     /**

@@ -143,6 +143,16 @@ class IdentityIT {
 
             post(cluster, "/v1/transfers", json.formatted(UETR));
             assertThat(cluster.feed("decisions")).as("JSON ids compare exactly").hasSize(2);
+
+            var capitals = UETR.replace('8', '9').toUpperCase(Locale.ROOT);
+            var first = row(bothWays(cluster, message.formatted(capitals)).getFirst());
+            assertThat(row(post(cluster, "/v1/transfers", json.formatted(capitals))))
+                    .as("a UETR is found by the id that its sender wrote")
+                    .isEqualTo(first);
+            var own = UETR.replace('8', '3');
+            assertThat(row(post(cluster, "/v1/transfers", json.formatted(own))))
+                    .isNotEqualTo(row(post(cluster, "/v1/transfers", json.formatted(own.toUpperCase(Locale.ROOT)))));
+            assertThat(cluster.feed("decisions")).hasSize(5);
         }
     }
 
