@@ -24,6 +24,9 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [changing-members](changing-members.md) | Adding and removing nodes | Current |
 | [copying-a-shard](copying-a-shard.md) | How a node with an empty disk gets its shards | Current |
 | [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |
+| [sites](sites.md) | No site's loss is fatal | Current |
+| [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
+| [rolling-upgrades](rolling-upgrades.md) | The format in force, and testing against a release that does not exist | Current |
 | [passing-the-lead](passing-the-lead.md) | Draining before a hand-over | Replaced by where-the-lead-goes |
 | [strained-nodes](strained-nodes.md) | Taking checks from a slow node | Replaced by who-owns-a-deadline |
 | [arrears](arrears.md) | The checks that a stall leaves | Replaced by who-owns-a-deadline |
@@ -42,6 +45,9 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements | Replaced by rounds-at-full-size |
 | [hard-searches](hard-searches.md) | One sender's hard searches stay its own | Current |
 | [mules-in-memory](mules-in-memory.md) | Flags and links in memory | Current |
+| [strong-searches](strong-searches.md) | A second search through quiet accounts, and its cost against `strict` | Current |
+| [weak-alerts](weak-alerts.md) | Where weak alerts live, and how a cluster comes to be graded | Current |
+| [who-is-stopped](who-is-stopped.md) | What `bench` counts, ten million transfers, and evasive rings | Current |
 | [backtest](backtest.md) | Judging again without touching live checks | Current |
 | [near-mule](near-mule.md), [mule-crowds](mule-crowds.md), [storing-the-mule-filter](storing-the-mule-filter.md) | The first mule check | Replaced by mules-in-memory |
 
@@ -50,6 +56,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | Entry | Decides | State |
 | --- | --- | --- |
 | [grow-only-stores](grow-only-stores.md) | One mechanism for all recovery | Current |
+| [formats-that-grow](formats-that-grow.md) | Format tags against numbered fields, and what a new rule or check touches | Current |
+| [one-account-of-the-heap](one-account-of-the-heap.md) | Bounds that cannot add up to more than the heap | Current |
 | [edge-storage](edge-storage.md) | Sorted runs under a recent part | Current |
 | [fact-storage](fact-storage.md) | RocksDB's settings | Current, as changed by the next |
 | [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
@@ -73,9 +81,14 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [replies-that-never-left](replies-that-never-left.md) | A hang under load | Current |
 | [tokens-at-once](tokens-at-once.md) | Tokens that start and stop everywhere at once | Current |
 | [one-account-two-spellings](one-account-two-spellings.md) | Normal forms of names, and their upgrade | Current |
+| [one-precondition](one-precondition.md) | No change undoes one that its sender had not seen | Current |
+| [fingerprints](fingerprints.md) | What tells a resend from a look-alike | Current |
+| [who-has-a-name](who-has-a-name.md) | The first account keeps a name | Current |
+| [one-dialect](one-dialect.md) | `import` settles how to read a file, and stores that | Current |
 | [reading-csv](reading-csv.md) | CSV as people save it | Current, but amounts follow the whole file |
 | [feeding-files](feeding-files.md) | How fast `submit` and `import` send | Current for `submit`. For `import`, see import-depth |
 | [casework](casework.md) | Queues and actions on stores that only grow | Current |
+| [weak-alerts-in-casework](weak-alerts-in-casework.md) | Explaining strength, and finding an account's alerts without an index | Current |
 | [releases-in-log-order](releases-in-log-order.md) | No release after a confirmation of fraud | Current |
 | [exports](exports.md) | Each result exactly once | Current |
 
@@ -92,6 +105,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [promise-check](promise-check.md) | Checking the promises from outside | Current |
 | [a-suite-for-upkeep](a-suite-for-upkeep.md) | Bad files and an operator's work, on real processes | Current |
 | [tests-on-two-cores](tests-on-two-cores.md) | Tests that pass on a small machine | Current |
+| [tests-side-by-side](tests-side-by-side.md) | One build, and four lanes of tests | Current |
 | [workload-by-index](workload-by-index.md) | Generated rows as functions of their index | Current |
 | [checking-a-benchmarks-answers](checking-a-benchmarks-answers.md) | Right answers at any size | Current |
 

@@ -52,3 +52,18 @@ The effect on live latency was not measured: the machine's load average stood be
   of 20 planted rings. A window of a day cut them to 0.26% and lost none.
 - The first test on real processes assumed that `import` loads flags before history. It loads them after, so imported
   history is judged with no mules, exemptions or countries. The report now says what each transfer sees.
+
+## Busy accounts and known fraud
+
+The graded rules were chosen on generated people, who are quieter than real ones. So a hub must learn how many of its own accounts count as busy, and what a setting would miss.
+
+| Option for the busy accounts | Why, or why not |
+| --- | --- |
+| Scan every account | Not built. It reads the whole graph, and dormant accounts would flatter the share |
+| Count those that the strong searches meet | Not built. Those run only where there is a finding, so hubs would dominate |
+| **Ask about each judged transfer's payer and payee** | Eight small questions for a transfer, each of which stops at `busy_limit`. They are the live checks' own |
+
+We had expected few generated accounts to be busy. At scale 0.001 and seed 7, 80% of 24,485 payers and payees were, and 55% at their transfer's amount. With `busy_limit` 10 it was 47% and 31%.
+
+Known fraud is a list of ids, which the command turns into positions and sends through the same steps, once for all changes together and once for each alone.
+A list of 19,980 took 10 s on a busy machine, with the default sample. Of 60 plants, a floor of 500 let 13 pass, and `mule_money` of null 5.

@@ -419,3 +419,11 @@ time out about 10 a second each in both failed runs. They alone still reach node
 the machines' stolen time, and gave them back before the record was judged. The next run should record it. The judging of the second run also took one of the recorder's eight cores for the first four minutes of the third.
 
 **One miss on one machine is the check's own.** An admin's call found the port of a stopping node closed, 0.1 s after SIGTERM. That is excused for transfers and not for staff. We left the rule as it is.
+
+## Strength, and the history that the judge did not see
+
+The judge grades by its own brute force. Its first run under faults called rings and paths through the imported hubs strong, where the cluster said weak. The cluster was right.
+The history had been shaped to add no reason, so the judge never read it, but a hub's 4,000 spokes do make it busy.
+
+Running the suite under `strict` would have left the default untested, and accepting either strength for hubs would have been weaker. Instead the import writes the spokes into the record, and the judge counts them.
+The record that had failed then passed, with its spokes made again from their seed.

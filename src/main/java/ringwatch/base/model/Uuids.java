@@ -1,8 +1,8 @@
 package ringwatch.base.model;
 
-import java.util.function.UnaryOperator;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** The spellings of a UUID, which as a UETR are all one id. */
@@ -34,6 +34,8 @@ public final class Uuids {
         var text = id.toString();
         int start = text.lastIndexOf(':') + 1;
         var uuid = spelling.apply(text.substring(start));
-        return text.endsWith(uuid) || !isOne(uuid) ? Optional.empty() : Optional.of(Name.of(text.substring(0, start) + uuid));
+        return text.endsWith(uuid) || !isOne(uuid)
+                ? Optional.empty()
+                : Optional.of(Name.of(text.substring(0, start) + uuid));
     }
 }

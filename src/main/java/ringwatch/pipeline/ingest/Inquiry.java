@@ -1,6 +1,5 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.model.Fingerprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
@@ -224,8 +224,7 @@ final class Inquiry {
             if (first != null && !first.payment().transfer().id().equals(id)) {
                 otherwise = transfer.under(first.payment().transfer().id());
             } else if (first != null
-                    && (shareAUetr(transfer, first.payment().transfer())
-                            || isItself(transfer.under(id), first))) {
+                    && (shareAUetr(transfer, first.payment().transfer()) || isItself(transfer.under(id), first))) {
                 return transfer.under(id);
             }
         }

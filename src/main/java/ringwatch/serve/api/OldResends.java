@@ -3,7 +3,6 @@ package ringwatch.serve.api;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import ringwatch.base.model.Uuids;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Resends;
 import ringwatch.serve.Service;
