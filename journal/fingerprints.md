@@ -11,7 +11,7 @@ All three had one cause: a transfer could not gain a field. Six bytes of key rod
 **The decision.** The reader computes a `Fingerprint`: digests of the key, of the `MsgId` where only that tells payments apart, and of the accounts' qualifiers, and the offset that the place added. It is stored in its own field, and its parts are compared for equality.
 A transfer from plain JSON has none, so its bytes in the log and on disk are those of the last release.
 
-We had argued that [no rule can be right](bug-names-that-cannot-be-mended.md) in the second and third case. That is so, but a third answer is safe: "possible duplicate", with 409 and `PDNG`. It neither approves a second payment nor reports a saved one as rejected.
+We had argued that [no rule can be right](bugs/names/names-that-cannot-be-mended.md) in the second and third case. That is so, but a third answer is safe: "possible duplicate", with 409 and `PDNG`. It neither approves a second payment nor reports a saved one as rejected.
 
 | Option | Why not |
 | --- | --- |

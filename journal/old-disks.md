@@ -24,7 +24,7 @@ rule as a pure function.
 The price is waiting. If the whole cluster starts with one machine missing, nobody can vouch for anybody, and the log
 waits until the machine returns or is declared lost. With two down, restarting a third stops the log until all five are
 up or the missing are declared lost. From the inside these look just like the case that loses data.
-After a planned stop, [four members now suffice](bug-a-start-waits-for-a-dead-member.md#after-a-planned-stop).
+After a planned stop, [four members now suffice](bugs/cluster/a-start-waits-for-a-dead-member.md#after-a-planned-stop).
 
 ## Details that took thought
 

@@ -1,7 +1,7 @@
 # `import` settles one dialect, prints it and stores it
 
 **Problem.** A file's name in the cluster was a hash of its bytes and of what that release had guessed about them. To know a file again, each release had to
-[re-enact the guesses of all before it](bug-import-and-how-earlier-releases-learnt.md). The user never saw a guess. And [states, zones and currencies](bug-columns-that-change-a-rows-meaning.md)
+[re-enact the guesses of all before it](bugs/files/import-and-how-earlier-releases-learnt.md). The user never saw a guess. And [states, zones and currencies](bugs/files/columns-that-change-a-rows-meaning.md)
 were about to add five options, each of which would have made a known file a new one.
 
 | Option | Verdict |

@@ -3,7 +3,7 @@
 ## The problem
 
 A change with no `Ringwatch-Position` undid a newer one if a proxy delivered it late. It was the only known loss of data, and
-[its entry](bug-a-change-held-up-in-the-network.md) called it incurable: the node sees the same bytes from a late copy as from a new request.
+[its entry](bugs/api/a-change-held-up-in-the-network.md) called it incurable: the node sees the same bytes from a late copy as from a new request.
 That is true, but it shows only that no rule is right in both cases. Refusing is safe in both.
 
 The attempts to be right had grown to 14 files and 1,362 lines: three kinds of compare-and-set (`Conditions`, `Premise`, `Proviso`), a proof that the sender

@@ -39,7 +39,7 @@ A flat refusal would leave no way to pay one innocent customer in a mule's case 
 released `despite` the objections through a position, which cannot cover one that the analyst has not been shown.
 
 Not covered: an earlier leg of a confirmed ring that is itself still stopped. Nothing leads from a leg to the alerts that cite
-it, and such an index would add up to seven writes to each alert. (It was [covered later](bug-known-fraud-was-called-clean.md), without one.)
+it, and such an index would add up to seven writes to each alert. (It was [covered later](bugs/casework/known-fraud-was-called-clean.md), without one.)
 
 ## Closed cases whose transfers wait
 

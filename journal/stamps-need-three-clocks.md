@@ -3,15 +3,15 @@
 ## The problem
 
 A transfer without `time` is stamped by the cluster, and stamps must rise. So one stamp that is an hour ahead spoils the next hour's. We had answered that
-with [the median of the members' clocks](bug-one-clock-moved-all-stamps.md), and patched it [once](bug-seats-moved-past-wrong-clocks.md). Independent testers (models)
+with [the median of the members' clocks](bugs/time/one-clock-moved-all-stamps.md), and patched it [once](bugs/time/seats-moved-past-wrong-clocks.md). Independent testers (models)
 broke it in five ways, on real nodes under libfaketime. Each time none of ten real rings alerted, and all that were no rings did.
 
 | Case | Cause |
 | --- | --- |
 | Two members are stopped while ahead, one after the other. Then a third is ahead for 3 s | A dead member voted with its last reading for ever |
 | The only member that the others reach restarts an hour ahead | A leader stamped by however few readings it had, even its own alone |
-| [One member is dead, and two of four go back](bug-two-wrong-clocks-can-still-win.md) | Of four readings, the earlier middle one won |
-| [Two seats move while three machines are ahead](bug-two-wrong-clocks-can-still-win.md) | A member that had left voted beside a new one |
+| [One member is dead, and two of four go back](bugs/time/two-wrong-clocks-can-still-win.md) | Of four readings, the earlier middle one won |
+| [Two seats move while three machines are ahead](bugs/time/two-wrong-clocks-can-still-win.md) | A member that had left voted beside a new one |
 | All clocks are ahead for a moment | Stamps stayed ahead, and nothing noticed |
 
 They share one wrong guess of ours: that the cluster must always give a stamp. That is why the dead kept their votes. It is also the hidden premise of our proof that no rule avoids wrong stamps.

@@ -1,7 +1,7 @@
 # The first account keeps a name
 
 **The problem.** An account's name is its agent and its number. Two accounts that differ only in `Issr`, scheme or clearing system were one.
-We had called that [safe](bug-names-that-cannot-be-mended.md), thinking of mule flags alone. An independent tester (a model) exempted one, and a mule's payment to the other was approved.
+We had called that [safe](bugs/names/names-that-cannot-be-mended.md), thinking of mule flags alone. An independent tester (a model) exempted one, and a mule's payment to the other was approved.
 
 **The decision.** Before such a transfer is saved, its node asks the account's shard who has the name. If nobody has, it saves a claim, and asks again.
 A claim counts only if nothing before it in the log contradicts it, so all copies, replays and backups have the same winner. The loser gets 400.

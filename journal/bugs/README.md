@@ -1,0 +1,229 @@
+# Bugs
+
+Each says who found it, how it showed, its cause, its fix, its test and its cost. The manual lists those that are [still open](../../docs/known-issues.md).
+
+## The API, tokens and changes
+
+- [A bank's token read other banks' hard searches](api/a-bank-saw-other-banks-searches.md)
+- [A caller in a port's first moment could end its node](api/a-caller-in-a-ports-first-moment.md)
+- [A change that the network held up undid a newer one, though its sender did as the manual said](api/a-change-held-up-in-the-network.md)
+- [A change that got 504 was saved however late, and undid newer ones](api/a-late-copy-undid-newer-changes.md)
+- [A position from before a restore guarded nothing](api/a-position-from-before-a-restore.md)
+- [A restore brought back revoked tokens, and did not say so](api/a-restore-revived-tokens-unsaid.md)
+- [A restore revived revoked tokens, and the metrics named banks](api/a-restore-revived-tokens.md)
+- [A request was carried out after its token's revocation had answered](api/a-revoked-token-ended-its-request.md)
+- [A cut of under a second hid a hang-up](api/a-short-cut-hid-a-hang-up.md)
+- [An upgrade to HTTP/2 with a body hung](api/an-upgrade-that-expects-to-continue.md)
+- [A connection that broke in its first head wrote an error into the log](api/broken-connections-filled-the-log.md)
+- [A caller with no token could end a node, or keep everybody out](api/callers-with-no-token.md)
+- [The install recipe put every key on every host](api/every-host-got-every-key.md)
+- [One ping for each change ended HTTP/2 sessions](api/pings-ended-http2-sessions.md)
+- [`token revoke` reported 404 for the token that it had revoked](api/revoke-reported-404.md)
+- [`token rotate` as root left the old token working, and the nodes unable to start](api/rotate-as-root-locked-nodes-out.md)
+- [Two changes of the retention at once undid each other](api/two-changes-of-retention-undid-each-other.md)
+
+## Casework and the console
+
+- [An action that kept a case as it was got 200, and was not saved](casework/a-correction-was-taken-for-a-resend.md)
+- [Under a retention, a leg of confirmed fraud outlived its alert and could be released](casework/a-leg-outlived-its-confirmed-alert.md)
+- [A mule that was cleared and flagged anew was paid, with no objection](casework/a-mule-flagged-anew-was-paid.md)
+- [A note's position vouched for changes that its author had not seen](casework/a-note-vouched-for-unseen-changes.md)
+- [A page from before a restore undid a colleague's confirmation](casework/a-page-from-before-a-restore.md)
+- [A release that met a retention's cutoff paid a leg of confirmed fraud](casework/a-release-slipped-past-a-cutoff.md)
+- [A closing that was sent again without `alerts_through` counted twice, or got 409](casework/a-resent-closing-counted-twice.md)
+- [The resend of a saved `unflag_mule` got 404](casework/a-resent-unflag-got-404.md)
+- [An action with a stale `seen` undid its author's later action, or a later flag](casework/a-stale-action-undid-a-later-change.md)
+- [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
+- [During an import of flags, an analyst was told that a colleague had acted](casework/an-import-passed-for-a-colleague.md)
+- [Search needed the prefix for a bank whose last token an older release revoked](casework/banks-that-an-older-release-revoked.md)
+- [Two bulk releases strayed from the question that they had asked](casework/bulk-releases-strayed-from-their-question.md)
+- [While a shard stalled, casework denied a decision that the bank had been told](casework/casework-denied-a-timeout.md)
+- [The console paid from stale pages, and paid a case that was not on screen](casework/console-paid-from-stale-pages.md)
+- [The console said untrue things](casework/console-said-untrue-things.md)
+- [*Release all clean* paid legs of a confirmed ring, and a mule's own payments](casework/known-fraud-was-called-clean.md)
+- [*Release all clean* paid the legs of a ring whose case was open](casework/legs-of-an-open-case-were-clean.md)
+- [Many readers of cases at one node all failed](casework/many-readers-of-cases-all-failed.md)
+- [A neighbour was shown with transfers that were forgotten](casework/neighbours-counted-forgotten-transfers.md)
+- [One `reopen` that reached two nodes at once counted twice](casework/one-reopen-counted-twice.md)
+- [Pages promised flags, passed over news, and hid transfers](casework/pages-that-hid-or-promised-things.md)
+- [*Release anyway* counted above a later confirmation of fraud](casework/release-counted-above-a-confirmation.md)
+- [Under a retention, a reused id took resolutions out of their feed](casework/reused-id-hid-resolutions.md)
+- [The answer to `take` vouched for a release that its author had not seen](casework/taking-a-case-vouches-for-a-release.md)
+- [A copy could remember for good that a shard had no confirmation of fraud](casework/what-was-read-under-a-drop-was-remembered.md)
+
+## Checks and searches
+
+- [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](checks/a-cheap-ring-behind-hard-searches.md)
+- [A transfer beside an import got no alert until some other event was saved](checks/a-check-waits-for-the-next-notice.md)
+- [A flagged hub stopped every check](checks/a-flagged-hub-stops-every-check.md)
+- [Every payment to the partner of a mule's former account timed out](checks/a-former-link-read-for-ever.md)
+- [A mule that was given a wide identifier timed out other banks](checks/a-mule-was-given-a-wide-identifier.md)
+- [Under `ring_skips_exempt`, a search started again for each exempt account](checks/a-new-start-for-each-exempt-account.md)
+- [A payroll run whose payments share one time stalled everybody's checks](checks/a-payroll-run-at-one-instant.md)
+- [A search that is itself too large (open)](checks/a-search-that-is-too-large.md)
+- [`HardSearchesIT` failed on a busy machine](checks/a-test-of-hard-searches-turned-on-noise.md)
+- [A very large search waited for two other banks' to end](checks/a-very-large-search-waited-for-two-others.md)
+- [A transfer's alerts waited for its slowest check](checks/alerts-waited-for-the-slowest-check.md)
+- [A hub's older sketch replaced a newer one, and `near_mule` was missed](checks/an-older-sketch-replaced-a-newer.md)
+- [On a small heap, payments to a hub ended every copy of its shard](checks/caches-outgrew-a-small-heap.md)
+- [On two cores, hard searches made another bank's alert late (open)](checks/hard-searches-on-two-cores.md)
+- [Flagging many busy accounts ended nodes, and again at each start](checks/many-busy-mules-ended-every-node.md)
+- [Searches of middling size are charged to nobody (open)](checks/middling-searches-are-charged-to-nobody.md)
+- [One bank's costly mule checks got all banks refused](checks/mule-checks-counted-against-nobody.md)
+- [With two links cut, nobody took a dead node's checks over](checks/nobody-took-a-check-over.md)
+- [One payment to a cleared mule stopped other banks for over a minute](checks/one-far-end-was-judged-for-each-edge.md)
+- [The first payments to a large hub got other banks refused](checks/reading-a-hub-fills-the-check-loops.md)
+- [A hub whose payers had paid twice ended every copy of its shard](checks/repeat-payers-ended-a-hubs-shard.md)
+- [Two banks' floods kept a third bank's search from starting](checks/resting-searches-kept-their-leases.md)
+- [With 400 sketched mules, every payment to an innocent hub timed out](checks/the-errors-of-sketches-added-up.md)
+- [Trails that met at one account were tried in pairs, in one step](checks/trails-joined-in-pairs.md)
+- [Payments between two accounts that often pay each other timed out other banks](checks/two-accounts-that-pay-each-other.md)
+
+## The Java client
+
+- [A proxy's 503 hid a change that was saved](client/a-proxys-503-hid-a-saved-change.md)
+- [Behind a proxy, the console hid that a release may have been done](client/a-proxys-page-hid-the-doubt.md)
+- [Calls of the Java client that never ended, or not as documented](client/client-calls-that-never-ended.md)
+- [Four leads in casework and the client](client/four-leads-in-casework-and-the-client.md)
+- [Over a slow link the Java client took healthy nodes for frozen](client/the-client-floods-a-slow-link.md)
+- [The Java client could call a saved transfer refused](client/the-client-forgot-its-doubt.md)
+- [The Java client hung on a URL with no port](client/the-client-hung-on-a-url-with-no-port.md)
+- [The Java client never replaced a dead connection](client/the-client-keeps-dead-connections.md)
+- [A broken connection overflowed the Java client's stack](client/the-client-overflowed-its-stack.md)
+- [Two statuses promised more than was true](client/two-statuses-promised-too-much.md)
+
+## The log and the cluster
+
+- [A bridged partition timed transfers out](cluster/a-bridged-partition-timed-out.md)
+- [A node that had been cut off saved a transfer a second time](cluster/a-cut-off-node-saved-a-transfer-again.md)
+- [`init` took host names that no node could call](cluster/a-host-that-no-node-could-call.md)
+- [A proposal that met its leader stepping down could end the node](cluster/a-proposal-met-a-leader-stepping-down.md)
+- [A node that reached no copy of some shard stayed ready, and showed no alert](cluster/a-ready-node-that-shows-no-alert.md)
+- [A start of all nodes waits for a dead member (mended for planned stops)](cluster/a-start-waits-for-a-dead-member.md)
+- [An `up` that waited for a node kept another `up` from starting it](cluster/a-waiting-up-kept-another-out.md)
+- [`down` depended on the folder's lock, and did not hold it](cluster/down-and-the-folders-lock.md)
+- [Former members started a second log](cluster/former-members-started-a-second-log.md)
+- [`nodes add` started a node that was declared lost](cluster/nodes-add-started-a-lost-node.md)
+- [Nodes that joined together got too few shards](cluster/nodes-that-joined-together-got-too-few-shards.md)
+- [A node that reached only a copy which was cut off from the log stayed ready](cluster/ready-beside-a-stale-copy.md)
+- [Removing all five members of the log never ended](cluster/removing-all-members-never-ended.md)
+- [A graph node that returned after a loan was ready with no shards](cluster/returned-node-held-nothing.md)
+- [An old cluster's `nodes.json` locked a restored node out](cluster/roster-of-another-cluster.md)
+- [A node that could not be seated held up every replacement](cluster/seat-offered-to-a-node-out-of-reach.md)
+- [The simulator missed long rebuilds, and two planted bugs](cluster/simulator-missed-rebuilds.md)
+- [Five small mismatches with libraries and standards](cluster/small-mismatches-with-standards.md)
+- [After three nodes were killed, the log came back before the shards](cluster/the-log-came-back-before-the-shards.md)
+- [The only member that all could reach went unelected](cluster/the-only-reachable-member-went-unelected.md)
+- [Two commands created one cluster, and it refused its own admin token](cluster/two-commands-created-one-cluster.md)
+- [`up` waited for a node that had left](cluster/up-waited-for-a-node-that-had-left.md)
+
+## Exports and feeds
+
+- [A feed's cursor from before a restore skipped items](exports/a-cursor-from-before-a-restore.md)
+- [A half-copied `nodes.json` ended an exporter](exports/a-half-copied-roster-ended-the-export.md)
+- [An old exporter's bookmark stopped the new one for good](exports/an-old-exporter-spoiled-the-bookmark.md)
+- [A cursor from an empty feed never got 410](exports/empty-feed-cursor-missed-the-retention.md)
+- [The exporter skipped cases after a restore, and died under a retention](exports/export-cursor-of-cases.md)
+- [The exporter went on with a restored cluster that was behind its target](exports/export-followed-a-cluster-that-was-behind.md)
+- [The export broke a pool's other clients, and retried lasting errors](exports/export-through-a-pool.md)
+- [`export --once` never ended beside another exporter, and lost commits stayed lost](exports/export-waited-for-nothing.md)
+- [An exporter kept to PostgreSQL's standby](exports/exporter-kept-to-a-standby.md)
+- [An exporter kept to nodes that had left](exports/exporter-kept-to-nodes-that-had-left.md)
+- [Kafka lost results and kept their bookmark](exports/kafka-lost-results-and-kept-their-bookmark.md)
+- [An exporter that was lost in the middle of a page locked out the others](exports/lost-exporter-locked-out-the-others.md)
+
+## Files and imports
+
+- [A changed file undid later changes](files/a-changed-file-undid-later-changes.md)
+- [A chunk of valid rows ended an import with 413](files/a-chunk-grew-past-its-limit.md)
+- [A damaged `.gz` saved altered rows, and what followed a member vanished](files/a-damaged-archive-was-saved.md)
+- [A file that was replaced during its import was read as the old one](files/a-file-replaced-during-its-import.md)
+- [A refused row decided how a whole file was read](files/a-refused-row-settled-the-spelling.md)
+- [A resumed import set things back](files/a-resumed-import-set-things-back.md)
+- [A second table was read by the first one's header](files/a-second-table-read-by-the-first-header.md)
+- [The chunks of a stopped import landed above the next import](files/a-stopped-import-undid-the-next.md)
+- [An import undid changes that were made meanwhile](files/an-import-undid-changes-made-meanwhile.md)
+- [The files that an earlier release's import had not reached undid later changes](files/an-old-imports-unreached-files.md)
+- [A rerun with an option called unsaved rows saved](files/another-reading-hid-rows.md)
+- [A currency, state or zone in another column was ignored](files/columns-that-change-a-rows-meaning.md)
+- [`import` misjudged how earlier releases had learnt a file's spellings](files/import-and-how-earlier-releases-learnt.md)
+- [After an upgrade, `import` called unsaved rows saved, and known files new](files/import-counts-across-an-upgrade.md)
+- [Two lone quotes swallowed the rows between them](files/lone-quotes-swallow-rows.md)
+- [A command whose output could not be written exited 0](files/lost-output-passed-for-success.md)
+- [`submit` named no cause for JSON from Windows](files/ndjson-from-windows.md)
+- [`--overwrite` did nothing for a file that was known](files/overwrite-skipped-a-known-file.md)
+- [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](files/signed-amounts-and-dotted-dates.md)
+- [Accounts above their header were skipped as a title](files/sorted-accounts-taken-for-a-title.md)
+- [`submit` printed 429, "Not saved", for saved transfers](files/submit-called-saved-transfers-refused.md)
+- [`submit` ran out of heap on a pacs.008 of a million payments](files/submit-held-a-whole-message.md)
+- [`submit` ignored its options for NDJSON and XML](files/submit-ignored-its-options.md)
+- [A title was taken for the header, and `high-risk.csv` was skipped](files/title-taken-for-header.md)
+
+## Names and resends
+
+- [The mark "no resend" rejected saved payments](names/a-mark-for-no-resend.md)
+- [A resend under a former name got 409 once its edges were forgotten](names/a-resend-under-a-former-name.md)
+- [A second payment under one UETR got `ACCP`, unsaved](names/a-second-payment-under-one-uetr.md)
+- [A second payment under one `TxId` got `ACCP` if only the first had its own time](names/a-twin-with-its-own-time.md)
+- [The upgrade kept phones that name nothing](names/an-upgrade-kept-phones-that-name-nothing.md)
+- [Joined empty values linked strangers, and quotes became part of an account](names/joined-empty-values-and-quoted-names.md)
+- [A label split one account, and masks and fillers joined strangers](names/labels-masks-and-fillers.md)
+- [One local number in 97 was taken for an IBAN](names/local-numbers-taken-for-ibans.md)
+- [Long text in a pacs.008 held a node's workers, or got the whole message refused](names/long-text-in-a-pacs008.md)
+- [An upgrade with a million respelt phones ran out of heap](names/many-phones-ended-the-upgrade.md)
+- [Marks for none still linked strangers](names/marks-for-none-that-linked.md)
+- [A flag that a spreadsheet had rewritten landed on another account](names/names-changed-by-spreadsheets.md)
+- [Names that are wrongly one, and why they stay](names/names-that-cannot-be-mended.md)
+- [In a stall, the resend of a transfer that 0.1.0 saved got 400](names/old-resend-called-invalid.md)
+- [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](names/one-txid-in-a-message.md)
+- [Unicode forms, `(0)` in a phone, and padded customers](names/unicode-forms-trunk-zeros-and-padded-customers.md)
+- [In version 13 of pacs.008, a payment's own time was not read](names/version-13-had-its-time-elsewhere.md)
+
+## Overload and timeouts
+
+- [The burst after a pause timed itself out (open in part)](overload/a-burst-timed-itself-out.md)
+- [One bank's flood timed out a calm bank for as long as it lasted](overload/a-flood-timed-out-a-calm-bank.md)
+- [A restored cluster refused banks for the checks that it had inherited](overload/a-restored-cluster-refused.md)
+- [A cluster that started under load timed out hundreds of transfers](overload/a-start-under-load-timed-out.md)
+- [A short stall early in a load passed for a surge](overload/an-early-stall-passed-for-a-surge.md)
+- [One line with the payee `N/A` timed out the good lines of its request](overload/bad-line-timed-out-its-neighbours.md)
+- [One bank's malformed lines stalled a node's other banks](overload/bad-lines-stall-other-banks.md)
+- [One node stayed open in an overload, and let in what the others refused](overload/one-node-stayed-open-in-an-overload.md)
+- [Some overload stories fail on other seeds (open)](overload/overload-stories-turn-on-their-seeds.md)
+- [Promises of time that still miss (open)](overload/promises-of-time-that-still-miss.md)
+- [Refusals outlast a stall of all writers (open)](overload/refusals-outlast-a-stall.md)
+
+## Disks, backups and upgrades
+
+- [A bad sector was not taken for damage](storage/a-bad-sector-was-no-damage.md)
+- [A flipped bit in the list of seats spread to other members](storage/a-flipped-bit-in-the-seats.md)
+- [An election on a full disk cost a member its whole log](storage/a-full-disk-emptied-the-log.md)
+- [A log that could not be read was deleted, and so was the copy of a damaged one](storage/a-log-that-was-out-of-reach-was-deleted.md)
+- [A node that the log had outrun gave up its data without looking for another copy](storage/a-node-gave-up-its-last-copy.md)
+- [A restore that was unpacked over old data folders never respelt its names](storage/a-restore-over-old-folders-never-respelt.md)
+- [A peer's old disk could vouch for files that were then deleted](storage/an-old-disk-vouched-for-a-copy.md)
+- [An old release moved sound logs aside](storage/an-old-release-moved-sound-logs-aside.md)
+- [An upgrade forgot that a node had been declared lost](storage/an-upgrade-forgot-a-lost-node.md)
+- [After the upgrade, `audit` called a sound cluster broken](storage/audit-after-an-upgrade.md)
+- [A node that had much to catch up with ran out of heap at every start](storage/catching-up-ran-out-of-heap.md)
+- [Disks that filled one after another ended three nodes](storage/dead-full-disks-did-not-count.md)
+- [A node whose disk hung stayed ready, and pinned the log](storage/hung-disk-pinned-the-log.md)
+- [A member whose log volume hung stayed ready, and kept its seat](storage/hung-log-volume-kept-its-seat.md)
+- [A node that was given another's data folder dropped its shards](storage/mixed-up-folders-lost-shards.md)
+- [A lost node's copies went nowhere, or where they did not fit](storage/no-room-for-a-third-copy.md)
+- [One old `facts/` folder gave wrong answers, and made three copies delete themselves](storage/old-facts-wiped-three-copies.md)
+- [Only the edges' volume was watched, so a damaged node never healed](storage/only-the-edges-volume-was-watched.md)
+- [A backup that no restore could load, and a rebuild that ended healthy nodes](storage/pages-from-unlike-copies.md)
+- [A restore held every node's edges in its own memory](storage/restore-held-all-edges.md)
+- [Six ways in which a node's room was misjudged](storage/room-was-misjudged.md)
+- [A node deleted sound files on a suspicion](storage/sound-files-were-deleted.md)
+
+## Clocks and retention
+
+- [A clock that stepped back and forth made a retention forget early](time/a-flapping-clock-forgot-early.md)
+- [A shorter retention needed room before it gave any](time/a-retention-needed-room-first.md)
+- [An outage in which the log kept its leader counted as age](time/an-outage-counted-as-age.md)
+- [Correcting a short `records` left `edges` short](time/edges-stayed-short.md)
+- [One clock that was ahead for a moment moved all later stamps](time/one-clock-moved-all-stamps.md)
+- [While two seats moved, two wrong clocks moved all stamps](time/seats-moved-past-wrong-clocks.md)
+- [Two wrong clocks could still decide the stamps](time/two-wrong-clocks-can-still-win.md)
