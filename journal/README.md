@@ -113,7 +113,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 | Entry | Measures | Code |
 | --- | --- | --- |
-| [what-the-fixes-cost](what-the-fixes-cost.md) | The main job before and after the fixes below | `9def077` |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | The main job before and after the fixes up to that commit | `9def077` |
 | [roofline](roofline.md) | What a transfer needs, and what it took | 0.1.0 |
 | [full-size](full-size.md) | 1.5 billion transfers on 37 machines | Up to 0.1.0 |
 | [one-machine-speed](one-machine-speed.md) | Batching and the collector | Up to 0.1.0 |

@@ -68,3 +68,18 @@ Checks with no ring seem to gain rounds. But the benchmark counts the longest ru
 [On five nodes](../docs/performance.md#who-is-stopped) the checks took 43 µs more for each transfer, which is a fifth. The writers took 5 µs less (60, 64, 63 against 52, 57, 63), since a weak alert has no
 case. All in all that was 4.22 cores against 4.02, with turns that overlap. The compiler still took 0.26 of a core in the first `strict` turn, so the true cost is probably a little over those 5 percent.
 Packets stayed at 0.75 a transfer. The policy saves analysts, not machines.
+
+## The whole release against the last
+
+`842b30a7`, which is strict, and `f0251559`, which is graded and has all the other changes of 0.2.0, ran in turns on an otherwise idle 32-core AMD EPYC. Each used its own client, on a new seed:
+`bench/one-machine 60917 0.002 --rate 15000 --warm-up 15 --seconds 20`.
+
+| | `842b30a7` | `f0251559` |
+| --- | --- | --- |
+| Median, ms | 21.9, 22.2, 20.7 | 21.4, 22.4, 21.2 |
+| p99, ms | 47.9, 50.1, 45.4 | 48.8, 50.4, 48.7 |
+| Loading, s | 15, 12, 11 | 15, 15, 13 |
+| Processor seconds of the whole command | 1,386, 1,343, 1,214 | 1,436, 1,456, 1,287 |
+| Held or in review, plants included | 19.18% | 0.37% |
+
+No run had a refusal or a wrong answer, and timeouts were 0.000%. The p99 and the processor time were worse in every pair. The latter includes the start, the load and the client, which now checks over twice as many alerts, so it does not say what grading alone costs.

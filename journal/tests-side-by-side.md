@@ -7,11 +7,15 @@ the classes that open stored clusters, which have fixed ports; and all other cla
 
 The suite grew meanwhile, above all by tests that start real nodes. Each row is one run on 32 cores, in seconds.
 
-| Run | Static | Unit, promises, timed | Stored | Other clusters |
-| --- | --- | --- | --- | --- |
-| Four lanes, beside other work | 149 | 379, 223, 106 | 1,009 | 882 |
-| The same with more tests, beside less other work | 193 | 552, 293, 123 | over 1,170 | 1,170 |
+| Run | Static | Unit, promises, timed | Stored | Other clusters | In all |
+| --- | --- | --- | --- | --- | --- |
+| Four lanes, beside other work | 149 | 379, 223, 106 | 1,009 | 882 | 1,031 |
+| The same with more tests, beside less other work | 193 | 552, 293, 123 | 1,280 | 1,170 | 1,308 |
+| **No optimising compiler in the last two lanes**, one class moved from the third to the fourth, and no other work | 205 | 501, 233, 97 | 515 | 645 | 864 |
 
-We had taken the time for waiting, which lanes would overlap. But the 22 cores were fully busy, at a load of 125.
+We had taken the time for waiting, which lanes would overlap. But the 22 cores were fully busy, at a load of 125. A node that sees many cores optimises its code, and these nodes end before that pays.
+Without it both lanes took about half as long. The cost is that only the promise check and the two timed classes can meet [a bug of that compiler](a-compiler-bug.md) in a node.
+
+The aim is still missed. The second lane now sets the time, and most of that is the unit tests, which share their cores with the other lanes. Giving them a lane of their own is the next thing to try.
 
 **A mistake.** `-DskipTests` does not skip Failsafe's tests, so our first build step ran them all, one at a time. It needs `-DskipITs` too.

@@ -1,6 +1,6 @@
 # What the fixes cost the main job
 
-**Question.** Some of the fixes in the `bug-` entries lie on every transfer's path: a ref in each probe and slice, a walk over each request's headers, the client's handler for signs of life,
+**Question.** Some of the fixes of [bugs](bugs/README.md) lie on every transfer's path: a ref in each probe and slice, a walk over each request's headers, the client's handler for signs of life,
 stricter names and IBANs, the median of clocks and one more proposal in each entry, and a term in each span of the feed. Do they show?
 
 **Method.** `bench/costs 9307 0.003` on a virtual machine with 32 AMD EPYC cores that ran nothing else: five nodes and the client, `fd837d6` and `9def077` in turns, three times each. The runs are in their order.
