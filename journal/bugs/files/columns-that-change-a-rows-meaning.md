@@ -48,4 +48,14 @@ The last weighs most. A refused file waits for an option, but a refused live pay
 
 **Cost.** A lone `state` with `CA` in it is refused, as is a `memo` that says `USD` in every row. Both need `--ignore-column`. An unknown column that is empty, or all currencies, costs one more pass over the file.
 
-**What is left.** A state or zone under a name with none of the known words is ignored, and so is such a currency in JSON, where one row is too little evidence. So is a numeric scale, such as `multiplier=1000`, and a flag's `valid_to`: flags do not expire, and a row must read the same on any day.
+**What is left.** A state or zone under a name with none of the known words is ignored, and so is such a currency in JSON, where one row is too little evidence.
+
+## Denials, factors and last days
+
+A tester then saved an exemption with `{"flag":"exempt","exempt":false}`, and we had left `multiplier` and `valid_to` ignored on purpose. All three now get a refusal.
+
+| Field | Rule | What lost |
+| --- | --- | --- |
+| `exempt`, `is_mule`, `high_risk` | Refused if false, in a row of that very kind | Counting it in any row: `"exempt":false` is the natural thing to say of a mule |
+| `valid_to`, `expires_at` | Refused unless it means never | Comparing it with today: a row must read the same on any day, and a flag would outlast a day to come |
+| `currency_exponent` | Passes only beside an amount with a decimal point | Passing the currency's own exponent, as an earlier test demanded: senders give it exactly when `1050` means 10.50 |

@@ -45,19 +45,19 @@ public final class EventParser {
 
     /** Puts {@code idPrefix}, such as a bank's {@code NAME:}, before the id. It does not count toward the id's length. */
     public Transfer transfer(Fields row, String idPrefix) {
-        return transfer(row, idPrefix, true);
+        return transfer(row, idPrefix, true, States.LIVE);
     }
 
     /** With any printable ids, any two letters as a country and no qualifiers, as release 0.1.0 took them. Empty if it is bad even so. */
     public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
         try {
-            return Optional.of(transfer(row, idPrefix, false));
+            return Optional.of(transfer(row, idPrefix, false, States.LIVE));
         } catch (BadInput _) {
             return Optional.empty();
         }
     }
 
-    private Transfer transfer(Fields row, String idPrefix, boolean strict) {
+    private Transfer transfer(Fields row, String idPrefix, boolean strict, States states) {
         BinaryOperator<String> asId = strict ? Names::id : Names::anyId;
         BinaryOperator<String> asAccount = strict ? Names::account : Names::anyAccount;
         var id = asId.apply("id", required(row, "id", Names.AN_ID));
@@ -70,7 +70,8 @@ public final class EventParser {
         }
         var qualifiers = strict ? row.qualifiers() : Qualifiers.NONE;
         qualifiers.requireCurrency(row, currency, code != null);
-        qualifiers.requireState(row, States.LIVE);
+        qualifiers.requireUnscaled(row, amount, currency);
+        qualifiers.requireState(row, states);
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
         int offsetMicros = time == null ? 0 : offsetMicros(row);
@@ -115,8 +116,7 @@ public final class EventParser {
     }
 
     public Event.History history(Fields row) {
-        row.qualifiers().requireState(row, States.SETTLED);
-        var transfer = transfer(row);
+        var transfer = transfer(row, "", true, States.SETTLED);
         if (transfer.stamped()) {
             throw BadInput.missing("time", Times.A_TIME);
         }
@@ -151,7 +151,7 @@ public final class EventParser {
 
     /** A subject is an identifier if it starts with a kind and a colon. Any other is an account, colon or not. */
     public Event.Flagged flag(Fields row) {
-        requireStateUnlessRemoved(row, States.IN_FORCE);
+        requireStateUnlessRemoved(row, States.ofFlag(row.get("flag")));
         var subject = required(row, "subject", "an account, or for exempt an identifier as kind:value");
         var flag = required(row, "flag", "mule or exempt");
         boolean mule = switch (Names.keyword(flag)) {
@@ -171,7 +171,7 @@ public final class EventParser {
     }
 
     public Event.HighRisk highRisk(Fields row) {
-        requireStateUnlessRemoved(row, States.IN_FORCE);
+        requireStateUnlessRemoved(row, States.HIGH_RISK);
         var text = required(row, "country", Names.A_COUNTRY);
         return remove(row)
                 ? new Event.HighRisk(CountryCodes.twoLetters("country", text), true)

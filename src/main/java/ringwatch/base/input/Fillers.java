@@ -21,6 +21,9 @@ final class Fillers {
     /** Other repeated digits are left alone: clearing houses' own test accounts have them. */
     private static final Pattern NUMBER = Pattern.compile("(?:0[ .-]?){4,}|9{9,}|[A-Z]{2}0{13,}");
 
+    /** A lone 0 is left alone, since ledgers that count their accounts begin there. */
+    private static final Pattern NEGATIVE = Pattern.compile("-(?:[12]|9+)(?:\\.0+)?");
+
     private static final Pattern WORDS =
             Pattern.compile("(?i)NONREF|TBD|DUMMY|PLACEHOLDER|MASKED|\\{\\{.*\\}\\}|\\$\\{.*\\}"
                     + "|(?:NO|UNKNOWN|MISSING|DUMMY)[ _-]?(?:ACCOUNT|IBAN|CUSTOMER)");
@@ -78,7 +81,8 @@ final class Fillers {
         }
         var number = id.substring(id.lastIndexOf(':') + 1);
         boolean mayBeWords = !Character.isDigit(id.charAt(id.length() - 1));
-        return (mayBeWords && WORDS.matcher(number).matches())
+        return (number.startsWith("-") && NEGATIVE.matcher(number).matches())
+                || (mayBeWords && WORDS.matcher(number).matches())
                 || ((number.endsWith("00") || number.endsWith("9999"))
                         && NUMBER.matcher(number).matches())
                 || (number.length() >= MD5_HEX_CHARS

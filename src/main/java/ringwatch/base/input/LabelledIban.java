@@ -1,5 +1,6 @@
 package ringwatch.base.input;
 
+import java.text.Normalizer;
 import java.util.Currency;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -37,7 +38,8 @@ record LabelledIban(String iban, Beside beside) {
     private static final Pattern HEXADECIMAL = Pattern.compile("[\\dA-F]{32}|[\\dA-F]{8}(?:-[\\dA-F]{4}){4}");
 
     /** Null if the id holds no IBAN. */
-    static @Nullable LabelledIban in(String id) {
+    static @Nullable LabelledIban in(String given) {
+        var id = plain(given);
         for (int start = 0; id.length() <= MAX_CHARS && start <= id.length() - Accounts.SHORTEST_IBAN; start++) {
             int length = Iban.lengthAt(id, start);
             var found = length == 0 || start + length > id.length() ? null : at(id, start, length);
@@ -48,11 +50,23 @@ record LabelledIban(String iban, Beside beside) {
         return null;
     }
 
+    /** An IBAN has only A to Z and 0 to 9, however a keyboard or a URL has written them. */
+    private static String plain(String id) {
+        if (id.length() > MAX_CHARS || id.chars().allMatch(c -> c <= '~' && c != '%')) {
+            return id;
+        }
+        var plain = new StringBuilder(id.length());
+        Normalizer.normalize(id.replace("%20", ""), Normalizer.Form.NFKC)
+                .codePoints()
+                .forEach(c -> plain.appendCodePoint(Character.isDigit(c) ? '0' + Character.digit(c, 10) : c));
+        return plain.toString();
+    }
+
     private static @Nullable LabelledIban at(String id, int start, int length) {
         var bare = new StringBuilder(length);
         int end = start;
         for (; end < id.length() && bare.length() < length; end++) {
-            if (!Accounts.isSeparator(id.charAt(end)) && "_/".indexOf(id.charAt(end)) < 0) {
+            if (Character.isLetterOrDigit(id.charAt(end))) {
                 bare.append(id.charAt(end));
             }
         }

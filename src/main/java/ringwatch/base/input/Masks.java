@@ -21,7 +21,7 @@ final class Masks {
 
     /** A BIC can end in six of them, and a random id can have four, so it matters what stands around them. */
     private static final Pattern BY_LETTERS = Pattern.compile("(?i)(?:[A-Z]{2}(?:\\d\\d[A-Z]{4})?)?\\d*X{4,}\\d*"
-            + "|\\p{L}+\\d*X{4}\\d{2,4}|\\d*XXX\\d+|\\d+XXX|.*X{7}.*");
+            + "|\\p{L}+\\d*X{4}\\d{2,4}|XX\\d{4}|\\d*XXX\\d+|\\d+XXX|.*X{7}.*");
 
     private static final Pattern GAPS = Pattern.compile("[ .\\p{Pd}]");
     private static final Pattern IN_IDENTIFIER = Pattern.compile(

@@ -35,10 +35,17 @@ public record Qualifier(String name, Kind kind) {
         ROWS_CURRENCY(About.MONEY, OF_ROW + Words.CURRENCY + CODE),
         /** Such as {@code source_currency}. {@code Valuta} may hold a date. */
         SOME_CURRENCY(About.MONEY, ".* " + Words.CURRENCY + CODE + "|valuta"),
+        /** Such as {@code multiplier}, by which the amount would have to be changed. */
+        FACTOR(About.MONEY, OF_ROW + "(?:(?:currency|ccy|unit|scal(?:e|ing)) ?)?(?:multiplier|factor|divisor|divider)"),
+        /** Such as {@code currency_exponent}, beside which 1050 may mean 10.50. */
+        EXPONENT(
+                About.MONEY,
+                OF_ROW + "(?:(?:currency|ccy|asset|is|in|implied) ?)*(?:exponent|scale|precision|decimals"
+                        + "|(?:decimal|fraction) ?(?:places|digits)|minor ?units?|cents|nachkommastellen)"),
         /** Such as {@code currency_sent} or {@code currency_rate}. It counts only if its value is a currency. */
         MAYBE_CURRENCY(About.MONEY, ".*(?:currency|ccy|hrung).*"),
         /** Such as {@code unit}. It counts only if its value is a unit of money. */
-        SOME_UNIT(About.MONEY, OF_ROW + "(?:units?|asset|denomination|scale|fx|currencies|einheit)" + CODE),
+        SOME_UNIT(About.MONEY, OF_ROW + "(?:units?|asset|denomination|fx|currencies|einheit)" + CODE),
         STATE(About.STANDING, OF_ROW + Words.STATE + CODE),
         /** Such as {@code result} or {@code gateway_status}. It counts only if its value says that the row does not hold. */
         SOME_STATE(
@@ -55,6 +62,21 @@ public record Qualifier(String name, Kind kind) {
         HOLDS(About.STANDING, IS + "(?:success(?:ful)?|succeeded|active|valid)" + INDICATOR),
         /** It says nothing of a payment. */
         IS_ENABLED(About.STANDING, IS + "(?:enabled?|activated|aktiv|current|in force)" + INDICATOR),
+        /** It counts only in a mule's flag, and only if it denies it. So do the next two in their rows. */
+        IS_MULE(About.STANDING, IS + "(?:money ?)?mule" + INDICATOR),
+        IS_EXEMPT(About.STANDING, IS + "(?:exempt(?:ed|ion)?|(?:white|allow) ?listed)" + INDICATOR),
+        IS_HIGH_RISK(About.STANDING, IS + "(?:high ?risk|risky)" + INDICATOR),
+        /** Such as {@code flagged} or a flag's {@code value}, which may deny any flag or country. */
+        IS_LISTED(
+                About.STANDING,
+                IS + "(?:flagged|listed|marked|set|on|value|effective|in effect|applies|applicable|confirmed)"
+                        + INDICATOR),
+        /** Such as {@code valid_to}. Nothing here ends by itself, so the row would outlast it. */
+        LAST_DAY(
+                About.STANDING,
+                OF_ROW + "(?:(?:(?:valid|effective|active|exempt|g(?:ü|ue?)ltig) ?)?(?:until|till?|thru|through|bis)"
+                        + "|(?:valid(?:ity)?|effective|active|date) ?(?:to|end)|to date|ends?|ttl"
+                        + "|expir(?:y|es?|ation)(?: ?(?:in|after))?)(?: ?(?:at|on|date|time|dt|ts))?"),
         IS_PENDING(About.STANDING, IS + "pending" + INDICATOR),
         /** Such as {@code reversed} or {@code cancelled_at}. */
         IS_VOID(
@@ -95,7 +117,10 @@ public record Qualifier(String name, Kind kind) {
         }
 
         public boolean concernsPayments() {
-            return this != IS_ENABLED && this != IS_ENDED;
+            return switch (this) {
+                case IS_ENABLED, IS_ENDED, IS_MULE, IS_EXEMPT, IS_HIGH_RISK, IS_LISTED, LAST_DAY -> false;
+                default -> true;
+            };
         }
 
         public boolean isZone() {

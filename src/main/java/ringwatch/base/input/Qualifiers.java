@@ -24,6 +24,8 @@ public record Qualifiers(List<Qualifier> all) {
 
     private static final Pattern OF_ADDRESS = Pattern.compile("(?i)city|street|zip|(?:zip|post(?:al)?)[ _-]?code");
 
+    private static final Pattern ONE = Pattern.compile("(?:1(?:[.,]0{1,2}|\\.0{4,})?)?");
+
     private static final int MAX_KNOWN_NAMES = 4096;
     private static final int MAX_NAME_CHARS = 64;
 
@@ -86,6 +88,29 @@ public record Qualifiers(List<Qualifier> all) {
                     .forEach(column ->
                             Currencies.require(currency, BadInput.shown(column.name()), valueOf(row, column)));
         }
+    }
+
+    /** An exponent passes only where it plainly describes the amount as it is written, as 2 does {@code 10.50}. */
+    void requireUnscaled(Fields row, String amount, Currency currency) {
+        for (var column : all) {
+            boolean isUnscaled = switch (column.kind()) {
+                case FACTOR -> ONE.matcher(valueOf(row, column)).matches();
+                case EXPONENT -> isPlainExponent(valueOf(row, column), amount, currency);
+                default -> true;
+            };
+            if (!isUnscaled) {
+                throw new BadInput(
+                        BadInput.shown(column.name()),
+                        valueOf(row, column),
+                        "none, and the amount in " + currency + " as it is, such as 10.50");
+            }
+        }
+    }
+
+    private static boolean isPlainExponent(String exponent, String amount, Currency currency) {
+        return exponent.isEmpty()
+                || States.isNo(exponent)
+                || (amount.contains(".") && exponent.equals(Integer.toString(currency.getDefaultFractionDigits())));
     }
 
     private List<Qualifier> otherCurrencies(Fields row) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The states in which a row holds, for each sort of row. {@code cleared} is good news for a payment, and the end of a flag. */
 public enum States {
@@ -11,8 +12,9 @@ public enum States {
     SETTLED("a state in which the money has moved, such as completed"),
     /** One that is to be decided may also be on its way. */
     LIVE("a state of a payment that stands, such as pending or completed"),
-    /** Of a flag or a country. */
-    IN_FORCE("a state in which the row holds, such as active"),
+    MULE("a state in which the flag holds, such as active"),
+    EXEMPT("a state in which the flag holds, such as active"),
+    HIGH_RISK("a state in which the row holds, such as active"),
     /** Of an identifier, whose {@code state} may be part of an address. */
     NOT_ENDED("a state in which the row holds, such as active");
 
@@ -42,8 +44,9 @@ public enum States {
             + "|not ?(?:settled|executed|booked|paid|completed|processed)");
     private static final Pattern NOT_YET_MOVED = saying("pending|unsettled|unpaid");
     private static final Pattern ENDED = saying(ENDED_WORDS + "|deleted?|removed?|revoked?|cancell?ed|not ?active");
-    private static final Pattern ENDING =
-            saying("^d$|del|deletion|removal|drop|clear(?:ed)?|cancel|disable|deactivate|unflag|delist");
+    private static final Pattern ENDING = saying(
+            "^d$|del|deletion|removal|drop|clear(?:ed)?|cancel|disable|deactivate|delist|lift|withdraw|expire|end|off"
+                    + "|un(?!known|changed|der)\\w+|(?:un|not|no|non) (?:flag|exempt|mule|list)\\w*");
 
     /** Without their punctuation, so that {@code 1.0} is {@code 10}. */
     private static final Set<String> YES = NonValues.words("TRUE T YES Y 1 10 X ON ENABLED JA J WAHR OUI VRAI SI SÍ");
@@ -61,6 +64,11 @@ public enum States {
         this.expected = expected;
     }
 
+    /** For a row of flags with this in its {@code flag}. */
+    public static States ofFlag(@Nullable String flag) {
+        return flag != null && Names.keyword(flag).equals("exempt") ? EXEMPT : MULE;
+    }
+
     /** Whether a row holds that has this value, which is not empty, in a column of states. */
     public boolean admit(Qualifier.Kind kind, String value) {
         var word = NonValues.bare(value);
@@ -68,6 +76,11 @@ public enum States {
             case IS_DONE -> (this == LIVE || !NO.contains(word)) && !isKnownNotToHold(value);
             case HOLDS -> isOfPayment() ? !NO.contains(word) && !isKnownNotToHold(value) : isYes(word);
             case IS_ENABLED -> isOfPayment() || isYes(word);
+            case IS_MULE -> this != MULE || !denies(value);
+            case IS_EXEMPT -> this != EXEMPT || !denies(value);
+            case IS_HIGH_RISK -> this != HIGH_RISK || !denies(value);
+            case IS_LISTED -> isOfPayment() || this == NOT_ENDED || !denies(value);
+            case LAST_DAY -> isOfPayment() || admit(Qualifier.Kind.IS_VOID, value);
             case IS_PENDING -> this != SETTLED || NO.contains(word);
             case FAULT -> !isOfPayment() || NO.contains(word) || NO_FAULT.contains(word);
             case IS_VOID -> NO.contains(word) || NEVER.matcher(value).lookingAt();
@@ -84,6 +97,8 @@ public enum States {
     public BadInput refusal(Qualifier column, String value, String advice) {
         var accepted = switch (column.kind()) {
             case HOLDS, IS_DONE, IS_ENABLED -> "true";
+            case IS_MULE, IS_EXEMPT, IS_HIGH_RISK, IS_LISTED -> "true. To take the row away, send remove as true";
+            case LAST_DAY -> "nothing: a row has no last day, and holds until it is removed";
             case IS_VOID, IS_ENDED, IS_PENDING -> "false or nothing";
             case FAULT -> "nothing, as in a payment that has not failed";
             default -> expected;
@@ -95,7 +110,7 @@ public enum States {
         return switch (this) {
             case SETTLED -> MOVED.contains(word);
             case LIVE -> MOVED.contains(word) || ON_ITS_WAY.contains(word);
-            case IN_FORCE, NOT_ENDED -> ACTIVE.contains(word);
+            case MULE, EXEMPT, HIGH_RISK, NOT_ENDED -> ACTIVE.contains(word);
         };
     }
 
@@ -112,6 +127,14 @@ public enum States {
         var words = Words.of(value);
         return (isOfPayment() ? NOT_MOVED : ENDED).matcher(words).find()
                 || (this == SETTLED && NOT_YET_MOVED.matcher(words).find());
+    }
+
+    private boolean denies(String value) {
+        return isNo(value) || isKnownNotToHold(value);
+    }
+
+    static boolean isNo(String value) {
+        return NO.contains(NonValues.bare(value));
     }
 
     private static boolean isYes(String word) {

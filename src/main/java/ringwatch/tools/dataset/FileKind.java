@@ -51,7 +51,8 @@ public enum FileKind {
         return switch (this) {
             case ACCOUNTS -> Optional.empty();
             case IDENTIFIERS -> Optional.of(States.NOT_ENDED);
-            case HIGH_RISK, FLAGS -> Optional.of(States.IN_FORCE);
+            case HIGH_RISK -> Optional.of(States.HIGH_RISK);
+            case FLAGS -> Optional.of(States.MULE);
             case HISTORY, LIVE -> Optional.of(States.SETTLED);
         };
     }

@@ -147,6 +147,7 @@ final class QualifierColumns {
     }
 
     private static boolean isQualifier(String name) {
-        return !Qualifiers.among(List.of(name)).all().isEmpty();
+        return Qualifiers.among(List.of(name)).all().stream()
+                .anyMatch(it -> it.kind().concernsPayments());
     }
 }

@@ -13,6 +13,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.Qualifiers;
+import ringwatch.base.input.States;
 import ringwatch.base.model.Event;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
@@ -172,7 +173,9 @@ public final class TableRow implements Fields {
         if (text.isEmpty() || (column.kind().isState() && meanings().keeps(text))) {
             return "";
         }
-        var states = table.kind().states().orElseThrow();
+        var states = table.kind() == FileKind.FLAGS
+                ? States.ofFlag(cell("flag"))
+                : table.kind().states().orElseThrow();
         if (column.kind().isState() && !states.admit(column.kind(), text)) {
             throw states.refusal(
                     column,

@@ -35,6 +35,11 @@ class QualifiedRowsTest {
                 "'asset':'BTC'",
                 "'unit':'usd'",
                 "'amount_unit':'cents'",
+                "'multiplier':1000",
+                "'amount_divisor':100",
+                "'currency_exponent':2",
+                "'scale':'thousands'",
+                "'in_cents':true",
                 "'payment_result':'NOT_SETTLED'",
                 "'outcome':'expired'",
                 "'type':'declined'",
@@ -135,7 +140,11 @@ class QualifiedRowsTest {
                 "'currency':'EUR','local_currency':'PLN','local_amount':'43'",
                 "'currency':'EUR','order_currency':'PLN'",
                 "'currency':'EUR','currency_id':1",
-                "'currency_exponent':2",
+                "'currency_exponent':0",
+                "'multiplier':1.0",
+                "'risk_multiplier':3",
+                "'value':0",
+                "'valid_to':'2026-07-01'",
                 "'currency_type':'fiat'",
                 "'recurrency':'monthly'",
                 "'type':'irreversible'",
@@ -178,6 +187,49 @@ class QualifiedRowsTest {
         assertThat(Times.format(parser.transfer(transferWith(named)).timeMicros()))
                 .startsWith("2026-06-13T" + utc);
         assertThat(Times.format(parser.transfer(withOffset).timeMicros())).startsWith("2026-06-13T10:00");
+    }
+
+    @Test
+    void anExponentThatOnlyDescribesTheAmountIsTaken() {
+        var row = row("'id':'T','payer':'A','payee':'B','amount':'10.50','currency_exponent':2");
+
+        assertThat(parser.transfer(row).amountMinor()).isEqualTo(1050);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            exempt | 'exempt':false          | false
+            exempt | 'isExempt':'N'          | false
+            exempt | 'value':false           | false
+            exempt | 'effective':0           | false
+            exempt | 'action':'unexempt'     | false
+            exempt | 'valid_to':'2026-01-31' | false
+            mule   | 'is_mule':false         | false
+            mule   | 'flagged':'no'          | false
+            mule   | 'op':'not_mule'         | false
+            mule   | 'expires_at':1780000000 | false
+            mule   | 'exempt':false          | true
+            exempt | 'mule':false            | true
+            mule   | 'high_risk':false       | true
+            mule   | 'effective':'2026-01-01'| true
+            mule   | 'value':1200            | true
+            mule   | 'valid_to':'9999-12-31' | true
+            mule   | 'action':'unchanged'    | true
+            """)
+    void aFlagIsRefusedByAFieldThatDeniesOrEndsIt(String flag, String field, boolean isTaken) {
+        var row = row("'subject':'A','flag':'" + flag + "'," + field);
+
+        if (isTaken) {
+            assertThat(parser.flag(row)).isEqualTo(parser.flag(row("'subject':'A','flag':'" + flag + "'")));
+        } else {
+            assertThatThrownBy(() -> parser.flag(row)).hasMessageStartingWith(field.split("'", -1)[1] + ": got ");
+        }
+    }
+
+    @Test
+    void soIsACountry() {
+        assertThatThrownBy(() -> parser.highRisk(row("'country':'DE','high_risk':false")))
+                .hasMessageStartingWith("high_risk");
     }
 
     @Test

@@ -26,6 +26,7 @@ class MeaningsTest extends ImportStory {
         "Payment Currency, Euro, Yen",
         "State, COMPLETED, REVERTED",
         "status, Booked, pending",
+        "multiplier, 1, 1000",
         "is_reversed, 0, 1"
     })
     void aRowThatSuchAColumnRulesOutIsNamedUntilTheUserSaysThatItMeansSomethingElse(
@@ -42,6 +43,14 @@ class MeaningsTest extends ImportStory {
         assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
                 .isTrue();
         assertThat(savedIds()).containsExactly("H0", "H1");
+    }
+
+    @Test
+    void aFlagThatItsOwnColumnDeniesIsNamed() throws IOException {
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,exempt\nSHOP,exempt,false\nM1,mule,false\n");
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+        assertThat(problems).singleElement().asString().contains("flags.csv:2: exempt");
     }
 
     @Test
