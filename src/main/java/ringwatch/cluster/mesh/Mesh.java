@@ -18,7 +18,7 @@ public final class Mesh {
         void on(int from, M message);
     }
 
-    private record Kind<M>(int tag, Class<M> type, Codec<M> codec, Handler<M> handler) {
+    private record Kind<M>(int tag, String name, Class<M> type, Codec<M> codec, Handler<M> handler) {
         void receive(int from, Input in) {
             handler.on(from, codec.read(in));
         }
@@ -62,7 +62,8 @@ public final class Mesh {
 
     /** The handler runs on the thread that the message arrives on, and must only pass it on. */
     public <M> void listen(Class<M> type, Codec<M> codec, Handler<M> handler) {
-        var kind = new Kind<>(tagOf(type), type, codec, handler);
+        var name = type.getName().substring(type.getPackageName().length() + 1);
+        var kind = new Kind<>(tagOf(type), name.replace('$', '.'), type, codec, handler);
         Invariant.check(
                 byTag.put(kind.tag, kind) == null,
                 "each kind of message has its own @WireId and one listener",
@@ -77,7 +78,18 @@ public final class Mesh {
 
     /** Call it once all listeners are set. */
     public void open() {
-        transport.listen(this::receive);
+        transport.listen(new Transport.Receiver() {
+            @Override
+            public void receive(int from, byte[] frame) {
+                Mesh.this.receive(from, frame);
+            }
+
+            @Override
+            public String kindOf(byte[] frame) {
+                var kind = byTag.get(new Input(frame).readInt());
+                return kind == null ? Transport.Receiver.super.kindOf(frame) : kind.name;
+            }
+        });
     }
 
     /** Gives a frame to its listener. It may have come inside another node's message. */

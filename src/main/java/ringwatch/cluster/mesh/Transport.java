@@ -28,6 +28,11 @@ public interface Transport {
     /** Gets frames on any thread, and must not block. */
     interface Receiver {
         void receive(int from, byte[] frame);
+
+        /** From any thread: names the kind of a frame that this node sends, for the counts of what they cost. */
+        default String kindOf(byte[] frame) {
+            return "unknown";
+        }
     }
 
     void listen(Receiver receiver);

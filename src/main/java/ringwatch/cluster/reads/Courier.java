@@ -18,6 +18,7 @@ import ringwatch.cluster.reads.Questions.Label;
 import ringwatch.cluster.reads.Questions.Replies;
 import ringwatch.cluster.reads.Questions.Slots;
 import ringwatch.cluster.reads.Shards.Sent;
+import ringwatch.cluster.reads.Shards.Wait;
 
 /**
  * Gets one loop's questions in one lane answered, with one message to each group for each turn of the loop.
@@ -160,6 +161,10 @@ final class Courier {
             peers.timings.onReply(attempt.node, arrivedNanos - attempt.sentNanos, now);
         }
         var batch = attempt.batch;
+        if (batch != null && lane == Lane.QUICK && attempt.node != shards.self()) {
+            shards.count(replies.label().isUrgent() ? Wait.URGENT_TRIP : Wait.TRIP, arrivedNanos - attempt.sentNanos);
+            shards.count(Wait.ASKER, now - arrivedNanos);
+        }
         if (batch != null) {
             batch.heldBy.rem(attempt.node);
             batch.take(replies.answers(), shards.failureLog());

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
@@ -30,12 +31,14 @@ final class Responder {
     private final Mesh mesh;
     private final Copies copies;
     private final FailureLog failureLog;
+    private final LongConsumer onAnswered;
     private final ArrayDeque<Visit> parked = new ArrayDeque<>();
     private final Coalescer resuming;
     private final Coalescer expiring;
     private volatile boolean anyParked;
 
-    Responder(Loop loop, Mesh mesh, Copies copies, FailureLog failureLog) {
+    Responder(Loop loop, Mesh mesh, Copies copies, FailureLog failureLog, LongConsumer onAnswered) {
+        this.onAnswered = onAnswered;
         this.failureLog = failureLog;
         this.loop = loop;
         this.mesh = mesh;
@@ -51,12 +54,13 @@ final class Responder {
 
     /** From any thread. Of several responders that are given one empty message, only the last to reach it replies. */
     void take(int from, Asks asks, BooleanSupplier isLastDesk) {
+        var visit = new Visit(from, asks, isLastDesk, loop.nowNanos());
         loop.execute(() -> {
             // A reminder must not overtake what is parked.
             if (asks.questions().size() > 0 && copies.writtenIndex() >= asks.index()) {
-                reply(from, asks, false, answer(asks));
+                reply(visit, false, answer(asks));
             } else {
-                parked.add(new Visit(from, asks, isLastDesk, loop.nowNanos()));
+                parked.add(visit);
                 anyParked = true;
                 resuming.request();
             }
@@ -85,7 +89,7 @@ final class Responder {
             if (behind && now - visit.sinceNanos < PARK_NANOS) {
                 parked.add(visit);
             } else if (visit.isLastDesk.getAsBoolean()) {
-                reply(visit.from, visit.asks, behind, behind ? Slots.NONE : answer(visit.asks));
+                reply(visit, behind, behind ? Slots.NONE : answer(visit.asks));
             }
         }
         anyParked = !parked.isEmpty();
@@ -134,8 +138,12 @@ final class Responder {
     }
 
     /** An answer that cannot be written must not take the others with it. */
-    private void reply(int to, Asks asks, boolean behind, Slots answers) {
-        var replies = new Replies(asks.label(), behind, loop.queueDelayNanos(), answers);
+    private void reply(Visit visit, boolean behind, Slots answers) {
+        int to = visit.from;
+        var replies = new Replies(visit.asks.label(), behind, loop.queueDelayNanos(), answers);
+        if (replies.label().lane() == Question.Lane.QUICK && to != mesh.self() && answers.size() > 0) {
+            onAnswered.accept(loop.nowNanos() - visit.sinceNanos);
+        }
         try {
             sendWhatFits(to, replies);
         } catch (RuntimeException unwritable) {

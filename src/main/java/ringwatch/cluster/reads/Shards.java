@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -33,6 +34,17 @@ public final class Shards {
         PING
     }
 
+    /** A time that a message of a check's questions took. An urgent one waits for no tick. */
+    public enum Wait {
+        /** From its leaving the asker's loop until the answer is back on the asker's node. */
+        TRIP,
+        URGENT_TRIP,
+        /** From then until the asker's loop takes the answer. */
+        ASKER,
+        /** From its arrival at another node until the answer is ready there. */
+        RESPONDER
+    }
+
     /** The loops that ask and answer. The front loop only asks. The first {@code answerOnly} quick ones run no checks. */
     public record Loops(Loop front, List<Loop> quick, int answerOnly, Loop slow, Loop query, Loop background) {
         public Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop background) {
@@ -55,6 +67,7 @@ public final class Shards {
 
     private final List<Responder> responders = new ArrayList<>();
     private volatile Groups groups;
+    private volatile ObjLongConsumer<Wait> waits = (_, _) -> {};
 
     public Shards(
             Loops loops,
@@ -77,7 +90,7 @@ public final class Shards {
                         loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front, loops.background))
                 .toList()) {
             routers.add(new Router(loop, incarnation, routers.size(), this, failureLog));
-            responders.add(new Responder(loop, mesh, copies, failureLog));
+            responders.add(new Responder(loop, mesh, copies, failureLog, nanos -> count(Wait.RESPONDER, nanos)));
         }
         mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
         mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
@@ -116,6 +129,15 @@ public final class Shards {
     /** From any thread: how many questions were in them. */
     public long questionsSent() {
         return questionsSent.sum();
+    }
+
+    /** The listener gets nanoseconds, on any thread. */
+    public void onWaits(ObjLongConsumer<Wait> listener) {
+        waits = listener;
+    }
+
+    void count(Wait wait, long nanos) {
+        waits.accept(wait, nanos);
     }
 
     Questions questions() {

@@ -35,7 +35,14 @@ final class KernelCounts implements MultiCollector {
         var machine = words("/proc/stat");
         double busy =
                 number(machine, 1) + number(machine, 2) + number(machine, 3) + number(machine, 6) + number(machine, 7);
+        double withData = networkCount("netstat", "TcpExt:", "TCPOrigDataSent");
+        double bare = Math.max(0, networkCount("snmp", "Tcp:", "OutSegs") - withData);
         return MetricSnapshots.of(
+                counter(
+                        "machine_tcp_segments",
+                        "TCP segments that the machine sent: with data, or bare, as an acknowledgement is",
+                        "kind",
+                        Map.of("data", withData, "bare", bare)),
                 counter("thread_cpu_seconds", "Time that threads ran", "thread", running),
                 counter("thread_runnable_seconds", "Time that threads waited for a core", "thread", waiting),
                 counter("thread_switches", "Times that threads were put on a core", "thread", turns),
@@ -68,6 +75,20 @@ final class KernelCounts implements MultiCollector {
                 .value(value)
                 .build()));
         return counter.build();
+    }
+
+    /** These files have two lines for each group of counts: their names, and their values. */
+    private static double networkCount(String file, String group, String name) {
+        try (var lines = Files.lines(Path.of("/proc/net", file))) {
+            var rows = lines.filter(line -> line.startsWith(group))
+                    .map(line -> List.of(line.split(" ", -1)))
+                    .toList();
+            return rows.size() == 2 && rows.getFirst().contains(name)
+                    ? number(rows.getLast(), rows.getFirst().indexOf(name))
+                    : 0;
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     /** Of a file's first line. None if its thread has just ended. */

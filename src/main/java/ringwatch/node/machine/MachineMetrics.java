@@ -5,7 +5,9 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /** Shows what a node's threads and sockets cost. */
@@ -30,13 +32,19 @@ final class MachineMetrics {
     }
 
     static void show(PrometheusRegistry registry, SentCounts sent) {
-        count(
-                registry,
-                "ringwatch_mesh_packets",
-                "Writes to the sockets of other nodes, without the log's",
-                sent.packets);
-        count(registry, "ringwatch_mesh_frames", "Messages in those packets", sent.frames);
-        count(registry, "ringwatch_mesh_bytes", "Bytes in those packets, before TLS", sent.bytes);
+        CounterWithCallback.builder()
+                .name("ringwatch_mesh_packets")
+                .help("Writes to the sockets of other nodes, without the log's, by the message that caused them")
+                .labelNames("kind", "cause")
+                .callback(counter -> sent.byKind().forEach((name, kind) -> {
+                    for (var cause : SentCounts.Cause.values()) {
+                        counter.call(
+                                (double) kind.packets(cause), name, cause.name().toLowerCase(Locale.ROOT));
+                    }
+                }))
+                .register(registry);
+        count(registry, "ringwatch_mesh_frames", "Messages in those packets", sent, kind -> kind.frames);
+        count(registry, "ringwatch_mesh_bytes", "Bytes in those packets, before TLS", sent, kind -> kind.bytes);
     }
 
     private static void count(
@@ -53,11 +61,18 @@ final class MachineMetrics {
                 .register(registry);
     }
 
-    private static void count(PrometheusRegistry registry, String name, String help, LongAdder count) {
+    private static void count(
+            PrometheusRegistry registry,
+            String name,
+            String help,
+            SentCounts sent,
+            Function<SentCounts.Kind, LongAdder> count) {
         CounterWithCallback.builder()
                 .name(name)
                 .help(help)
-                .callback(counter -> counter.call(count.doubleValue()))
+                .labelNames("kind")
+                .callback(counter -> sent.byKind()
+                        .forEach((label, kind) -> counter.call(count.apply(kind).doubleValue(), label)))
                 .register(registry);
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
+import ringwatch.node.machine.SentCounts.Cause;
 
 /**
  * A connection that carries this node's frames to one other. It is made when needed, and again when it breaks. An idle link
@@ -47,7 +48,7 @@ final class PeerLink {
         frames.add(frame);
         if (!busy.get() && busy.compareAndSet(false, true)) {
             onLoop(() -> {
-                flush();
+                flush(Cause.IDLE_LINK, frame);
                 ticker.add(this);
             });
         }
@@ -59,7 +60,7 @@ final class PeerLink {
         if (!flushing.getAndSet(true)) {
             onLoop(() -> {
                 flushing.set(false);
-                flush();
+                flush(Cause.AT_ONCE, frame);
             });
         }
     }
@@ -78,7 +79,7 @@ final class PeerLink {
         ticker.after(ALONG_NANOS, () -> {
             awaitsCompany.set(false);
             if (flushes == before) {
-                flush();
+                flush(Cause.ALONE, null);
             } else if (!frames.isEmpty() && !awaitsCompany.getAndSet(true)) {
                 awaitCompany();
             }
@@ -100,7 +101,7 @@ final class PeerLink {
 
     /** Returns whether it is still busy. */
     boolean onTick() {
-        if (flush()) {
+        if (flush(Cause.TICK, null)) {
             return true;
         }
         busy.set(false);
@@ -114,8 +115,8 @@ final class PeerLink {
         }
     }
 
-    /** Returns whether any frame was waiting. */
-    private boolean flush() {
+    /** Returns whether any frame was waiting. With no frame named, the first counts as the cause. */
+    private boolean flush(Cause cause, byte @Nullable [] causingFrame) {
         for (var frame = frames.poll(); frame != null; frame = frames.poll()) {
             packet.add(frame);
         }
@@ -129,6 +130,7 @@ final class PeerLink {
         var out = channel;
         if (out != null && out.isOpen() && out.isWritable()) {
             put(out, packet);
+            counts.onPacket(cause, causingFrame == null ? packet.getFirst() : causingFrame, packet);
             if (out.isActive()) {
                 out.flush();
             }
@@ -165,7 +167,6 @@ final class PeerLink {
         for (var frame : some) {
             buffer.writeInt(frame.length).writeBytes(frame);
         }
-        counts.onPacket(some.size(), bytes);
         out.write(buffer);
     }
 }

@@ -111,13 +111,13 @@ final class TcpTransport implements Transport, AutoCloseable {
     private final Optional<MutualTls> tls;
     private final List<EventLoopGroup> threads = new ArrayList<>();
     private final Map<Line, Ticker> tickers = new EnumMap<>(Line.class);
-    private final SentCounts counts = new SentCounts();
     private final Map<Integer, Links> links = new ConcurrentHashMap<>();
     private final Map<Caller, Channel> inbound = new ConcurrentHashMap<>();
     private final Doorway doorway = Doorway.forNodes();
     private final UnmetPeers unmet = new UnmetPeers(LOG);
     private volatile Formats formats = Formats.WRITTEN;
     private volatile Receiver receiver = (_, _) -> {};
+    private final SentCounts counts = new SentCounts(frame -> receiver.kindOf(frame));
 
     TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
         this.cluster = cluster.toString();

@@ -1,7 +1,13 @@
 package ringwatch.serve.metrics;
 
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Objects;
 import ringwatch.cluster.reads.Shards;
 
 /** Shows what this node has asked of the shards' copies, its own included. */
@@ -21,5 +27,19 @@ public final class ReadMetrics {
                 .help("Questions in those messages")
                 .callback(counter -> counter.call((double) shards.questionsSent()))
                 .register(registry);
+        var seconds = Histogram.builder()
+                .name("ringwatch_question_seconds")
+                .help("Time that messages of checks' questions to other nodes took, whole and in parts")
+                .labelNames("part")
+                .classicOnly()
+                .classicUpperBounds(
+                        0.00025, 0.0005, 0.001, 0.002, 0.003, 0.004, 0.006, 0.008, 0.012, 0.016, 0.024, 0.04, 0.1)
+                .withoutExemplars()
+                .register(registry);
+        var parts = new EnumMap<Shards.Wait, DistributionDataPoint>(Shards.Wait.class);
+        for (var wait : Shards.Wait.values()) {
+            parts.put(wait, seconds.labelValues(wait.name().toLowerCase(Locale.ROOT)));
+        }
+        shards.onWaits((wait, nanos) -> Objects.requireNonNull(parts.get(wait)).observe(Unit.nanosToSeconds(nanos)));
     }
 }

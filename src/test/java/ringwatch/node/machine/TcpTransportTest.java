@@ -129,7 +129,7 @@ class TcpTransportTest {
             }
             long ticks = 2 + (System.nanoTime() - start) / MILLISECONDS.toNanos(3);
 
-            assertThat(sender.counts().packets.sum()).isLessThanOrEqualTo(2 * ticks);
+            assertThat(sender.counts().packets()).isLessThanOrEqualTo(2 * ticks);
         }
     }
 
@@ -150,7 +150,7 @@ class TcpTransportTest {
             }
             long waits = (System.nanoTime() - start) / MILLISECONDS.toNanos(10);
 
-            assertThat(sender.counts().packets.sum()).isLessThanOrEqualTo(1 + 5 + waits);
+            assertThat(sender.counts().packets()).isLessThanOrEqualTo(1 + 5 + waits);
         }
     }
 
