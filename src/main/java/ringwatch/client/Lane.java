@@ -1,5 +1,8 @@
 package ringwatch.client;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.VerticleBase;
@@ -34,9 +37,13 @@ final class Lane extends VerticleBase {
     /** More would make a queue of checks at the node that takes them. */
     private static final int MOST_TOGETHER = 8;
 
+    /** About a millisecond's work. A thread that gets all of that has warm caches, and its answers share packets. */
+    static final int MOST_WAITING = 32;
+
     private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
     private static final int UNKNOWN = 504;
+    private static final Pattern SECONDS = Pattern.compile("\\d{1,3}");
 
     /** Vert.x prints a stack trace each second from then on. Merely loading classes takes seconds on a busy machine. */
     private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
@@ -47,6 +54,7 @@ final class Lane extends VerticleBase {
     private final List<Link> links = new ArrayList<>();
     private final NodeWeights shares;
 
+    private final RetryBudget budget = new RetryBudget(System.nanoTime());
     private final Queue<Exchange> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waitingCount = new AtomicInteger();
     /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
@@ -102,7 +110,10 @@ final class Lane extends VerticleBase {
                 .withConnectHandler(connection -> GatheredWrites.enable(connection.exceptionHandler(_ -> {})))
                 .build();
         settings.nodes().forEach(url -> links.add(new Link(http, url, settings.token())));
-        vertx.setPeriodic(TICK_MILLIS, _ -> links.forEach(link -> link.tick(System.nanoTime())));
+        vertx.setPeriodic(TICK_MILLIS, _ -> {
+            links.forEach(link -> link.tick(System.nanoTime()));
+            budget.tick(System.nanoTime());
+        });
         return Future.succeededFuture();
     }
 
@@ -118,7 +129,7 @@ final class Lane extends VerticleBase {
 
     /** Any thread may call: whether one more call would leave with the next that go. */
     boolean hasRoom() {
-        return waitingCount.get() < MOST_TOGETHER;
+        return waitingCount.get() < MOST_WAITING;
     }
 
     /**
@@ -131,6 +142,7 @@ final class Lane extends VerticleBase {
         for (int i = 0; i < count; i++) {
             var exchange = waiting.remove();
             boolean isSmall = exchange.call.isSmallTransfer();
+            budget.onNewCall();
             exchange.attempt(stays || (isSmall && together % MOST_TOGETHER != 0));
             together = isSmall ? together + 1 : 0;
         }
@@ -190,7 +202,7 @@ final class Lane extends VerticleBase {
     }
 
     /** One call, through all its attempts. */
-    private final class Exchange implements Link.Listener {
+    private final class Exchange implements Link.Listener, RetryBudget.Retry {
         private final Call call;
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private final long startNanos;
@@ -200,6 +212,10 @@ final class Lane extends VerticleBase {
         private int retries;
         private int moves;
         private boolean maybeSaved;
+        private boolean hasToken;
+
+        /** Ends it as its last attempt did. Null unless the next attempt needs a token of the budget. */
+        private @Nullable Runnable ending;
 
         Exchange(Call call, long startNanos) {
             this.startNanos = startNanos;
@@ -236,22 +252,41 @@ final class Lane extends VerticleBase {
             boolean again = status == REFUSED || (call.repeatable() && (isUnserved || status == UNKNOWN));
             again |= status == OVERTAKEN && call.isChunk();
             if (again && inTime()) {
-                var retryAfter = headers.get("retry-after");
-                boolean stated = status == REFUSED && retryAfter != null && retryAfter.matches("\\d{1,3}");
-                retryIn(stated ? spreadMillis(1000 * Long.parseLong(retryAfter), refusals) : pauseMillis(retries));
+                // A waiting transfer keeps its last answer, but not the memory of its headers.
+                ending = call.isTransfers() ? () -> endTransfers(link, status, body) : null;
+                long leastMillis = status == REFUSED ? statedMillis(headers.get("retry-after")) : -1;
+                retryIn(leastMillis >= 0 ? spreadMillis(leastMillis, refusals) : pauseMillis(retries));
+            } else if (call.isTransfers()) {
+                endTransfers(link, status, body);
+                if (hasToken && !again) {
+                    budget.onGotThrough();
+                }
             } else if (isInDoubt() && (status == REFUSED || status == OVERTAKEN || isUnserved)) {
                 // Each of these would say that nothing was saved.
                 endInDoubt(link, "The last answer was " + status);
             } else if (status == UNKNOWN && call.isChange() && !Link.isProblem(headers)) {
                 endInDoubt(link, "A proxy answered " + status);
             } else {
-                var told = maybeSaved && status == 200 && call.isTransfers() ? AnswerLines.allInDoubt(body) : body;
-                reply.complete(new Reply(status, told, link.url(), refusals, retries, positionOf(headers)));
+                reply.complete(new Reply(status, body, link.url(), refusals, retries, positionOf(headers)));
             }
         }
 
-        private OptionalLong positionOf(MultiMap headers) {
-            var text = call.isTransfers() ? null : headers.get(Call.POSITION_HEADER);
+        private void endTransfers(Link link, int status, byte[] body) {
+            if (maybeSaved && (status == REFUSED || status == OVERTAKEN || Link.isAway(status))) {
+                endInDoubt(link, "The last answer was " + status);
+            } else {
+                var told = maybeSaved && status == 200 ? AnswerLines.allInDoubt(body) : body;
+                reply.complete(new Reply(status, told, link.url(), refusals, retries));
+            }
+        }
+
+        /** Negative if the header states no time. */
+        private static long statedMillis(@Nullable String retryAfter) {
+            return retryAfter != null && SECONDS.matcher(retryAfter).matches() ? 1000 * Long.parseLong(retryAfter) : -1;
+        }
+
+        private static OptionalLong positionOf(MultiMap headers) {
+            var text = headers.get(Call.POSITION_HEADER);
             return text == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(text));
         }
 
@@ -262,8 +297,16 @@ final class Lane extends VerticleBase {
             if (sent && !call.repeatable()) {
                 fail(link.url() + " did not answer (" + cause + "), so the change may or may not be saved");
             } else if (inTime()) {
+                // The first move is no sign of an overload, and the transfer may still be in time.
+                ending = call.isTransfers() && retries > 0 ? () -> endUnanswered(link, cause) : null;
                 retryIn(anyTrusted() ? 1 : pauseMillis(retries));
-            } else if (isInDoubt()) {
+            } else {
+                endUnanswered(link, cause);
+            }
+        }
+
+        private void endUnanswered(Link link, String cause) {
+            if (isInDoubt()) {
                 endInDoubt(link, "No node answers (" + cause + ")");
             } else {
                 fail("No node answers. The last one tried was " + link.url() + ": " + cause);
@@ -300,10 +343,42 @@ final class Lane extends VerticleBase {
         }
 
         private void retryIn(long millis) {
-            retries++;
+            hasToken = false;
             if (!isGivenUp()) {
-                vertx.setTimer(millis, _ -> attempt(false));
+                vertx.setTimer(millis, _ -> {
+                    if (ending == null) {
+                        retry();
+                    } else {
+                        budget.offer(this);
+                    }
+                });
             }
+        }
+
+        private void retry() {
+            retries++;
+            attempt(false);
+        }
+
+        @Override
+        public long startNanos() {
+            return startNanos;
+        }
+
+        @Override
+        public boolean mayWait() {
+            return !isGivenUp() && inTime();
+        }
+
+        @Override
+        public void send() {
+            hasToken = true;
+            retry();
+        }
+
+        @Override
+        public void giveUp() {
+            Objects.requireNonNull(ending).run();
         }
 
         private boolean isInDoubt() {

@@ -1,5 +1,8 @@
 package ringwatch.client;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import io.vertx.core.AsyncResult;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -44,6 +47,7 @@ final class Link {
     private static final double LEAST_TRUST = 0.02;
     private static final long ATTEMPT_LIMIT_NANOS = Duration.ofSeconds(60).toNanos();
     private static final long PROBE_LIMIT_MILLIS = 5_000;
+    private static final int MOST_TOKENS = 1024;
     private static final int REFUSED = 429;
     private static final int BAD_GATEWAY = 502;
     private static final int UNAVAILABLE = 503;
@@ -71,7 +75,11 @@ final class Link {
     private final HttpClient http;
     private final URI url;
     private final HostAndPort address;
-    private final CharSequence authorization;
+    private final String token;
+
+    /** The headers of the tokens in use, in the form that HTTP/2's table compares fastest. */
+    private final Map<String, CharSequence> authorizations = new HashMap<>();
+
     private final SequencedSet<Attempt> attempts = new LinkedHashSet<>();
     private @Nullable Future<Integer> readiness;
     private long askedReadinessNanos;
@@ -93,7 +101,7 @@ final class Link {
         this.http = http;
         this.url = url;
         this.address = ClientSettings.addressOf(url);
-        this.authorization = HttpHeaders.createOptimized("Bearer " + token);
+        this.token = token;
     }
 
     URI url() {
@@ -254,6 +262,13 @@ final class Link {
         heardNanos = System.nanoTime();
     }
 
+    private CharSequence authorization(String ofToken) {
+        if (authorizations.size() > MOST_TOKENS) {
+            authorizations.clear();
+        }
+        return authorizations.computeIfAbsent(ofToken, bearer -> HttpHeaders.createOptimized("Bearer " + bearer));
+    }
+
     private RequestOptions options(Call call) {
         return new RequestOptions()
                 .setMethod(call.method())
@@ -320,8 +335,7 @@ final class Link {
         }
 
         private void write(Call call, HttpClientRequest stream) {
-            stream.putHeader(
-                    HttpHeaders.AUTHORIZATION, call.token() == null ? authorization : "Bearer " + call.token());
+            stream.putHeader(HttpHeaders.AUTHORIZATION, authorization(Objects.requireNonNullElse(call.token(), token)));
             request = stream;
             sentOn = line;
             if (call.position() != null) {

@@ -72,7 +72,7 @@ class RingwatchClientTest {
             // This holds one thread until the other has had an answer.
             var passed = client.submit(TRANSFER)
                     .thenApply(_ -> CompletableFuture.anyOf(Stream.generate(() -> client.submit(TRANSFER))
-                                    .limit(9)
+                                    .limit(Lane.MOST_WAITING + 1)
                                     .toArray(CompletableFuture[]::new))
                             .join());
             answerFirst.complete(true);
@@ -127,6 +127,26 @@ class RingwatchClientTest {
             client.submit(TRANSFER).join().orThrow();
 
             assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void aCrowdThatIsAlwaysRefusedIsSentAgainOnlyWithinTheBudgetAndKeepsItsLastAnswer() {
+        int crowd = 4 * RetryBudget.MOST_TOKENS;
+        try (var node = new FakeNode(call -> call.answer(429, "busy"));
+                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ofSeconds(1)))) {
+            long startNanos = System.nanoTime();
+            var replies = Stream.generate(() -> client.submit(TRANSFER)).limit(crowd).toList().stream()
+                    .map(CompletableFuture::join)
+                    .toList();
+            long seconds = 1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+
+            assertThat(replies).allSatisfy(reply -> {
+                assertThat(reply.status()).isEqualTo(429);
+                assertThat(reply.text()).isEqualTo("busy");
+            });
+            assertThat((long) node.seen.size() - crowd)
+                    .isLessThanOrEqualTo(RetryBudget.MOST_TOKENS + crowd / 10 + seconds * RetryBudget.TOKENS_PER_SECOND);
         }
     }
 
