@@ -23,6 +23,14 @@ public final class Faults {
         }
     }
 
+    public Faults plus(Faults other) {
+        var both = new Faults();
+        examples().forEach(both::add);
+        other.examples().forEach(both::add);
+        both.count = count() + other.count();
+        return both;
+    }
+
     public synchronized long count() {
         return count;
     }

@@ -81,6 +81,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--csv", paramLabel = "FILE", description = "Write the figures of each second to this file.")
     private @Nullable Path csv;
 
+    @Option(names = "--report", paramLabel = "FILE", description = "Write all figures to this file, for bench-merge.")
+    private @Nullable Path reportFile;
+
     @Option(
             names = "--start-at",
             paramLabel = "EPOCH_SECOND",
@@ -102,7 +105,7 @@ public final class BenchCommand implements Callable<Integer> {
         try (var series = new PrintWriter(csv == null ? Writer.nullWriter() : Files.newBufferedWriter(csv), true);
                 var client = new RingwatchClient(settings);
                 var banks = asBanks ? Banks.create(client) : Banks.none(client)) {
-            series.println("rate," + Second.CSV_HEADER);
+            series.println(Second.CSV_HEADER);
             var records = new Records(client, dir.folder().config().currency());
             checkLoaded(records);
             if (warmUp == 0) {
@@ -145,7 +148,9 @@ public final class BenchCommand implements Callable<Integer> {
     private Report run(Records records, Banks banks, long atRate, PrintWriter series) {
         var out = spec.commandLine().getOut();
         var schedule = schedule(freshBlock(records), atRate);
-        var trial = new Trial(records, banks, workload.meridian(), schedule);
+        // A search only needs to know that a rate misses. Any other run also shows how the cluster recovers.
+        var giveUpBehind = search ? Trial.FAR_BEHIND : RETRY_FOR.multipliedBy(2);
+        var trial = new Trial(records, banks, workload.meridian(), schedule, giveUpBehind);
         var delay = delay();
         out.printf(
                 "%d transfers a second, %s, for %d s after %d s of warm-up, from live block %d%n",
@@ -155,12 +160,12 @@ public final class BenchCommand implements Callable<Integer> {
             if (withCosts) {
                 meter.onSecond(second.number(), trial.isSending());
             }
-            series.println(atRate + "," + second.csv());
+            series.println(second.csv(atRate));
             spec.commandLine().getErr().println(second.line());
         });
         report.lines().forEach(out::println);
         meter.costs().ifPresent(costs -> costs.lines().forEach(out::println));
-        out.println(report.passed() ? "PASS" : "MISS: " + String.join(", ", report.misses()));
+        out.println(report.conclusion());
         reports.add(report);
         return report;
     }
@@ -212,11 +217,15 @@ public final class BenchCommand implements Callable<Integer> {
         return report.passed();
     }
 
-    private int conclude() {
+    private int conclude() throws IOException {
         var best = reports.stream()
                 .filter(Report::passed)
                 .max(Comparator.comparingDouble(report -> report.schedule().rate()));
-        spec.commandLine().getOut().println(best.orElse(reports.getLast()).summary());
+        var shown = best.orElse(reports.getLast());
+        spec.commandLine().getOut().println(shown.summary());
+        if (reportFile != null) {
+            ReportFile.write(shown, reportFile);
+        }
         return best.isPresent() ? 0 : 1;
     }
 }

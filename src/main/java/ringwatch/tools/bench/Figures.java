@@ -1,5 +1,7 @@
 package ringwatch.tools.bench;
 
+import java.util.Arrays;
+import java.util.List;
 import org.HdrHistogram.Histogram;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Reason;
@@ -29,6 +31,26 @@ public final class Figures {
     void onRequest(int itsRefusals, int itsRetries) {
         refusals += itsRefusals;
         retries += itsRetries;
+    }
+
+    Figures plus(Figures other) {
+        var both = new Figures();
+        for (var part : List.of(this, other)) {
+            both.latencyMicros.add(part.latencyMicros);
+            Arrays.setAll(both.decisions, i -> both.decisions[i] + part.decisions[i]);
+            both.timeouts += part.timeouts;
+            both.undecided += part.undecided;
+            both.refusals += part.refusals;
+            both.retries += part.retries;
+        }
+        return both;
+    }
+
+    static Histogram sum(Histogram one, Histogram other) {
+        var both = new Histogram(one.getNumberOfSignificantValueDigits());
+        both.add(one);
+        both.add(other);
+        return both;
     }
 
     public long decided() {

@@ -1,5 +1,6 @@
 package ringwatch.tools.bench;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -29,6 +30,18 @@ final class Innocents {
         strong.forEach(reason -> strongFindings.merge(reason, 1L, Long::sum));
         onlyWeak += strong.isEmpty() && alerted != 0 ? 1 : 0;
         timeouts += timedOut ? 1 : 0;
+    }
+
+    Innocents plus(Innocents other) {
+        var both = new Innocents();
+        for (var part : List.of(this, other)) {
+            Arrays.setAll(both.decisions, i -> both.decisions[i] + part.decisions[i]);
+            part.strongFindings.forEach((reason, count) -> both.strongFindings.merge(reason, count, Long::sum));
+            both.transfers += part.transfers;
+            both.onlyWeak += part.onlyWeak;
+            both.timeouts += part.timeouts;
+        }
+        return both;
     }
 
     double heldPercent() {

@@ -13,8 +13,19 @@ final class PlantScores {
     private final Map<Plant.Kind, Map<String, Score>> scores = new EnumMap<>(Plant.Kind.class);
 
     void add(Plant plant, boolean right, boolean stopped) {
-        scores.computeIfAbsent(plant.kind(), _ -> new TreeMap<>())
-                .merge(plant.variety(), new Score(1, right ? 1 : 0, stopped ? 1 : 0), Score::plus);
+        add(plant.kind(), plant.variety(), new Score(1, right ? 1 : 0, stopped ? 1 : 0));
+    }
+
+    private void add(Plant.Kind kind, String variety, Score score) {
+        scores.computeIfAbsent(kind, _ -> new TreeMap<>()).merge(variety, score, Score::plus);
+    }
+
+    PlantScores plus(PlantScores other) {
+        var both = new PlantScores();
+        for (var part : List.of(scores, other.scores)) {
+            part.forEach((kind, varieties) -> varieties.forEach((variety, score) -> both.add(kind, variety, score)));
+        }
+        return both;
     }
 
     Score of(Plant.Kind kind) {

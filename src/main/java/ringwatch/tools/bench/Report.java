@@ -1,5 +1,7 @@
 package ringwatch.tools.bench;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +14,7 @@ import ringwatch.tools.audit.Faults;
  *
  * @param finished false if the client gave up because the cluster fell far behind
  * @param figures without the warm-up
+ * @param lateMicros how long after their time the client itself sent requests
  * @param owedAtEnd the checks that were still owed when the client stopped waiting
  * @param errors why transfers got no row
  */
@@ -20,13 +23,25 @@ public record Report(
         boolean finished,
         Figures figures,
         List<Second> seconds,
+        Histogram lateMicros,
         Histogram alertDelayMillis,
         long owedAtEnd,
         Checks checks,
         Faults errors) {
     /** What was checked of the answers, warm-up included. */
     public record Checks(
-            PlantScores plants, Innocents innocents, int evidence, Approvals.Checked approvals, Faults wrong) {}
+            PlantScores plants, Innocents innocents, int evidence, Approvals.Checked approvals, Faults wrong) {
+        Checks plus(Checks other) {
+            return new Checks(
+                    plants.plus(other.plants),
+                    innocents.plus(other.innocents),
+                    evidence + other.evidence,
+                    new Approvals.Checked(
+                            approvals.sampled() + other.approvals.sampled(),
+                            approvals.exhaustive() + other.approvals.exhaustive()),
+                    wrong.plus(other.wrong));
+        }
+    }
 
     private static final double MAX_P99_MILLIS = 150;
     private static final double MAX_TIMEOUT_PERCENT = 0.1;
@@ -42,6 +57,27 @@ public record Report(
     /** Whether every transfer was decided and no answer was found wrong, however slowly. */
     public boolean isRight() {
         return errors.count() == 0 && checks.wrong.count() == 0;
+    }
+
+    /** With that of another client of the same run. The schedule stays this one's. */
+    Report plus(Report other) {
+        var both = new TreeMap<Integer, Second>();
+        Stream.concat(seconds.stream(), other.seconds.stream())
+                .forEach(second -> both.merge(second.number(), second, Second::plus));
+        return new Report(
+                schedule,
+                finished && other.finished,
+                figures.plus(other.figures),
+                List.copyOf(both.values()),
+                Figures.sum(lateMicros, other.lateMicros),
+                Figures.sum(alertDelayMillis, other.alertDelayMillis),
+                Math.max(owedAtEnd, other.owedAtEnd),
+                checks.plus(other.checks),
+                errors.plus(other.errors));
+    }
+
+    String conclusion() {
+        return passed() ? "PASS" : "MISS: " + String.join(", ", misses());
     }
 
     /** The conditions that were not met, one word each. */
@@ -89,6 +125,9 @@ public record Report(
         lines.add(format(
                 "requests     %,d refused, %,d sent again; %,d transfers got no decision",
                 figures.refusals(), figures.retries(), figures.undecided()));
+        lines.add(format(
+                "client       itself late by p99 %.1f ms, max %.1f ms, which the latency includes",
+                lateMicros.getValueAtPercentile(99) / 1e3, lateMicros.getMaxValue() / 1e3));
         lines.add(format(
                 "alerts       %,d, read after p50 %,d ms, max %,d ms",
                 alertDelayMillis.getTotalCount(),

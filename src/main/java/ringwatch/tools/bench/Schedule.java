@@ -24,6 +24,11 @@ public record Schedule(long firstBlock, Share share, double rate, int lines, Dur
         }
     }
 
+    /** That of another client of the same run. */
+    Schedule of(Share other) {
+        return new Schedule(firstBlock, other, rate, lines, warmUp, duration);
+    }
+
     public int turns() {
         return wholeRequests(warmUpTurns() + ownRate() * duration.toNanos() / NANOS_PER_SECOND);
     }

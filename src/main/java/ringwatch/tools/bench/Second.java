@@ -11,16 +11,28 @@ import java.util.Locale;
  */
 public record Second(int number, boolean warmUp, long sent, Figures figures, long waiting, long owedChecks) {
     static final String CSV_HEADER =
-            "second,warm_up,sent,decided,p50_ms,p99_ms,max_ms,timeouts,refusals,retries,undecided,waiting,owed_checks";
+            "rate,second,warm_up,sent,decided,p50_ms,p99_ms,max_ms,timeouts,refusals,retries,undecided,waiting,owed_checks";
+
+    /** With the same second of another client. */
+    Second plus(Second other) {
+        return new Second(
+                number,
+                warmUp,
+                sent + other.sent,
+                figures.plus(other.figures),
+                waiting + other.waiting,
+                Math.max(owedChecks, other.owedChecks));
+    }
 
     long backlog() {
         return Math.max(waiting, owedChecks);
     }
 
-    String csv() {
+    String csv(long rate) {
         return String.format(
                 Locale.ROOT,
-                "%d,%b,%d,%d,%.2f,%.2f,%.2f,%d,%d,%d,%d,%d,%d",
+                "%d,%d,%b,%d,%d,%.2f,%.2f,%.2f,%d,%d,%d,%d,%d,%d",
+                rate,
                 number,
                 warmUp,
                 sent,

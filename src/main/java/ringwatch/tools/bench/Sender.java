@@ -1,5 +1,6 @@
 package ringwatch.tools.bench;
 
+import org.HdrHistogram.Histogram;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,19 +23,20 @@ import tools.jackson.databind.JsonNode;
  * anywhere, in this client too, shows in the figures.
  */
 final class Sender {
-    /** With this much traffic unanswered, the run is lost, and going on would only fill the client's memory. */
-    private static final Duration GIVE_UP_BEHIND = Duration.ofSeconds(5);
+    /** What a transfer that waits for its answer may take of the heap, with room for the collector. */
+    private static final long WAITING_BYTES = 4096;
 
     private static final Duration LAST_ANSWER_PATIENCE = Duration.ofMinutes(2);
-    private static final long LEAST_SLEEP_NANOS = 500_000;
-    private static final int MOST_AT_ONCE = 32;
+    private static final long LEAST_SLEEP_NANOS = 1_000_000;
 
-    private final Records records;
-    private final Banks banks;
+    private final Requests requests;
     private final Answers answers;
     private final Schedule schedule;
     private final long startNanos;
     private final Faults errors;
+
+    /** Of each waking's first request. Written by the sending thread, and read once it has ended. */
+    private final Histogram lateMicros = new Histogram(2);
 
     // Guarded by this.
     private final Figures measured = new Figures();
@@ -44,34 +46,34 @@ final class Sender {
     private volatile int sent;
     private volatile boolean isSending = true;
 
-    Sender(Records records, Banks banks, Answers answers, long startNanos, Faults errors) {
-        this.banks = banks;
-        this.records = records;
+    Sender(Requests requests, Answers answers, long startNanos, Faults errors) {
+        this.requests = requests;
         this.answers = answers;
         this.schedule = answers.schedule;
         this.startNanos = startNanos;
         this.errors = errors;
     }
 
-    /** Returns when every request that was sent has ended, and says whether all were sent. */
-    boolean run() {
+    /**
+     * Returns when every request that was sent has ended, and says whether all were sent. It gives up when so much traffic is
+     * unanswered, or more than the heap can hold.
+     */
+    boolean run(Duration giveUpBehind) {
         int turns = schedule.turns();
-        double mostWaiting = schedule.ownRate() * GIVE_UP_BEHIND.toSeconds() + schedule.lines();
+        double mostWaiting = Math.min(
+                schedule.ownRate() * giveUpBehind.toSeconds() + schedule.lines(),
+                (double) Runtime.getRuntime().maxMemory() / WAITING_BYTES);
         int turn = 0;
+        long nanos = -LEAST_SLEEP_NANOS;
         while (turn < turns && turn - answered <= mostWaiting) {
-            // Those that are due by the next waking are made before the sleep, and then leave together.
-            long wakeNanos = wakeNanos(turn);
-            int first = turn;
-            var calls = new ArrayList<Supplier<CompletableFuture<Reply>>>();
+            parkUntil(startNanos + wakeNanos(turn, nanos));
+            nanos = System.nanoTime() - startNanos;
+            lateMicros.recordValue((nanos - schedule.dueNanos(turn)) / 1_000);
             do {
-                calls.add(prepare(turn));
+                sent = turn + schedule.lines();
+                send(turn, requests.next());
                 turn += schedule.lines();
-            } while (turn < turns && calls.size() < MOST_AT_ONCE && startNanos + schedule.dueNanos(turn) <= wakeNanos);
-            parkUntil(wakeNanos);
-            sent = turn;
-            for (int i = 0; i < calls.size(); i++) {
-                send(first + i * schedule.lines(), calls.get(i));
-            }
+            } while (turn < turns && schedule.dueNanos(turn) <= nanos);
         }
         isSending = false;
         awaitAnswers();
@@ -92,10 +94,12 @@ final class Sender {
     }
 
     /** It sleeps long enough for a few requests to fall due and share the cost of waking. The wait counts as latency. */
-    private long wakeNanos(int turn) {
-        long dueNanos = startNanos + schedule.dueNanos(turn);
-        long nowNanos = System.nanoTime();
-        return dueNanos > nowNanos ? Math.max(dueNanos, nowNanos + LEAST_SLEEP_NANOS) : nowNanos;
+    private long wakeNanos(int turn, long lastWakeNanos) {
+        return Math.max(schedule.dueNanos(turn), lastWakeNanos + LEAST_SLEEP_NANOS);
+    }
+
+    Histogram lateMicros() {
+        return lateMicros;
     }
 
     int sent() {
@@ -123,26 +127,8 @@ final class Sender {
         }
     }
 
-    private List<byte[]> bodies(int firstTurn) {
-        var bodies = new ArrayList<byte[]>(schedule.lines());
-        for (int line = 0; line < schedule.lines(); line++) {
-            bodies.add(Rows.json(answers.meridian.live(schedule.liveIndex(firstTurn + line)), records.currency()));
-        }
-        return bodies;
-    }
-
-    private Supplier<CompletableFuture<Reply>> prepare(int firstTurn) {
-        var bodies = bodies(firstTurn);
-        if (bodies.size() > 1) {
-            return () -> records.client().submitLines(bodies);
-        }
-        var call = banks.sign(
-                Call.transfers(Call.JSON, bodies.getFirst()), answers.meridian, schedule.liveIndex(firstTurn));
-        return () -> records.client().call(call);
-    }
-
-    private void send(int firstTurn, Supplier<CompletableFuture<Reply>> call) {
-        CompletableFuture<?> _ = call.get()
+    private void send(int firstTurn, Requests.Request request) {
+        CompletableFuture<?> _ = request.get()
                 .thenAccept(reply -> onReply(firstTurn, reply))
                 .exceptionally(failure -> onFailure(firstTurn, failure));
     }

@@ -21,6 +21,9 @@ public final class Trial {
     /** Long past the 5 s in which alerts are due, so that a late one is told apart from a lost one. */
     private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(60);
 
+    /** With this much traffic unanswered, a run has missed. */
+    static final Duration FAR_BEHIND = Duration.ofSeconds(5);
+
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final Executor OWN_THREAD =
             task -> Thread.ofPlatform().name("bench").daemon().start(task);
@@ -28,16 +31,18 @@ public final class Trial {
     private final Records records;
     private final Banks banks;
     private final Answers answers;
+    private final Duration giveUpBehind;
     private final Faults wrong = new Faults();
     private final Faults errors = new Faults();
     private volatile long owedChecks;
     private boolean isSending = true;
 
     public Trial(Records records, Meridian meridian, Schedule schedule) {
-        this(records, Banks.none(records.client()), meridian, schedule);
+        this(records, Banks.none(records.client()), meridian, schedule, FAR_BEHIND);
     }
 
-    Trial(Records records, Banks banks, Meridian meridian, Schedule schedule) {
+    Trial(Records records, Banks banks, Meridian meridian, Schedule schedule, Duration giveUpBehind) {
+        this.giveUpBehind = giveUpBehind;
         this.records = records;
         this.banks = banks;
         this.answers = new Answers(meridian, schedule);
@@ -50,13 +55,19 @@ public final class Trial {
      * @param approvals how many to check with an independent search
      */
     public Report run(Duration delay, int approvals, Consumer<Second> progress) {
+        try (var requests = new Requests(records, banks, answers.meridian, answers.schedule)) {
+            return run(requests, delay, approvals, progress);
+        }
+    }
+
+    private Report run(Requests requests, Duration delay, int approvals, Consumer<Second> progress) {
         long calledNanos = System.nanoTime();
         var rules = records.rules();
         long alertsBefore = records.totals().alerts();
         long startNanos = Math.max(System.nanoTime(), calledNanos + delay.toNanos());
-        var sender = new Sender(records, banks, answers, startNanos, errors);
+        var sender = new Sender(requests, answers, startNanos, errors);
         var follower = new AlertFollower(records, answers, alertsBefore, startNanos, wrong);
-        var sending = CompletableFuture.supplyAsync(sender::run, OWN_THREAD);
+        var sending = CompletableFuture.supplyAsync(() -> sender.run(giveUpBehind), OWN_THREAD);
         var following = CompletableFuture.runAsync(follower::run, OWN_THREAD);
         var seconds = watch(sender, sending, startNanos, progress);
         long owedAtEnd = 0;
@@ -76,6 +87,7 @@ public final class Trial {
                 sending.join(),
                 sender.measured(),
                 seconds,
+                sender.lateMicros(),
                 follower.delayMillis(),
                 owedAtEnd,
                 checks,

@@ -1,5 +1,6 @@
 package ringwatch.tools.cli;
 
+import ringwatch.tools.bench.MergeCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ import ringwatch.tools.generate.GenerateCommand;
             UpgradeCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
+            MergeCommand.class,
             AuditCommand.class,
             ExportCommand.class,
             BacktestCommand.class,

@@ -69,6 +69,38 @@ final class BenchCommandTest {
     }
 
     @Test
+    void oneReportMergesToTheSameLines() throws IOException {
+        var report = scratch.resolve("report.json");
+        var bench = bench("--scale", "0.00001", "--report", report);
+
+        var merged = Ran.command("bench-merge", report);
+
+        assertThat(merged.text()).contains("must give ring");
+        assertThat(bench.text()).contains(merged.text().lines().toList());
+        assertThat(merged.status()).isOne();
+    }
+
+    @Test
+    void theReportsOfARunsClientsAddUpAndNoneMayBeMissing() throws IOException {
+        var whole = scratch.resolve("whole.json");
+        bench("--scale", "0.00001", "--report", whole);
+        var json = Files.readString(whole);
+        var first = Files.writeString(scratch.resolve("1.json"), json.replace("\"of\":1", "\"of\":2"));
+        var second = Files.writeString(
+                scratch.resolve("2.json"), json.replace("\"number\":1,\"of\":1", "\"number\":2,\"of\":2"));
+        var csv = scratch.resolve("seconds.csv");
+
+        assertThat(Ran.command("bench-merge", second, first, "--csv", csv).lastLine())
+                .startsWith("result=miss rate=500 lines=1 seconds=2 decided=2000 ")
+                .contains("wrong_answers");
+        assertThat(Files.readAllLines(csv).stream().skip(1).mapToLong(row -> Long.parseLong(row.split(",", -1)[3])).sum())
+                .isEqualTo(2 * TRANSFERS);
+        assertThat(Ran.command("bench-merge", first).text()).contains("each of its 2 parts once");
+        assertThat(Ran.command("bench-merge", first, first).text()).contains("each of its 2 parts once");
+        assertThat(Ran.command("bench-merge", csv).text()).contains("is not what `bench --report`");
+    }
+
+    @Test
     void itRefusesAClusterWithOtherData() throws IOException {
         assertThat(bench("--scale", "0.00002").text()).contains("does not hold the history");
         assertThat(received).hasValue(0);
