@@ -10,8 +10,8 @@ plan_cluster() {
   workload=(--dir "$work/cluster" --seed "$1" --scale "$2")
   trap '"$nodes_from" down --dir "$work/cluster" >&2 || true; rm -rf "$work"' EXIT
 
-  # The client shares the machine, and its own pauses count as latency.
-  export RINGWATCH_JAVA_OPTS=${RINGWATCH_JAVA_OPTS:--XX:+UseTransparentHugePages -XX:MaxGCPauseMillis=20 -XX:CICompilerCount=4}
+  # The client shares the machine, and its compilers would take the nodes' cores.
+  export RINGWATCH_JAVA_OPTS=${RINGWATCH_JAVA_OPTS:--XX:CICompilerCount=4}
 }
 
 # start_cluster SEED SCALE. Also sets `load_seconds`.

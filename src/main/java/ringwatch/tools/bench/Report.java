@@ -1,10 +1,10 @@
 package ringwatch.tools.bench;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import ringwatch.base.model.Decision;
 import ringwatch.tools.audit.Faults;

@@ -1,21 +1,17 @@
 package ringwatch.tools.bench;
 
-import org.HdrHistogram.Histogram;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Decision;
-import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.tools.audit.Faults;
 import ringwatch.tools.audit.Reasons;
-import ringwatch.tools.audit.Records;
-import ringwatch.tools.generate.Rows;
 import tools.jackson.databind.JsonNode;
 
 /**

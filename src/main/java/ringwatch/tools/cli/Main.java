@@ -1,6 +1,5 @@
 package ringwatch.tools.cli;
 
-import ringwatch.tools.bench.MergeCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -21,6 +20,7 @@ import ringwatch.client.CallFailed;
 import ringwatch.tools.audit.AuditCommand;
 import ringwatch.tools.backtest.BacktestCommand;
 import ringwatch.tools.bench.BenchCommand;
+import ringwatch.tools.bench.MergeCommand;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.demo.DemoCommand;
 import ringwatch.tools.export.ExportCommand;

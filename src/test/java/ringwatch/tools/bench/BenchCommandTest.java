@@ -93,7 +93,10 @@ final class BenchCommandTest {
         assertThat(Ran.command("bench-merge", second, first, "--csv", csv).lastLine())
                 .startsWith("result=miss rate=500 lines=1 seconds=2 decided=2000 ")
                 .contains("wrong_answers");
-        assertThat(Files.readAllLines(csv).stream().skip(1).mapToLong(row -> Long.parseLong(row.split(",", -1)[3])).sum())
+        assertThat(Files.readAllLines(csv).stream()
+                        .skip(1)
+                        .mapToLong(row -> Long.parseLong(row.split(",", -1)[3]))
+                        .sum())
                 .isEqualTo(2 * TRANSFERS);
         assertThat(Ran.command("bench-merge", first).text()).contains("each of its 2 parts once");
         assertThat(Ran.command("bench-merge", first, first).text()).contains("each of its 2 parts once");
