@@ -95,3 +95,12 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "The edges of {{ $labels.instance }} outgrow its memory within three days"}
+      - alert: RingwatchCertificateEnds
+        expr: ringwatch_certificate_end_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends within three weeks"}
+      - alert: RingwatchCertificateRefused
+        expr: ringwatch_certificate_files_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot use its new certificate, and could not start again"}

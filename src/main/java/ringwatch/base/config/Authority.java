@@ -1,5 +1,10 @@
 package ringwatch.base.config;
 
+import java.security.cert.X509Certificate;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayInputStream;
@@ -39,7 +44,7 @@ import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 import ringwatch.base.model.Member;
 
-/** A cluster's own certificate authority. Nodes trust each other, and clients trust nodes, through it alone. */
+/** A cluster's own certificate authority. A hub may replace it with its own. */
 final class Authority {
     private static final Duration LIFETIME = Duration.ofDays(3650);
     private static final Duration CLOCK_SLACK = Duration.ofDays(1);
@@ -57,17 +62,30 @@ final class Authority {
         this(cluster, newKeys());
     }
 
-    /** The authority that {@link #own} described. */
-    Authority(UUID cluster, Issued own) throws GeneralSecurityException, IOException {
-        this(cluster, keysOf(own));
+    /** Empty if the nodes no longer trust it, or the folder has not its key. */
+    static Optional<Authority> among(Trust trust, UUID cluster, Path keyFile) throws GeneralSecurityException {
+        var own = trust.authorities().stream().filter(it -> isOf(cluster, it)).findAny();
+        return own.isEmpty() || !Files.exists(keyFile)
+                ? Optional.empty()
+                : Optional.of(new Authority(cluster, new KeyPair(own.get().getPublicKey(), Pem.read(keyFile).key())));
+    }
+
+    /** Whether the cluster's own authority issued it, as it did its own. */
+    static boolean isOf(UUID cluster, X509Certificate certificate) {
+        return certificate.getIssuerX500Principal().getName().equals(nameOf(cluster));
+    }
+
+    private static String nameOf(UUID cluster) {
+        return "CN=Ringwatch " + cluster;
     }
 
     private Authority(UUID cluster, KeyPair keys) throws GeneralSecurityException {
         keyIds = new JcaX509ExtensionUtils();
-        name = new X500Name("CN=Ringwatch " + cluster);
+        name = new X500Name(nameOf(cluster));
         this.keys = keys;
     }
 
+    /** Each has the same key and name, so that what one has issued is trusted through any other. */
     Issued own() throws GeneralSecurityException, IOException {
         return sign(
                 keys,
@@ -84,7 +102,7 @@ final class Authority {
         var uses = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         return sign(
                 nodeKeys,
-                certificate(new X500Name(Credentials.subjectOf(node.id())), nodeKeys.getPublic())
+                certificate(new X500Name(NodeIdentity.subjectOf(node.id())), nodeKeys.getPublic())
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
@@ -110,20 +128,10 @@ final class Authority {
         try {
             var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
             return new Issued(
-                    pem("CERTIFICATE", certificate.build(signer).getEncoded()),
-                    pem("PRIVATE KEY", subject.getPrivate().getEncoded()));
+                    Pem.encode(Pem.CERTIFICATE, List.of(certificate.build(signer).getEncoded())),
+                    Pem.encode("PRIVATE KEY", List.of(subject.getPrivate().getEncoded())));
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
-        }
-    }
-
-    private static KeyPair keysOf(Issued issued) throws GeneralSecurityException, IOException {
-        var certificate = CertificateFactory.getInstance("X.509")
-                .generateCertificate(new ByteArrayInputStream(issued.certificate));
-        try (var pem = new PemReader(new StringReader(new String(issued.key, US_ASCII)))) {
-            var key = new PKCS8EncodedKeySpec(pem.readPemObject().getContent());
-            return new KeyPair(
-                    certificate.getPublicKey(), KeyFactory.getInstance("EC").generatePrivate(key));
         }
     }
 
@@ -131,13 +139,5 @@ final class Authority {
         var generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();
-    }
-
-    private static byte[] pem(String type, byte[] content) throws IOException {
-        var text = new StringWriter();
-        try (var out = new PemWriter(text)) {
-            out.writeObject(new PemObject(type, content));
-        }
-        return text.toString().getBytes(US_ASCII);
     }
 }

@@ -1,5 +1,7 @@
 package ringwatch.base.config;
 
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
@@ -189,10 +191,57 @@ public final class ClusterFolder {
                 .toList();
     }
 
-    /** Gives a further node its certificate. Needs the authority's key. */
-    public void issueCertificate(Member member) throws IOException, GeneralSecurityException {
-        var own = new Authority.Issued(Files.readAllBytes(authorityFile()), Files.readAllBytes(authorityKeyFile()));
-        issue(new Authority(config().id(), own), member);
+    /** Those of {@link #filesOf} that a renewal changes. */
+    public List<String> certificatesOf(int node) {
+        var tls = tlsFiles(node);
+        return Stream.of(tls.authority(), tls.certificate(), tls.key())
+                .map(file -> dir.relativize(file).toString())
+                .toList();
+    }
+
+    /** Gives a further node a certificate, unless the operator has. Another authority's files are never overwritten. */
+    public void provideCertificate(Member member) throws IOException, GeneralSecurityException {
+        var files = tlsFiles(member.id());
+        try {
+            files.reload(member);
+        } catch (BadCertificate bad) {
+            var authority = ownAuthority()
+                    .filter(_ -> isOursOrMissing(files))
+                    .orElseThrow(() -> new IllegalArgumentException(bad.getMessage() + ". Have your authority issue one for "
+                            + NodeIdentity.subjectOf(member.id()) + " on " + member.host() + ", put it and its key in "
+                            + files.certificate() + " and " + files.key() + ", and run this again. Nothing was changed"));
+            issue(authority, member);
+        }
+    }
+
+    /** After a crash, do it again. */
+    public void renewCertificates() throws IOException, GeneralSecurityException {
+        var authority = ownAuthority()
+                .filter(_ -> members().stream().allMatch(member -> isOursOrMissing(tlsFiles(member.id()))))
+                .orElseThrow(() -> new IllegalArgumentException("Certificates in " + dir + " come from another authority, or "
+                        + authorityKeyFile() + " is missing. Put that authority's new files in their place instead"));
+        var others = new ArrayList<byte[]>();
+        for (var trusted : Trust.in(authorityFile()).authorities()) {
+            if (!Authority.isOf(config().id(), trusted)) {
+                others.add(trusted.getEncoded());
+            }
+        }
+        var bundle = new ByteArrayOutputStream();
+        bundle.write(authority.own().certificate());
+        bundle.write(Pem.encode(Pem.CERTIFICATE, others));
+        write(authorityFile(), bundle.toByteArray(), PUBLIC);
+        for (var member : members()) {
+            issue(authority, member);
+        }
+    }
+
+    private Optional<Authority> ownAuthority() throws GeneralSecurityException {
+        return Authority.among(Trust.in(authorityFile()), config().id(), authorityKeyFile());
+    }
+
+    private boolean isOursOrMissing(Credentials files) {
+        return !Files.exists(files.certificate())
+                || Authority.isOf(config().id(), Pem.read(files.certificate()).certificates().getFirst());
     }
 
     public String adminToken() {

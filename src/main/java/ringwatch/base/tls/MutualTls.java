@@ -1,5 +1,12 @@
 package ringwatch.base.tls;
 
+import ringwatch.base.config.NodeIdentity;
+import javax.net.ssl.X509TrustManager;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -20,56 +27,85 @@ import ringwatch.base.config.Credentials;
 import ringwatch.base.net.Doorway;
 
 /**
- * Mutual TLS between nodes: each side shows a certificate from the cluster's authority, and trusts no other, nor that of a
- * node which has left. Any thread may call.
+ * Mutual TLS between nodes: each side shows a node's certificate from a trusted authority, and takes no other, nor that of a
+ * node which has left. New certificates serve new connections. Any thread may call.
  */
 public final class MutualTls {
-    private final SslContext accepting;
-    private final SslContext connecting;
-    private final Set<String> revoked = ConcurrentHashMap.newKeySet();
-    private final Map<Channel, String> subjects = new ConcurrentHashMap<>();
+    private record Contexts(SslContext accepting, SslContext connecting, X509TrustManager trust) {}
 
-    private MutualTls(SslContext accepting, SslContext connecting) {
-        this.accepting = accepting;
-        this.connecting = connecting;
+    private final Set<Integer> left = ConcurrentHashMap.newKeySet();
+    private final Map<Channel, List<X509Certificate>> peers = new ConcurrentHashMap<>();
+    private volatile Contexts contexts;
+
+    private MutualTls(NodeIdentity identity) {
+        contexts = contextsOf(identity);
     }
 
     public static MutualTls of(Credentials credentials) {
-        var certificate = credentials.certificate().toFile();
-        var key = credentials.key().toFile();
-        var authority = credentials.authority().toFile();
+        var tls = new MutualTls(credentials.identity());
+        credentials.onChange(tls::adopt);
+        return tls;
+    }
+
+    private static Contexts contextsOf(NodeIdentity identity) {
+        var authorities = identity.trust().authorities();
         try {
-            return new MutualTls(
-                    SslContextBuilder.forServer(certificate, key)
-                            .trustManager(authority)
+            return new Contexts(
+                    SslContextBuilder.forServer(identity.key(), identity.chain())
+                            .trustManager(authorities)
                             .clientAuth(ClientAuth.REQUIRE)
                             .build(),
                     SslContextBuilder.forClient()
-                            .keyManager(certificate, key)
-                            .trustManager(authority)
-                            .build());
+                            .keyManager(identity.key(), identity.chain())
+                            .trustManager(authorities)
+                            .build(),
+                    identity.trust().manager());
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    /** Connections that are open stay, unless their peer's authority is trusted no more. */
+    private void adopt(NodeIdentity identity) {
+        var next = contextsOf(identity);
+        contexts = next;
+        dropPeers(chain -> !isTrusted(next.trust, chain));
+    }
+
+    private static boolean isTrusted(X509TrustManager trust, List<X509Certificate> chain) {
+        try {
+            trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), chain.getFirst().getPublicKey().getAlgorithm());
+            return true;
+        } catch (CertificateException _) {
+            return false;
+        }
+    }
+
     public SslContext accepting() {
-        return accepting;
+        return contexts.accepting;
     }
 
     public void secureAccepted(Channel channel) {
-        secure(channel, accepting.newHandler(channel.alloc()));
+        secure(channel, contexts.accepting.newHandler(channel.alloc()));
     }
 
     public void secureDialled(Channel channel, String host, int port) {
-        secure(channel, connecting.newHandler(channel.alloc(), host, port));
+        secure(channel, contexts.connecting.newHandler(channel.alloc(), host, port));
     }
 
     /** For good, since ids are never used again. Connections that are open end too. */
     public void shutOut(Collection<Integer> nodes) {
-        nodes.forEach(node -> revoked.add(Credentials.subjectOf(node)));
-        subjects.forEach((channel, subject) -> {
-            if (revoked.contains(subject)) {
+        left.addAll(nodes);
+        dropPeers(chain -> !isOfMember(chain));
+    }
+
+    private boolean isOfMember(List<X509Certificate> chain) {
+        return NodeIdentity.nodeOf(chain.getFirst()).stream().anyMatch(node -> !left.contains(node));
+    }
+
+    private void dropPeers(Predicate<List<X509Certificate>> isUnwanted) {
+        peers.forEach((channel, chain) -> {
+            if (isUnwanted.test(chain)) {
                 Doorway.drop(channel);
             }
         });
@@ -109,10 +145,12 @@ public final class MutualTls {
 
         private boolean admits(Channel channel) {
             try {
-                var subject = tls.engine().getSession().getPeerPrincipal().getName();
-                subjects.put(channel, subject);
-                var _ = channel.closeFuture().addListener(_ -> subjects.remove(channel));
-                return !revoked.contains(subject);
+                var chain = Stream.of(tls.engine().getSession().getPeerCertificates())
+                        .map(X509Certificate.class::cast)
+                        .toList();
+                peers.put(channel, chain);
+                var _ = channel.closeFuture().addListener(_ -> peers.remove(channel));
+                return isOfMember(chain);
             } catch (SSLPeerUnverifiedException _) {
                 return false;
             }

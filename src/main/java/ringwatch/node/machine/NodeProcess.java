@@ -62,6 +62,7 @@ public final class NodeProcess {
     private final Member self;
     private final Path data;
     private final Optional<Credentials> tls;
+    private final CertificateWatch certificates;
     private volatile Runnable windDown = () -> {};
     private int unreadableLooks;
     private Set<Integer> declaredLost = Set.of();
@@ -73,6 +74,7 @@ public final class NodeProcess {
         added = folder.added();
         self = folder.member(id);
         tls = folder.credentials(id);
+        certificates = new CertificateWatch(tls, self);
     }
 
     /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
@@ -183,6 +185,8 @@ public final class NodeProcess {
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
+                certificates.show(node.metrics());
+                settings.every(SETTINGS_NANOS, certificates::look);
                 node.introduce(added);
                 node.recallLost(declaredLost);
                 node.onFormat(onFormat);

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.config.NodeIdentity;
 import io.netty.bootstrap.ServerBootstrapConfig;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -32,12 +33,13 @@ import ringwatch.base.config.Credentials;
  * serves requests once its first bytes are decrypted. Vert.x takes it for a plain one, and tells HTTP's version from those bytes.
  */
 final class Handshakes implements AutoCloseable {
-    private final SslContext tls;
     private final Duration idle;
     private final EventLoopGroup loops;
+    private volatile SslContext tls;
 
     Handshakes(Credentials credentials, int threads, Duration idle) {
-        this.tls = contextOf(credentials);
+        this.tls = contextOf(credentials.identity());
+        credentials.onChange(identity -> tls = contextOf(identity));
         this.idle = idle;
         this.loops = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("api-handshake"), EpollIoHandler.newFactory());
@@ -71,11 +73,9 @@ final class Handshakes implements AutoCloseable {
         var _ = loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    private static SslContext contextOf(Credentials credentials) {
+    private static SslContext contextOf(NodeIdentity identity) {
         try {
-            return SslContextBuilder.forServer(
-                            credentials.certificate().toFile(),
-                            credentials.key().toFile())
+            return SslContextBuilder.forServer(identity.key(), identity.chain())
                     .sslProvider(SslProvider.OPENSSL)
                     .protocols("TLSv1.3", "TLSv1.2")
                     .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)

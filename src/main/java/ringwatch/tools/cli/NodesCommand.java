@@ -99,6 +99,7 @@ final class NodesCommand extends Printing {
         }
         var added = new ArrayList<Member>();
         try (var roster = new Roster(dir, err())) {
+            roster.provideCertificates(locations);
             for (int i = 0; i < wanted; i++) {
                 var member = roster.add(hosts == null ? roster.nextLocal() : locations.get(i));
                 added.add(member);

@@ -37,19 +37,34 @@ final class Roster implements AutoCloseable {
         return adopt(Call.get("/v1/nodes"));
     }
 
+    /** Comes before any is added, since a hub's own authority may have yet to issue one. */
+    void provideCertificates(List<Location> locations) throws IOException, InterruptedException, GeneralSecurityException {
+        int id = nextId();
+        for (var location : locations) {
+            folder.provideCertificate(memberAt(id++, location));
+        }
+    }
+
     Member add(Location location) throws IOException, InterruptedException, GeneralSecurityException {
-        int id = refresh().required("next_id").asInt();
-        int port = folder.config().members().getFirst().port() + Blueprint.PORTS_PER_NODE * id;
-        var member = new Member(id, location.host(), port, true, location.site());
+        var member = memberAt(nextId(), location);
         if (folder.authority().isPresent()) {
-            folder.issueCertificate(member);
+            folder.provideCertificate(member);
         } else {
             UpCommand.requireFreePorts(member);
         }
-        var query = "?host=" + Call.encode(member.host()) + "&port=" + port
+        var query = "?host=" + Call.encode(member.host()) + "&port=" + member.port()
                 + (member.site() == null ? "" : "&site=" + member.site());
-        adopt(Call.put("/v1/nodes/" + id + query, Call.JSON, new byte[0]));
+        adopt(Call.put("/v1/nodes/" + member.id() + query, Call.JSON, new byte[0]));
         return member;
+    }
+
+    private int nextId() throws IOException, InterruptedException {
+        return refresh().required("next_id").asInt();
+    }
+
+    private Member memberAt(int id, Location location) {
+        int port = folder.config().members().getFirst().port() + Blueprint.PORTS_PER_NODE * id;
+        return new Member(id, location.host(), port, true, location.site());
     }
 
     /** For a further node on this machine: in the site that has the fewest, if there are sites. */

@@ -1,5 +1,8 @@
 package ringwatch.tools.command;
 
+import ringwatch.base.config.BadCertificate;
+import ringwatch.base.config.Trust;
+import javax.net.ssl.TrustManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -254,17 +257,11 @@ public final class StatusPoll {
     }
 
     private static SSLSocketFactory trusting(Path authority) {
-        try (var pem = Files.newInputStream(authority)) {
-            var store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            store.setCertificateEntry(
-                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
+        try {
             var context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(null, new TrustManager[] {Trust.in(authority).manager()}, null);
             return context.getSocketFactory();
-        } catch (IOException | GeneralSecurityException e) {
+        } catch (BadCertificate | GeneralSecurityException e) {
             throw new Failure("Cannot read the cluster's authority: " + e.getMessage());
         }
     }

@@ -1,5 +1,9 @@
 package ringwatch.cluster.log.ratis;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import ringwatch.base.config.HubAuthority;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.cluster.log.ratis.Members.FIVE;
 
@@ -47,6 +51,34 @@ class TlsTest {
             staying.forEach(node -> members.log(node).shutOut(List.of(0)));
             members.commit("secret", staying);
 
+            members.start(0);
+            members.await(
+                    "nobody answers", () -> members.log(0).state().waitingFor().equals(staying));
+            members.watch(() -> assertThat(members.texts(0)).isEmpty());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"O=Hub,CN=node-0", "O=Hub,CN=a laptop"})
+    void norDoesOneWithAHubsCertificateNorAnyoneElseWhoHasOne(String subject) throws Exception {
+        var ours = issue("ours");
+        var hub = new HubAuthority();
+        var staying = List.of(1, 2, 3, 4);
+        Files.writeString(ours.authority().orElseThrow(), hub.root());
+        try (var members = new Members(root)) {
+            for (int node : FIVE) {
+                hub.issue(ours.credentials(node).orElseThrow(), node);
+                members.useTls(node, ours.credentials(node).orElseThrow());
+            }
+            members.found();
+            members.stop(0);
+            if (subject.contains("node")) {
+                staying.forEach(node -> members.log(node).shutOut(List.of(0)));
+            }
+            members.commit("secret", staying);
+
+            hub.issue(ours.credentials(0).orElseThrow(), subject, Blueprint.LOOPBACK, HubAuthority.LIFETIME);
+            members.useTls(0, ours.credentials(0).orElseThrow());
             members.start(0);
             members.await(
                     "nobody answers", () -> members.log(0).state().waitingFor().equals(staying));

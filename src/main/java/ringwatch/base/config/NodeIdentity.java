@@ -1,0 +1,133 @@
+package ringwatch.base.config;
+
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import ringwatch.base.model.Member;
+
+/** What a node shows and whom it trusts, as its three files had it at one moment. */
+public final class NodeIdentity {
+    /** In RFC 2253's form, where a comma within a value has a backslash before it. */
+    private static final Pattern NODE = Pattern.compile("(?:^|(?<!\\\\),)CN=node-(0|[1-9]\\d{0,8})(?:,|$)");
+
+    private static final Map<String, String> SIGNATURES = Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
+    private static final List<String> SERVER_AND_CLIENT = List.of("1.3.6.1.5.5.7.3.1", "1.3.6.1.5.5.7.3.2");
+
+    /** The files' contents. */
+    record Source(Pem authority, Pem certificate, Pem key) {}
+
+    private final Source source;
+    private final Trust trust;
+    private final List<X509Certificate> chain;
+    private final PrivateKey key;
+
+    NodeIdentity(Source source) {
+        this.source = source;
+        trust = new Trust(source.authority.certificates());
+        chain = source.certificate.certificates();
+        key = source.key.key();
+    }
+
+    static String subjectOf(int node) {
+        return "CN=node-" + node;
+    }
+
+    /** Empty for a certificate that is no node's, as most are that a hub's own authority gives out. */
+    public static OptionalInt nodeOf(X509Certificate certificate) {
+        var name = NODE.matcher(certificate.getSubjectX500Principal().getName());
+        return name.find() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
+    }
+
+    public Trust trust() {
+        return trust;
+    }
+
+    /** The node's own certificate, and then any intermediate authorities'. */
+    public X509Certificate[] chain() {
+        return chain.toArray(X509Certificate[]::new);
+    }
+
+    public PrivateKey key() {
+        return key;
+    }
+
+    /** When the first ends of the certificates that vouch for the node. */
+    public Instant end() {
+        var issuer = trust.authorities().stream()
+                .filter(it -> it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+                .map(NodeIdentity::endOf)
+                .max(Comparator.naturalOrder());
+        return Stream.concat(chain.stream().map(NodeIdentity::endOf), issuer.stream())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    boolean isFrom(Source files) {
+        return source.equals(files);
+    }
+
+    /** Throws {@link BadCertificate} for anything that would make a peer or a client turn this node away. */
+    void requireFitFor(Member node) {
+        var own = chain.getFirst();
+        if (!nodeOf(own).equals(OptionalInt.of(node.id()))) {
+            throw unfit("is for " + own.getSubjectX500Principal() + ", and must have " + subjectOf(node.id()));
+        } else if (!SIGNATURES.containsKey(key.getAlgorithm())) {
+            throw new BadCertificate(source.key.file(), "must be an RSA or EC key, not " + key.getAlgorithm());
+        } else if (!isKeyOf(own)) {
+            throw new BadCertificate(source.key.file(), "is not the key of " + source.certificate.file());
+        } else if (end().isBefore(Instant.now())) {
+            throw unfit("or its authority ended at " + end() + ". It is now " + Instant.now());
+        }
+        try {
+            var uses = own.getExtendedKeyUsage();
+            if (uses != null && !uses.containsAll(SERVER_AND_CLIENT)) {
+                throw unfit("must allow both serverAuth and clientAuth, since nodes call each other");
+            } else if (!names(own, node.host().toLowerCase(Locale.ROOT))) {
+                throw unfit("must have " + node.host() + " as a subject alternative name");
+            }
+            trust.manager().checkClientTrusted(chain(), key.getAlgorithm());
+        } catch (CertificateException e) {
+            throw unfit("is not trusted by " + source.authority.file() + ": " + e.getMessage());
+        }
+    }
+
+    private boolean isKeyOf(X509Certificate own) {
+        try {
+            var signature = Signature.getInstance(SIGNATURES.get(key.getAlgorithm()));
+            signature.initSign(key);
+            var signed = signature.sign();
+            signature.initVerify(own.getPublicKey());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
+    }
+
+    private static boolean names(X509Certificate own, String host) throws CertificateParsingException {
+        var accepted = List.of(host, host.replaceFirst("^[^.]+", "*"));
+        Collection<List<?>> names = Objects.requireNonNullElse(own.getSubjectAlternativeNames(), List.of());
+        return names.stream()
+                .anyMatch(name -> name.get(1) instanceof String text && accepted.contains(text.toLowerCase(Locale.ROOT)));
+    }
+
+    private BadCertificate unfit(String fault) {
+        return new BadCertificate(source.certificate.file(), fault);
+    }
+
+    private static Instant endOf(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant();
+    }
+}
