@@ -1,29 +1,21 @@
 package ringwatch.base.config;
 
-import java.security.cert.X509Certificate;
+import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.StringReader;
-import java.io.StringWriter;
-import java.math.BigInteger;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -39,9 +31,6 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
-import org.bouncycastle.util.io.pem.PemWriter;
 import ringwatch.base.model.Member;
 
 /** A cluster's own certificate authority. A hub may replace it with its own. */
@@ -67,7 +56,9 @@ final class Authority {
         var own = trust.authorities().stream().filter(it -> isOf(cluster, it)).findAny();
         return own.isEmpty() || !Files.exists(keyFile)
                 ? Optional.empty()
-                : Optional.of(new Authority(cluster, new KeyPair(own.get().getPublicKey(), Pem.read(keyFile).key())));
+                : Optional.of(new Authority(
+                        cluster,
+                        new KeyPair(own.get().getPublicKey(), Pem.read(keyFile).key())));
     }
 
     /** Whether the cluster's own authority issued it, as it did its own. */
@@ -128,7 +119,8 @@ final class Authority {
         try {
             var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
             return new Issued(
-                    Pem.encode(Pem.CERTIFICATE, List.of(certificate.build(signer).getEncoded())),
+                    Pem.encode(
+                            Pem.CERTIFICATE, List.of(certificate.build(signer).getEncoded())),
                     Pem.encode("PRIVATE KEY", List.of(subject.getPrivate().getEncoded())));
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);

@@ -1,7 +1,5 @@
 package ringwatch.base.config;
 
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
@@ -9,6 +7,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +19,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -207,9 +207,11 @@ public final class ClusterFolder {
         } catch (BadCertificate bad) {
             var authority = ownAuthority()
                     .filter(_ -> isOursOrMissing(files))
-                    .orElseThrow(() -> new IllegalArgumentException(bad.getMessage() + ". Have your authority issue one for "
+                    .orElseThrow(() -> new IllegalArgumentException(bad.getMessage()
+                            + ". Have your authority issue one for "
                             + NodeIdentity.subjectOf(member.id()) + " on " + member.host() + ", put it and its key in "
-                            + files.certificate() + " and " + files.key() + ", and run this again. Nothing was changed"));
+                            + files.certificate() + " and " + files.key()
+                            + ", and run this again. Nothing was changed"));
             issue(authority, member);
         }
     }
@@ -218,8 +220,9 @@ public final class ClusterFolder {
     public void renewCertificates() throws IOException, GeneralSecurityException {
         var authority = ownAuthority()
                 .filter(_ -> members().stream().allMatch(member -> isOursOrMissing(tlsFiles(member.id()))))
-                .orElseThrow(() -> new IllegalArgumentException("Certificates in " + dir + " come from another authority, or "
-                        + authorityKeyFile() + " is missing. Put that authority's new files in their place instead"));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "Certificates in " + dir + " come from another authority, or " + authorityKeyFile()
+                                + " is missing. Put that authority's new files in their place instead"));
         var others = new ArrayList<byte[]>();
         for (var trusted : Trust.in(authorityFile()).authorities()) {
             if (!Authority.isOf(config().id(), trusted)) {
@@ -241,7 +244,9 @@ public final class ClusterFolder {
 
     private boolean isOursOrMissing(Credentials files) {
         return !Files.exists(files.certificate())
-                || Authority.isOf(config().id(), Pem.read(files.certificate()).certificates().getFirst());
+                || Authority.isOf(
+                        config().id(),
+                        Pem.read(files.certificate()).certificates().getFirst());
     }
 
     public String adminToken() {

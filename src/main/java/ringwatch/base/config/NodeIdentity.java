@@ -67,7 +67,8 @@ public final class NodeIdentity {
     /** When the first ends of the certificates that vouch for the node. */
     public Instant end() {
         var issuer = trust.authorities().stream()
-                .filter(it -> it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+                .filter(it ->
+                        it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
                 .map(NodeIdentity::endOf)
                 .max(Comparator.naturalOrder());
         return Stream.concat(chain.stream().map(NodeIdentity::endOf), issuer.stream())
@@ -120,7 +121,8 @@ public final class NodeIdentity {
         var accepted = List.of(host, host.replaceFirst("^[^.]+", "*"));
         Collection<List<?>> names = Objects.requireNonNullElse(own.getSubjectAlternativeNames(), List.of());
         return names.stream()
-                .anyMatch(name -> name.get(1) instanceof String text && accepted.contains(text.toLowerCase(Locale.ROOT)));
+                .anyMatch(
+                        name -> name.get(1) instanceof String text && accepted.contains(text.toLowerCase(Locale.ROOT)));
     }
 
     private BadCertificate unfit(String fault) {

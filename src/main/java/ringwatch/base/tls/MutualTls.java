@@ -1,12 +1,5 @@
 package ringwatch.base.tls;
 
-import ringwatch.base.config.NodeIdentity;
-import javax.net.ssl.X509TrustManager;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -17,13 +10,20 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.UncheckedIOException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.X509TrustManager;
 import ringwatch.base.config.Credentials;
+import ringwatch.base.config.NodeIdentity;
 import ringwatch.base.net.Doorway;
 
 /**
@@ -74,7 +74,9 @@ public final class MutualTls {
 
     private static boolean isTrusted(X509TrustManager trust, List<X509Certificate> chain) {
         try {
-            trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), chain.getFirst().getPublicKey().getAlgorithm());
+            trust.checkClientTrusted(
+                    chain.toArray(X509Certificate[]::new),
+                    chain.getFirst().getPublicKey().getAlgorithm());
             return true;
         } catch (CertificateException _) {
             return false;

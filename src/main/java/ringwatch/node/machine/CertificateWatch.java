@@ -1,8 +1,8 @@
 package ringwatch.node.machine;
 
-import java.util.Optional;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.config.BadCertificate;
@@ -31,7 +31,9 @@ final class CertificateWatch {
     void look() {
         try {
             if (tls.isPresent() && tls.get().reload(self)) {
-                LOG.info("Took new certificates, which end at {}", tls.get().identity().end());
+                LOG.info(
+                        "Took new certificates, which end at {}",
+                        tls.get().identity().end());
             }
             badLooks = 0;
         } catch (BadCertificate e) {
@@ -46,7 +48,9 @@ final class CertificateWatch {
         GaugeWithCallback.builder()
                 .name("ringwatch_certificate_end_timestamp_seconds")
                 .help("When the certificate that this node shows ends, or its authority's if that is sooner")
-                .callback(gauge -> gauge.call(tls.map(it -> (double) it.identity().end().getEpochSecond()).orElse(Double.POSITIVE_INFINITY)))
+                .callback(gauge ->
+                        gauge.call(tls.map(it -> (double) it.identity().end().getEpochSecond())
+                                .orElse(Double.POSITIVE_INFINITY)))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("ringwatch_certificate_files_refused")

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.config.NodeIdentity;
 import io.netty.bootstrap.ServerBootstrapConfig;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -27,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import ringwatch.base.config.Credentials;
+import ringwatch.base.config.NodeIdentity;
 
 /**
  * Does TLS handshakes on threads of their own, since anybody can start them without end. A connection moves to a thread that

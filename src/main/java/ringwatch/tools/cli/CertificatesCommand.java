@@ -12,7 +12,9 @@ import ringwatch.tools.command.Printing;
 
 @Command(name = "certificates", description = "Checks and renews the nodes' certificates.")
 final class CertificatesCommand extends Printing {
-    @Command(name = "check", description = "Says when each node's certificate in DIR ends, or why the node would refuse it.")
+    @Command(
+            name = "check",
+            description = "Says when each node's certificate in DIR ends, or why the node would refuse it.")
     int check(@Mixin DirOption dir) {
         var folder = withTls(dir);
         int status = 0;
@@ -20,7 +22,8 @@ final class CertificatesCommand extends Printing {
             try {
                 var credentials = folder.credentials(member.id()).orElseThrow();
                 credentials.reload(member);
-                out().println("Node " + member.id() + ": good until " + credentials.identity().end());
+                out().println("Node " + member.id() + ": good until "
+                        + credentials.identity().end());
             } catch (BadCertificate e) {
                 out().println("Node " + member.id() + ": " + e.getMessage());
                 status = 1;
@@ -29,7 +32,9 @@ final class CertificatesCommand extends Printing {
         return status;
     }
 
-    @Command(name = "renew", description = "Gives each node a new key and certificate, and the authority ten more years.")
+    @Command(
+            name = "renew",
+            description = "Gives each node a new key and certificate, and the authority ten more years.")
     void renew(@Mixin DirOption dir) throws IOException, GeneralSecurityException {
         var folder = withTls(dir);
         folder.renewCertificates();

@@ -44,6 +44,7 @@ import ringwatch.tools.generate.GenerateCommand;
             SubmitCommand.class,
             TokenCommand.class,
             NodesCommand.class,
+            CertificatesCommand.class,
             BackupCommand.class,
             RetentionCommand.class,
             ClockCommand.class,

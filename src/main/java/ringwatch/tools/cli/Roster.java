@@ -38,7 +38,8 @@ final class Roster implements AutoCloseable {
     }
 
     /** Comes before any is added, since a hub's own authority may have yet to issue one. */
-    void provideCertificates(List<Location> locations) throws IOException, InterruptedException, GeneralSecurityException {
+    void provideCertificates(List<Location> locations)
+            throws IOException, InterruptedException, GeneralSecurityException {
         int id = nextId();
         for (var location : locations) {
             folder.provideCertificate(memberAt(id++, location));

@@ -1,8 +1,5 @@
 package ringwatch.tools.command;
 
-import ringwatch.base.config.BadCertificate;
-import ringwatch.base.config.Trust;
-import javax.net.ssl.TrustManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,11 +7,8 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,9 +22,11 @@ import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.BadCertificate;
 import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.config.Trust;
 import ringwatch.base.model.Member;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;

@@ -99,7 +99,9 @@ class CredentialsTest {
 
     @Test
     void soAreFilesThatAreHalfCopied() throws Exception {
-        Files.writeString(files.key(), Files.readString(folder.credentials(2).orElseThrow().key()));
+        Files.writeString(
+                files.key(),
+                Files.readString(folder.credentials(2).orElseThrow().key()));
         assertRefused("node-1.key is not the key of");
 
         var whole = Files.readString(files.certificate());

@@ -27,7 +27,8 @@ class CertificatesIT {
     void runningNodesTakeRenewedCertificatesAndThenAHubsOwn(@TempDir Path scratch) throws Exception {
         try (var cluster = new LocalCluster(scratch, 6)) {
             var hosts = String.join(",", Blueprint.loopbackHosts(5));
-            cluster.run("init", "--hosts", hosts, "--base-port", cluster.basePort()).succeeded();
+            cluster.run("init", "--hosts", hosts, "--base-port", cluster.basePort())
+                    .succeeded();
             cluster.restart();
             var folder = cluster.folder();
             var authority = folder.authority().orElseThrow();
@@ -52,7 +53,11 @@ class CertificatesIT {
                 Files.writeString(authority, hub.root());
                 cluster.run("certificates check").succeeded();
                 assertThat(metric(first, "ringwatch_certificate_end_timestamp_seconds"))
-                        .isEqualTo(folder.credentials(0).orElseThrow().identity().end().getEpochSecond());
+                        .isEqualTo((double) folder.credentials(0)
+                                .orElseThrow()
+                                .identity()
+                                .end()
+                                .getEpochSecond());
 
                 var both = Blueprint.LOOPBACK + "," + Blueprint.LOOPBACK;
                 hub.issue(folder.credentials(5).orElseThrow(), 5);
@@ -80,7 +85,12 @@ class CertificatesIT {
         var member = folder.member(node);
         try {
             var context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[] {Trust.in(folder.authority().orElseThrow()).manager()}, null);
+            context.init(
+                    null,
+                    new TrustManager[] {
+                        Trust.in(folder.authority().orElseThrow()).manager()
+                    },
+                    null);
             try (var socket = (SSLSocket) context.getSocketFactory().createSocket(member.host(), member.port())) {
                 return socket.getSession().getPeerCertificates()[0];
             }
