@@ -8,9 +8,11 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
+import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
+import ringwatch.store.Memory;
 
 /** All that a node needs from the world. Production gives threads, sockets and files; the simulator gives fakes. */
 public interface Machine {
@@ -82,6 +84,15 @@ public interface Machine {
     /** The memory that this node's edge files may fill. */
     default long edgeMemoryBytes() {
         return Long.MAX_VALUE;
+    }
+
+    /** For the cached lists, within {@link #edgeMemoryBytes}. */
+    default Memory listMemory() {
+        return Memory.HEAP;
+    }
+
+    default CacheLimits cacheLimits() {
+        return CacheLimits.DEFAULT;
     }
 
     /** False while the JVM is still so cold that checks would time out. */

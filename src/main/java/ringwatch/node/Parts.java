@@ -37,6 +37,9 @@ import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.Recorder;
 import ringwatch.pipeline.check.Takeover;
 import ringwatch.pipeline.check.Worker;
+import ringwatch.pipeline.check.lists.ListCache;
+import ringwatch.pipeline.check.lists.ListKeeper;
+import ringwatch.pipeline.check.lists.ListQuestions;
 import ringwatch.pipeline.check.mule.ComingFlags;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
@@ -69,6 +72,7 @@ import ringwatch.serve.casework.Readers;
 import ringwatch.serve.metrics.Failures;
 import ringwatch.serve.metrics.Gauges;
 import ringwatch.serve.metrics.HardCheckMetrics;
+import ringwatch.serve.metrics.ListCacheMetrics;
 import ringwatch.serve.metrics.ReadMetrics;
 import ringwatch.serve.metrics.Stages;
 import ringwatch.serve.metrics.Traffic;
@@ -98,6 +102,7 @@ final class Parts {
     final HardSearches hardSearches;
     final LegExchange legExchange;
     final LegCacheFiles legCacheFiles;
+    final ListKeeper listKeeper;
     final GraphWriter writer;
     final Checkpointer checkpointer;
     final Upgrade upgrade;
@@ -151,7 +156,8 @@ final class Parts {
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
                 hardSearches,
                 machine.heap());
-        var suite = new Checks(keys, stores.edges(), kept, hardSearches, mules);
+        var lists = new ListCache(keys, machine.cacheLimits());
+        var suite = new Checks(keys, stores.edges(), kept, hardSearches, lists, mules);
         var rings = suite.rings();
         var allChecks = suite.all().stream().map(fitting).toList();
         checks = onlyKeepsLog ? List.of() : allChecks;
@@ -201,8 +207,11 @@ final class Parts {
 
         var writeLoops = new Rebuilder.Loops(
                 storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background(), this::awaitsRoom);
-        var writerEvents = new WriterEvents(reporter, checks, shards.slow(), stores.cutoffs(), this::onHoldingsChanged);
+        var writerEvents = new WriterEvents(reporter, checks, lists, shards, stores.cutoffs(), this::onHoldingsChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
+        ListQuestions.serve(questions, stores.edges(), rings.thinner());
+        var listHost = new ListHost(machine, storage, writer, !onlyKeepsLog);
+        listKeeper = new ListKeeper(lists, listHost, machine.listMemory(), machine.heap(), id);
         checkpointer = new Checkpointer(
                 storage.restoredFrom,
                 stores,
@@ -253,6 +262,7 @@ final class Parts {
         traffic = new Traffic(metrics, front, stages);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);
         HardCheckMetrics.show(metrics, hardSearches::status, hardSearches::totals);
+        ListCacheMetrics.show(metrics, lists);
         ReadMetrics.show(metrics, shards);
         machine.showCosts(metrics);
         gauges.watch(ingest);
@@ -289,6 +299,7 @@ final class Parts {
     /** On the front loop. */
     void updateStatus() {
         presence.hear(ownStatus());
+        listKeeper.startIfNeeded(shards.background().loop());
     }
 
     private boolean awaitsRoom() {

@@ -5,10 +5,11 @@ import java.util.function.Consumer;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Reads;
-import ringwatch.cluster.reads.Router;
+import ringwatch.cluster.reads.Shards;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.announce.Reporter;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.write.GraphWriter;
 
@@ -16,15 +17,23 @@ import ringwatch.pipeline.write.GraphWriter;
 final class WriterEvents implements GraphWriter.Listener {
     private final Reporter reporter;
     private final List<Check> checks;
-    private final Router slow;
+    private final ListCache lists;
+    private final Shards shards;
     private final Cutoffs cutoffs;
     private final Runnable holdingsChanged;
     private long forgottenThrough;
 
-    WriterEvents(Reporter reporter, List<Check> checks, Router slow, Cutoffs cutoffs, Runnable holdingsChanged) {
+    WriterEvents(
+            Reporter reporter,
+            List<Check> checks,
+            ListCache lists,
+            Shards shards,
+            Cutoffs cutoffs,
+            Runnable holdingsChanged) {
         this.reporter = reporter;
         this.checks = checks;
-        this.slow = slow;
+        this.lists = lists;
+        this.shards = shards;
         this.cutoffs = cutoffs;
         this.holdingsChanged = holdingsChanged;
     }
@@ -36,11 +45,13 @@ final class WriterEvents implements GraphWriter.Listener {
 
     @Override
     public void onAnnounced(long index, long through, List<Saved> events) {
-        Consumer<Consumer<Reads>> background = work -> slow.run(new Job(index), work);
+        Consumer<Consumer<Reads>> background = work -> shards.slow().run(new Job(index), work);
+        lists.onAnnounced(through, events, work -> shards.background().run(new Job(index), work));
         checks.forEach(check -> check.onAnnounced(through, events, background));
         var cutoff = cutoffs.at(through);
         if (cutoff.edges() > forgottenThrough) {
             forgottenThrough = cutoff.edges();
+            lists.onForgot(forgottenThrough);
             checks.forEach(check -> check.onForgot(cutoff, background));
         }
     }

@@ -3,7 +3,7 @@ package ringwatch.store;
 import java.util.function.Supplier;
 
 /** The edges of a node's shards. One thread writes, one other does the slow work, and any may read. */
-public interface EdgeStore extends Edges {
+public interface EdgeStore extends Edges, LargeLists {
     /**
      * Part of a shard's edges, for rebuilding a copy.
      *
@@ -20,6 +20,9 @@ public interface EdgeStore extends Edges {
 
         void abandon();
     }
+
+    @Override
+    long degree(long account, Direction direction);
 
     /** Writer. Adds one list's entry for a transfer above the announced position. Positions never fall. */
     void add(long account, Direction direction, long other, long amountMinor, long timeMicros, long ref);

@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Nanos;
@@ -17,6 +19,7 @@ import ringwatch.base.model.Event;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.reads.FailureLog;
 import ringwatch.node.Node;
+import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.write.ShardPages;
@@ -45,6 +48,7 @@ final class Host {
     boolean isCold;
     long edgeMemoryBytes = Long.MAX_VALUE;
     ShardPages.Size pageSize = ShardPages.Size.USUAL;
+    CacheLimits cacheLimits = CacheLimits.DEFAULT;
 
     BuggyCheck.@Nullable Bug bug;
 
@@ -132,6 +136,17 @@ final class Host {
         } else {
             end.run();
         }
+    }
+
+    /** A counter's value in the process that runs now, or 0 if none does. */
+    long count(String counter, String label, String value) {
+        return Stream.ofNullable(service)
+                .flatMap(node -> node.metrics().scrape(counter::equals).stream())
+                .filter(snapshot -> snapshot.getMetadata().getName().equals(counter))
+                .flatMap(snapshot -> ((CounterSnapshot) snapshot).getDataPoints().stream())
+                .filter(point -> value.equals(point.getLabels().get(label)))
+                .mapToLong(point -> (long) point.getValue())
+                .sum();
     }
 
     /** Loses whatever was not forced to disk, so a kill and a power loss are one and the same. */

@@ -13,6 +13,7 @@ import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.log.RestoredLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Machine;
+import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
@@ -67,6 +68,11 @@ final class SimulatedMachine implements Machine, Transport {
     @Override
     public ShardPages.Size pageSize() {
         return host.pageSize;
+    }
+
+    @Override
+    public CacheLimits cacheLimits() {
+        return host.cacheLimits;
     }
 
     @Override

@@ -23,8 +23,10 @@ import ringwatch.node.Machine;
 import ringwatch.node.Pace;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
+import ringwatch.store.Memory;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
+import ringwatch.store.disk.NativeMemory;
 import ringwatch.store.disk.RocksFactStore;
 
 /** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
@@ -165,6 +167,11 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public long edgeMemoryBytes() {
         return EDGE_BYTES - EDGE_BYTES / 16;
+    }
+
+    @Override
+    public Memory listMemory() {
+        return new NativeMemory(EDGE_BYTES);
     }
 
     @Override

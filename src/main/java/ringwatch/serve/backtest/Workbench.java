@@ -20,6 +20,7 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.cluster.reads.Router;
 import ringwatch.pipeline.check.grade.Period;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.HardSearches;
@@ -58,7 +59,8 @@ final class Workbench {
         this.own = new HeapAccount(heap.bytes() / 2);
         this.memory = new HeapAccount.Holding(heap);
         this.mules = new MuleCheck(keys, edges, facts, copies::whole, own);
-        this.checks = new Checks(keys, edges, facts, new HardSearches(keys, router.loop(), own), mules);
+        this.checks =
+                new Checks(keys, edges, facts, new HardSearches(keys, router.loop(), own), ListCache.none(keys), mules);
         this.keys = keys;
         this.router = router;
         this.notice = notice;

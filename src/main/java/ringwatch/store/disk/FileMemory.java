@@ -67,6 +67,11 @@ final class FileMemory {
         return Optional.of(copy);
     }
 
+    MemorySegment allocatePastTheLimit(long size) throws IOException {
+        heldBytes.addAndGet(size);
+        return allocate(size);
+    }
+
     long heldBytes() {
         return heldBytes.get();
     }

@@ -9,6 +9,10 @@ final class Merge implements Source.Parts {
     /** A point in the order of a shard's edges. It means the same at every copy. */
     record Place(long account, Direction direction, long sortKey, long ref) {
         static final Place FIRST = new Place(0, Direction.OUT, 0, 0);
+
+        static Place firstOf(long account, Direction direction) {
+            return new Place(account, direction, 0, 0);
+        }
     }
 
     /** What is left of one part of the current list. */
@@ -36,6 +40,15 @@ final class Merge implements Source.Parts {
     private Direction direction;
 
     Merge(List<? extends Source> sources, Place from, long minRef, long maxRef) {
+        this(sources, Shard.EMPTY, from, minRef, maxRef);
+    }
+
+    /** Ends with the list in which it starts. */
+    static Merge ofList(Shard shard, Place from, long minRef, long maxRef) {
+        return new Merge(List.of(), shard, from, minRef, maxRef);
+    }
+
+    private Merge(List<? extends Source> sources, Shard firstList, Place from, long minRef, long maxRef) {
         this.sources = sources.stream()
                 .map(source -> source.accountsFrom(from.account()))
                 .toArray(Source.Accounts[]::new);
@@ -43,7 +56,9 @@ final class Merge implements Source.Parts {
         this.maxRef = maxRef;
         account = from.account();
         direction = from.direction();
-        gather((edges, start, end) -> accept(edges, edges.seek(start, end, from.sortKey()), end));
+        Source.Parts fromThere = (edges, start, end) -> accept(edges, edges.seek(start, end, from.sortKey()), end);
+        gather(fromThere);
+        firstList.find(account, direction, maxRef, fromThere);
         while (live > 0 && sortKey() == from.sortKey() && ref() < from.ref()) {
             step();
         }

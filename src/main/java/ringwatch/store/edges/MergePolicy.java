@@ -1,5 +1,7 @@
 package ringwatch.store.edges;
 
+import java.util.Arrays;
+
 /**
  * Keeps each run of a shard well larger than all newer ones together, so that their number is a small logarithm. While edges
  * pour in, rewriting is what limits the rate, so it merges lazily. Otherwise it is eager, since each run that a read need not touch
@@ -14,6 +16,9 @@ final class MergePolicy {
 
     private static final Rule LAZY = new Rule(2, 3);
     private static final Rule EAGER = new Rule(8, 2);
+
+    /** Every node makes these merges, and each reads the result less often than a shard's own node would. */
+    private static final Rule CACHED = new Rule(4, 2);
 
     /** Live traffic leaves less than this between two freezes, and an import more. */
     private static final long BUSY_RECENT_BYTES = 64 << 20;
@@ -48,6 +53,13 @@ final class MergePolicy {
         boolean mayBeLarge = recentBytes == 0 || sealsSinceLargeMerge == SEALS_PER_LARGE_MERGE;
         int eagerly = newestToMerge(sizes, EAGER, mayBeLarge ? MAX_EDGES : LARGE_EDGES);
         return sizes.length - Math.max(0, eagerly - 1) > MOST_USUAL_RUNS ? Math.max(lazily, eagerly) : eagerly;
+    }
+
+    /** For a {@link CachedList}: the first of the runs that are to become one with so many new edges. */
+    static int firstToMergeWith(long[] sizes, long newEdges) {
+        long[] all = Arrays.copyOf(sizes, sizes.length + 1);
+        all[sizes.length] = newEdges;
+        return all.length - Math.max(1, newEdges == 0 ? 0 : newestToMerge(all, CACHED, MAX_EDGES));
     }
 
     private static int newestToMerge(long[] sizes, Rule rule, long mostEdges) {

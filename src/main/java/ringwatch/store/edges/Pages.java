@@ -15,7 +15,15 @@ final class Pages {
     private Pages() {}
 
     static Page write(List<Source> sources, long maxRef, byte[] from, int maxEdges) {
-        var merge = new Merge(sources, placeOf(from), 0, maxRef);
+        return write(new Merge(sources, placeOf(from), 0, maxRef), sources, maxEdges);
+    }
+
+    static Page writeList(Shard shard, Merge.Place first, long maxRef, byte[] from, int maxEdges) {
+        return write(
+                Merge.ofList(shard, from.length == 0 ? first : placeOf(from), 0, maxRef), shard.sources(), maxEdges);
+    }
+
+    private static Page write(Merge merge, List<Source> sources, int maxEdges) {
         var bytes = new ByteArrayOutputStream();
         var writer = new RunWriter(
                 block -> bytes.writeBytes(block.toArray(ValueLayout.JAVA_BYTE)), Source.boundsOf(sources));

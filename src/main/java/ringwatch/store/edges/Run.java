@@ -3,6 +3,8 @@ package ringwatch.store.edges;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.Codec;
 import ringwatch.store.Damaged;
 import ringwatch.store.Direction;
@@ -44,6 +46,9 @@ final class Run extends SortedEdges implements Source {
     private final ListFilter filter;
     private final long firstKeysOffset;
     private final long fileBytes;
+
+    /** Two threads may find them at once, to the same result. */
+    private volatile @Nullable List<LargestAccounts.Sized> largest;
 
     private Run(String name, Footer footer, CheckedBytes bytes, long fileBytes) {
         this.fileBytes = fileBytes;
@@ -105,6 +110,16 @@ final class Run extends SortedEdges implements Source {
     /** Tells this run from a sound one with other content. */
     int fingerprint() {
         return Arrays.hashCode(Footer.CODEC.encode(footer));
+    }
+
+    /** The first call reads the whole directory. */
+    List<LargestAccounts.Sized> largest() {
+        var found = largest;
+        if (found == null) {
+            found = LargestAccounts.in(directory);
+            largest = found;
+        }
+        return found;
     }
 
     boolean mayHold(long account, Direction direction) {

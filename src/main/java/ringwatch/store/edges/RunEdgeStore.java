@@ -43,9 +43,7 @@ public final class RunEdgeStore implements EdgeStore {
     @Override
     public Slice slice(Band band, int limit, long position) {
         long maxRef = lastRefOf(position);
-        var slicer = new Slicer(band, limit, maxRef);
-        shardOf(band.account()).find(band, maxRef, slicer);
-        return slicer.finish();
+        return shardOf(band.account()).slice(band, limit, maxRef);
     }
 
     @Override
@@ -139,6 +137,17 @@ public final class RunEdgeStore implements EdgeStore {
     public Page page(int shard, long position, byte[] from, int maxEdges) {
         long maxRef = lastRefOf(position);
         return Pages.write(shards.get(shard).sources(), maxRef, from, maxEdges);
+    }
+
+    @Override
+    public Page pageOfList(long account, Direction direction, long position, byte[] from, int maxEdges) {
+        long maxRef = lastRefOf(position);
+        return Pages.writeList(shardOf(account), Merge.Place.firstOf(account, direction), maxRef, from, maxEdges);
+    }
+
+    @Override
+    public long[] largestAccounts(int shard) {
+        return LargestAccounts.among(shards.get(shard).runs());
     }
 
     /** Whether {@link #page} can start from these bytes. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges.Band;
+import ringwatch.store.Edges.Slice;
 import ringwatch.store.Ref;
 
 /**
@@ -20,6 +21,12 @@ record Shard(int epoch, Run[] runs, RecentLists[] recent) {
     /** The highest ref that a position can have. */
     static long lastRefOf(long position) {
         return Ref.of(position + 1, 0) - 1;
+    }
+
+    Slice slice(Band band, int limit, long maxRef) {
+        var slicer = new Slicer(band, limit, maxRef);
+        find(band, maxRef, slicer);
+        return slicer.finish();
     }
 
     /** Gives the parts of a band's list that may reach into its time. Those that are likely to hold its near end come first. */

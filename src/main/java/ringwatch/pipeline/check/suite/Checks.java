@@ -7,6 +7,7 @@ import java.util.Map;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Reason;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.trail.FlowCheck;
 import ringwatch.pipeline.check.trail.HardSearches;
@@ -20,11 +21,11 @@ public final class Checks {
     private final RingCheck rings;
 
     /** The caller makes the mule check, since it decides what that may keep in memory and on disk. */
-    public Checks(Keys keys, Edges edges, Facts facts, HardSearches hard, MuleCheck mules) {
-        rings = new RingCheck(keys, edges, facts, hard);
+    public Checks(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, MuleCheck mules) {
+        rings = new RingCheck(keys, edges, facts, hard, lists);
         byReason.put(Reason.RING, rings);
         byReason.put(Reason.NEAR_MULE, mules);
-        byReason.put(Reason.HIGH_RISK_FLOW, new FlowCheck(keys, edges, facts, hard, mules::rowMayBeHighRisk));
+        byReason.put(Reason.HIGH_RISK_FLOW, new FlowCheck(keys, edges, facts, hard, lists, mules::rowMayBeHighRisk));
     }
 
     /** In the order of their reasons. */

@@ -6,14 +6,17 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.lists.Thinner;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 
@@ -25,7 +28,7 @@ import ringwatch.store.Edges;
  * and then keeps the result true from the notices. The thinned list may hold too much but never too little, so it
  * serves any position. It lives in memory, and the next start is only told which hubs to scan.
  */
-final class DeadEnds {
+final class DeadEnds implements Thinner {
     /**
      * @param busyEdges a slice with this many more behind it counts toward a scan
      * @param listedEdges how many must have been listed in such slices
@@ -34,7 +37,7 @@ final class DeadEnds {
      * @param thinning a list that keeps more than one edge in this many is given up
      */
     record Limits(int busyEdges, int listedEdges, int stretchEdges, int maxEdges, int thinning) {
-        static final Limits DEFAULT = new Limits(8192, 16_384, 8192, HeapBudget.DEAD_ENDS.bound(), 12);
+        static final Limits DEFAULT = new Limits(CROWD_EDGES, 16_384, 8192, HeapBudget.DEAD_ENDS.bound(), 12);
     }
 
     /** After a hub is given up, it takes this many times the usual listing to try it again. */
@@ -43,10 +46,19 @@ final class DeadEnds {
     private static final int MAX_COUNTED_HUBS = 1024;
     private static final int MAX_THINNED_HUBS = 16;
 
-    /** A scan that falls this many legs behind the notices, as while a node catches up, starts again. */
-    private static final int MAX_MISSED_LEGS = HeapBudget.DEAD_ENDS.bound() / 8;
+    /** A scan that falls this many events behind the notices, as while a node catches up, starts again. */
+    private static final int MAX_MISSED_EVENTS = HeapBudget.DEAD_ENDS.bound() / 8;
 
-    private record Underway(Thinning thinning, List<Leg> missed) {}
+    /** A scan, and the notices since its position. Only its result tells which of their legs matter, so they stay packed. */
+    private static final class Underway {
+        final Thinning thinning;
+        final List<List<Saved>> missed = new ArrayList<>();
+        long missedEvents;
+
+        Underway(Thinning thinning) {
+            this.thinning = thinning;
+        }
+    }
 
     private final Keys keys;
     private final Edges edges;
@@ -86,22 +98,35 @@ final class DeadEnds {
         if (busy
                 && slice.remaining() > 0
                 && !list.reaches(slice.cut().time(), slice.cut().ref())) {
-            long size = slice.edges().length / Edges.Slice.STRIDE;
-            if (listed.merge(band.account(), size, Long::sum) >= limits.listedEdges) {
-                scanWanted = true;
-            } else if (listed.size() > MAX_COUNTED_HUBS) {
-                listed.clear();
-            }
+            onListed(band.account(), slice.edges().length / Edges.Slice.STRIDE);
         }
         return slice;
+    }
+
+    @Override
+    public boolean thins(long hub) {
+        return lists.containsKey(hub);
+    }
+
+    @Override
+    public void onListed(long hub, long size) {
+        if (listed.merge(hub, size, Long::sum) >= limits.listedEdges) {
+            scanWanted = true;
+        } else if (listed.size() > MAX_COUNTED_HUBS) {
+            listed.clear();
+        }
     }
 
     synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         latest = new Notice(through, background);
         if (!thinnings.isEmpty()) {
-            events.forEach(this::follow);
+            sift(events, this::mayMatter, leg -> thinnings.forEach(thinning -> thinning.onAnnounced(leg)));
         }
-        if (underway != null && underway.missed.size() > MAX_MISSED_LEGS) {
+        if (underway != null) {
+            underway.missed.add(events);
+            underway.missedEvents += events.size();
+        }
+        if (underway != null && underway.missedEvents > MAX_MISSED_EVENTS) {
             underway = null;
             startScan(latest);
         }
@@ -129,31 +154,48 @@ final class DeadEnds {
     synchronized void onForgot(Cutoff cutoff) {
         if (cutoff.edges() > lastClearedAt) {
             lastClearedAt = cutoff.since();
-            lists.clear();
-            listed.values().removeIf(count -> count < limits.listedEdges);
-            thinnings.clear();
-            underway = null;
+            forget();
         }
     }
 
-    private void follow(Saved saved) {
-        if (saved.event() instanceof Event.Payment payment && payment.transfer().isLeg()) {
-            var leg = Leg.of(keys, saved.position(), payment.transfer());
-            thinnings.forEach(thinning -> thinning.onAnnounced(leg));
-            if (underway != null) {
-                underway.missed.add(leg);
+    /** Drops all that was scanned. */
+    synchronized void forget() {
+        lists.clear();
+        listed.values().removeIf(count -> count < limits.listedEdges);
+        thinnings.clear();
+        underway = null;
+    }
+
+    private boolean mayMatter(long payer) {
+        for (var thinning : thinnings) {
+            if (thinning.mayMatter(payer)) {
+                return true;
             }
         }
+        return false;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A scan that was thrown away may equal the one that took its place.
+    /** Gives the legs of some payers, and perhaps others. */
+    private void sift(List<Saved> events, LongPredicate payers, Consumer<Leg> action) {
+        SavedEvents.siftTransfers(events, keys, (_, payer, _) -> payers.test(payer), saved -> {
+            if (saved.event() instanceof Event.Payment payment
+                    && payment.transfer().isLeg()) {
+                action.accept(Leg.of(keys, saved.position(), payment.transfer()));
+            }
+        });
+    }
+
+    @SuppressWarnings(
+            "ReferenceEquality") // A scan that was thrown away may be of the same stretch as the one that took its
+    // place.
     private synchronized void onScanned(Underway finished, HubScan scan) {
         if (finished != underway) {
             return;
         } else if (scan.reachedTheEnd()) {
             listed.remove(finished.thinning.hub);
         } else {
-            finished.thinning.extend(scan, finished.missed);
+            var catchUp = finished.thinning.extend(scan);
+            finished.missed.forEach(events -> sift(events, finished.thinning::mayMatter, catchUp));
         }
         underway = null;
         goOn();
@@ -186,7 +228,7 @@ final class DeadEnds {
                 .map(hub -> thinningOf(hub.getKey()));
         scanWanted = thinning.isPresent();
         thinning.ifPresent(chosen -> {
-            var started = new Underway(chosen, new ArrayList<>());
+            var started = new Underway(chosen);
             var after = chosen.list().through();
             underway = started;
             notice.background()

@@ -16,6 +16,7 @@ import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.RecentLegs;
 import ringwatch.pipeline.check.grade.Grading;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 
@@ -24,15 +25,27 @@ public final class FlowCheck implements Check {
     private final Keys keys;
     private final ShardQuestions shards;
     private final HardSearches hard;
+    private final ListCache lists;
     private final Predicate<Subject> rowMayBeHighRisk;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
-        this(keys, edges, facts, hard, _ -> true);
+        this(keys, edges, facts, hard, ListCache.none(keys), _ -> true);
+    }
+
+    FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, Predicate<Subject> rowMayBeHighRisk) {
+        this(keys, edges, facts, hard, ListCache.none(keys), rowMayBeHighRisk);
     }
 
     /** The payee's row is read only if {@code rowMayBeHighRisk} says yes, which it may do wrongly. */
-    public FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, Predicate<Subject> rowMayBeHighRisk) {
+    public FlowCheck(
+            Keys keys,
+            Edges edges,
+            Facts facts,
+            HardSearches hard,
+            ListCache lists,
+            Predicate<Subject> rowMayBeHighRisk) {
+        this.lists = lists;
         this.rowMayBeHighRisk = rowMayBeHighRisk;
         this.keys = keys;
         this.shards = new ShardQuestions(keys, edges, facts);
@@ -46,7 +59,7 @@ public final class FlowCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        ifHighRisk(subject, reads, done, () -> trace(subject, new Reader(keys, subject, reads), done));
+        ifHighRisk(subject, reads, done, () -> trace(subject, new Reader(keys, subject, reads).withCache(lists), done));
     }
 
     /** It guesses from the base whether the payee is in a high-risk country, and makes sure at the notice. */
@@ -55,7 +68,7 @@ public final class FlowCheck implements Check {
         if (!mayFlow(atBase) || !(saysHighRisk(atBase) || rowMayBeHighRisk.test(atBase))) {
             return null;
         }
-        var reader = Reader.ahead(keys, atBase, asOfBase);
+        var reader = Reader.ahead(keys, atBase, asOfBase).withCache(lists);
         var early = new EarlySearch(reader);
         trace(atBase, reader, early::onEnded);
         return new HeadStart() {

@@ -4,6 +4,7 @@ import static ringwatch.store.Edges.Slice.STRIDE;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,8 +18,10 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.RecentLegs;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
+import ringwatch.store.edges.CachedList;
 
 /**
  * One check's reads, which show the graph as it is at its transfer's position. It counts their work.
@@ -42,6 +45,7 @@ final class Reader {
     private boolean isAnnounced = true;
 
     private @Nullable GradingCues cues;
+    private @Nullable ListCache cache;
 
     // Only while it reads at a base.
     private @Nullable RecentLegs recent;
@@ -73,6 +77,11 @@ final class Reader {
         reader.judged = UNSAVED;
         reader.isAnnounced = false;
         return reader;
+    }
+
+    Reader withCache(ListCache lists) {
+        cache = lists;
+        return this;
     }
 
     /** Nothing is graded before the transfer is announced. */
@@ -174,30 +183,12 @@ final class Reader {
         });
     }
 
-    /** Asks each group of shards once, and gives the slices in the order wanted. At least one must be. */
+    /** Asks each group of shards once, for what is not cached, and gives the slices in the order wanted. At least one must be. */
     void list(List<Wanted> wanted, boolean skipExempt, Consumer<List<Edges.Slice>> then) {
         work += (long) Probe.LOOKUP_WORK * wanted.size();
         cue(GradingCues::onRound);
-        var shards = new int[wanted.size()];
-        Arrays.setAll(shards, slot -> keys.shard(wanted.get(slot).band().account()));
-        var slices = new Edges.Slice[shards.length];
-        Arrays.fill(slices, Listed.NOTHING);
-        int[] missing = {shards.length};
-        reads.askGroups(shards, slots -> listingOf(wanted, slots, skipExempt), (slots, listed) -> {
-            listed.forEach((probe, slice) -> {
-                work += slice.edges().length / STRIDE;
-                slices[slots[probe]] = slice.above(forgottenThrough);
-                if (cues != null) {
-                    cues.onSlice(slice);
-                }
-            });
-            missing[0] -= slots.length;
-            if (missing[0] == 0 && judged == UNSAVED) {
-                afterSaving = () -> then.accept(withRecent(wanted, slices));
-            } else if (missing[0] == 0) {
-                then.accept(withRecent(wanted, slices));
-            }
-        });
+        // Only an account's shard knows whether it is exempt.
+        new Round(wanted, skipExempt ? null : cache, then).begin(skipExempt);
     }
 
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
@@ -258,13 +249,101 @@ final class Reader {
         return Arrays.asList(slices);
     }
 
-    private Question<Listed> listingOf(List<Wanted> wanted, int[] slots, boolean skipExempt) {
-        var listing = new Listing(position, skipExempt, lane, new long[slots.length * Listing.FIELDS]);
-        boolean onward = false;
-        for (int i = 0; i < slots.length; i++) {
-            listing.set(i, wanted.get(slots[i]));
-            onward |= wanted.get(slots[i]).onwardOnly();
+    /** One call of {@link #list}. The cache answers its part like one more group, in a task of its own after the questions. */
+    private final class Round {
+        private record Hit(int slot, CachedList.View list) {}
+
+        private final List<Wanted> wanted;
+        private final @Nullable ListCache lists;
+        private final Consumer<List<Edges.Slice>> then;
+        private final Edges.Slice[] slices;
+        private final boolean mayThin = isAnnounced;
+        private int missing;
+
+        Round(List<Wanted> wanted, @Nullable ListCache lists, Consumer<List<Edges.Slice>> then) {
+            this.wanted = wanted;
+            this.lists = lists;
+            this.then = then;
+            slices = new Edges.Slice[wanted.size()];
+            missing = slices.length;
+            Arrays.fill(slices, Listed.NOTHING);
         }
-        return onward ? new Listing.Onward(listing, judged) : listing;
+
+        void begin(boolean skipExempt) {
+            var hits = new ArrayList<Hit>(0);
+            var asked = new int[slices.length];
+            for (int slot = 0; slot < slices.length; slot++) {
+                var one = wanted.get(slot);
+                var list = lists == null ? null : lists.find(one.band(), forgottenThrough, position, mayThin(one));
+                if (list == null) {
+                    asked[slot - hits.size()] = slot;
+                } else {
+                    hits.add(new Hit(slot, list));
+                }
+            }
+            if (hits.size() < slices.length) {
+                ask(asked, slices.length - hits.size(), skipExempt);
+            }
+            if (!hits.isEmpty()) {
+                reads.after(0, _ -> read(hits));
+            }
+        }
+
+        private void ask(int[] slots, int count, boolean skipExempt) {
+            var shards = new int[count];
+            Arrays.setAll(
+                    shards, item -> keys.shard(wanted.get(slots[item]).band().account()));
+            reads.askGroups(shards, items -> listingOf(slots, items, skipExempt), (items, listed) -> {
+                listed.forEach((probe, slice) -> take(slots[items[probe]], slice));
+                onAnswered(items.length);
+            });
+        }
+
+        private Question<Listed> listingOf(int[] slots, int[] items, boolean skipExempt) {
+            var listing = new Listing(position, skipExempt, lane, new long[items.length * Listing.FIELDS]);
+            boolean onward = false;
+            for (int i = 0; i < items.length; i++) {
+                var one = wanted.get(slots[items[i]]);
+                listing.set(i, one);
+                onward |= one.onwardOnly();
+            }
+            return onward ? new Listing.Onward(listing, judged) : listing;
+        }
+
+        private void read(List<Hit> hits) {
+            var room = new AnswerRoom(lane);
+            for (var hit : hits) {
+                var one = wanted.get(hit.slot);
+                var slice = room.take(hit.list.slice(one.band(), room.limit(one.limit()), position));
+                if (!Listed.isNothing(slice)) {
+                    take(hit.slot, slice);
+                }
+            }
+            onAnswered(hits.size());
+        }
+
+        private void take(int slot, Edges.Slice slice) {
+            work += slice.edges().length / STRIDE;
+            slices[slot] = slice.above(forgottenThrough);
+            if (cues != null) {
+                cues.onSlice(slice);
+            }
+            if (lists != null) {
+                lists.onListed(wanted.get(slot).band(), slice, mayThin(wanted.get(slot)));
+            }
+        }
+
+        private void onAnswered(int probes) {
+            missing -= probes;
+            if (missing == 0 && judged == UNSAVED) {
+                afterSaving = () -> then.accept(withRecent(wanted, slices));
+            } else if (missing == 0) {
+                then.accept(withRecent(wanted, slices));
+            }
+        }
+
+        private boolean mayThin(Wanted one) {
+            return mayThin && one.onwardOnly();
+        }
     }
 }

@@ -19,6 +19,8 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.grade.Grading;
+import ringwatch.pipeline.check.lists.ListCache;
+import ringwatch.pipeline.check.lists.Thinner;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 
@@ -33,20 +35,30 @@ public final class RingCheck implements Check {
     private final Keys keys;
     private final ShardQuestions shards;
     private final HardSearches hard;
+    private final ListCache lists;
     private final Grading.StrongSearch strongSearch;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
-        this(keys, edges, facts, hard, DeadEnds.Limits.DEFAULT);
+        this(keys, edges, facts, hard, ListCache.none(keys));
     }
 
-    RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, DeadEnds.Limits limits) {
+    public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists) {
+        this(keys, edges, facts, hard, lists, DeadEnds.Limits.DEFAULT);
+    }
+
+    RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, DeadEnds.Limits limits) {
+        this.lists = lists;
         this.keys = keys;
         this.shards = new ShardQuestions(keys, edges, facts);
         this.hard = hard;
         this.strongSearch =
                 (subject, agenda) -> new StrongRingSearch(keys, subject, agenda, hard.limits.maxTrails()).walk();
         this.deadEnds = new DeadEnds(keys, edges, limits);
+    }
+
+    public Thinner thinner() {
+        return deadEnds;
     }
 
     @Override
@@ -70,12 +82,12 @@ public final class RingCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        searchAndGrade(subject, new Reader(keys, subject, reads), done);
+        searchAndGrade(subject, new Reader(keys, subject, reads).withCache(lists), done);
     }
 
     @Override
     public HeadStart headStart(Subject atBase, Reads reads) {
-        var reader = Reader.ahead(keys, atBase, reads);
+        var reader = Reader.ahead(keys, atBase, reads).withCache(lists);
         var early = new EarlySearch(reader);
         searchAndGrade(atBase, reader, early::onEnded);
         return early;

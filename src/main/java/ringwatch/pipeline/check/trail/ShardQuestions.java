@@ -19,11 +19,6 @@ import ringwatch.store.reference.Span;
 
 /** The questions that searches ask of a shard, and this node's answers. Shards keep nothing between questions. */
 final class ShardQuestions {
-    /** Once an answer has this many edges, its other probes get short slices. The first is for searches with a deadline. */
-    private static final int QUICK_ANSWER_EDGES = 16_384;
-
-    private static final int SLOW_ANSWER_EDGES = 4096;
-
     /** The cache misses of this many probes overlap, and what they load is still in the cache when it is read. */
     private static final int PREFETCHED = 32;
 
@@ -85,20 +80,19 @@ final class ShardQuestions {
         var bands = new Edges.Band[listing.size()];
         Arrays.setAll(bands, listing::band);
         var slices = new Edges.Slice[bands.length];
-        long room = listing.lane() == Question.Lane.QUICK ? QUICK_ANSWER_EDGES : SLOW_ANSWER_EDGES;
+        var room = new AnswerRoom(listing.lane());
         for (int i = 0; i < bands.length; i++) {
             if (i % PREFETCHED == 0) {
                 edges.prefetch(Arrays.asList(bands).subList(i, Math.min(i + PREFETCHED, bands.length)));
             }
-            int limit = room > 0 ? listing.limit(i) : Math.min(listing.limit(i), Probe.FIRST_LIMIT);
+            int limit = room.limit(listing.limit(i));
             var slice = listing.followedBy(i) != 0 && deadEnds != null
                     ? deadEnds.slice(new Wanted(bands[i], limit, listing.followedBy(i)), listing.position())
                     : edges.slice(bands[i], limit, listing.position());
             boolean skip = listing.skipExempt()
                     && !Listed.isNothing(slice)
                     && isExempt(bands[i].account(), listing.position());
-            slices[i] = skip ? Listed.NOTHING : slice;
-            room -= slices[i].edges().length / Edges.Slice.STRIDE;
+            slices[i] = skip ? Listed.NOTHING : room.take(slice);
         }
         return Listed.of(slices);
     }

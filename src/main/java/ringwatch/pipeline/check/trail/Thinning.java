@@ -5,7 +5,7 @@ import static ringwatch.store.Edges.Slice.STRIDE;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.Consumer;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 
@@ -52,8 +52,13 @@ final class Thinning {
         follow(leg, ThinnedList.EMPTY.through());
     }
 
-    /** Takes in a scan, and the legs that were announced between its position and now. */
-    void extend(HubScan scan, List<Leg> missed) {
+    /** False if no leg of this payer changes anything. */
+    boolean mayMatter(long payer) {
+        return payer == hub || payments.containsKey(payer);
+    }
+
+    /** Takes in a scan. What it returns must be given the legs that were announced between the scan's position and now. */
+    Consumer<Leg> extend(HubScan scan) {
         long[] edges = scan.slice().edges();
         for (int at = 0; at < edges.length; at += STRIDE) {
             long[] others = payments.getOrDefault(edges[at], NONE);
@@ -69,7 +74,7 @@ final class Thinning {
         scanned += edges.length / STRIDE;
         var before = through;
         through = scan.slice().cut();
-        missed.forEach(leg -> follow(leg, before));
+        return leg -> follow(leg, before);
     }
 
     private void follow(Leg leg, Edges.Cut after) {

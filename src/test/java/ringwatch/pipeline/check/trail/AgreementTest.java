@@ -23,6 +23,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Graded;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.tools.oracle.Oracle;
 
 /** Compares both checks with the brute-force oracle on every transfer of seeded small graphs. */
@@ -59,6 +60,25 @@ final class AgreementTest {
         });
 
         assertThat(seen).containsKey("RING of 5 at 5");
+    }
+
+    @Test
+    void agreesWhileListsAreCachedAndForgotten() {
+        long hits = IntStream.range(0, GRAPHS / 3)
+                .parallel()
+                .mapToLong(seed -> {
+                    var trial = new Trial(seed, new Keys(seed, 4));
+                    trial.cachesLists = true;
+                    trial.isGraded = seed % 5 == 0;
+                    trial.keptPositions = seed % 2 == 0 ? 20L + seed % 160 : Long.MAX_VALUE;
+                    trial.addGraph(Stream.iterate(0, n -> n + 1).map(n -> "A" + n), true);
+                    trial.compare(_ -> true);
+                    return trial.bank.lists.cache.probes(ListCache.Source.CACHE);
+                })
+                .sum();
+
+        assertThat(hits).isGreaterThan(50L * GRAPHS);
+        assertThat(seen).containsKey("RING of 8 at 4");
     }
 
     /** Peers and files may bring any leg that was ever announced: a later one, a forgotten one, one of an exempt account. */
@@ -155,6 +175,7 @@ final class AgreementTest {
         private final List<Subject> subjects = new ArrayList<>();
 
         private boolean isGraded;
+        private boolean cachesLists;
         private boolean mayUnderrate;
         private long keptPositions = Long.MAX_VALUE;
 
@@ -187,6 +208,9 @@ final class AgreementTest {
                         random.nextInt(4) == 0 ? null : Bank.RISKY);
                 oracle.add(new Saved(subject.position(), new Event.Live(subject.transfer())));
                 subjects.add(subject);
+                if (cachesLists && random.nextInt(3) == 0) {
+                    bank.cacheLists(random.nextInt(100));
+                }
                 if (isGraded && random.nextInt(2 + seed % 7) == 0) {
                     save(Graded.anyAction(random, subjects.get(random.nextInt(subjects.size()))));
                 }
@@ -214,6 +238,9 @@ final class AgreementTest {
             for (var subject : subjects) {
                 seen.merge("checks", 1L, Long::sum);
                 var reasons = oracle.reasons(subject.position());
+                if (cachesLists) {
+                    bank.lists.step(random.nextInt(10));
+                }
                 var ring = bank.ring(subject);
                 var flow = bank.flow(subject);
                 if (mustBeExact.test(subject)) {

@@ -3,8 +3,10 @@ package ringwatch.pipeline.check.trail;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.memory.HeapBudget;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
@@ -13,10 +15,14 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.check.RoundLoop;
+import ringwatch.pipeline.check.lists.CachingNode;
+import ringwatch.store.Memory;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.MemoryFacts;
 import ringwatch.store.edges.RunEdgeStore;
@@ -45,6 +51,7 @@ final class Bank {
     final OneProcessGraph graph;
     final CountedEdges edges;
     final HardSearches hard;
+    final CachingNode lists;
     final RingCheck rings;
     final Check flows;
     private long transfers;
@@ -58,9 +65,18 @@ final class Bank {
         graph = new OneProcessGraph(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new MemoryFacts(), 1);
         edges = new CountedEdges(graph.edges(), mostEdges, exaggeration);
         hard = new HardSearches(keys, new RoundLoop(graph.reads()), hardLimits, heap);
-        rings = graph.start(new RingCheck(keys, edges, graph.facts(), hard, limits));
+        lists = new CachingNode(keys, CachingNode.TINY, Memory.HEAP);
+        rings = graph.start(new RingCheck(keys, edges, graph.facts(), hard, lists.cache, limits));
+        lists.fillFrom(graph.edges(), rings.thinner());
+        graph.startWithoutShards(new ListFollower(lists));
         // The ring check's node answers all that the flow check asks.
-        flows = new FlowCheck(keys, edges, graph.facts(), hard);
+        flows = new FlowCheck(keys, edges, graph.facts(), hard, lists.cache, _ -> true);
+    }
+
+    /** Announces all that is saved, and lets the cache of lists get on by up to so many rounds. Until then it is empty. */
+    void cacheLists(int rounds) {
+        graph.checkpoint();
+        lists.step(rounds);
     }
 
     static Event rules(long ringWindow, long flowWindow, int flowMinLegs, boolean ringSkipsExempt) {
@@ -105,5 +121,26 @@ final class Bank {
     /** The work of all checks so far, in the search's own measure. */
     long work() {
         return edges.listed + Probe.LOOKUP_WORK * edges.probes;
+    }
+
+    /** Hears the writer's news for the cache, as a node's checks do. */
+    private record ListFollower(CachingNode lists) implements Check {
+        @Override
+        public void serve(Answers answers) {}
+
+        @Override
+        public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+            done.accept(Optional.empty());
+        }
+
+        @Override
+        public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+            lists.onAnnounced(through, events);
+        }
+
+        @Override
+        public void onForgot(Cutoff cutoff, Consumer<Consumer<Reads>> background) {
+            lists.cache.onForgot(cutoff.edges());
+        }
     }
 }

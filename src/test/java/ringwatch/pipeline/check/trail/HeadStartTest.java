@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,7 @@ import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.LogTail;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.tools.oracle.Oracle;
 
 /** Searches that begin before their transfers are announced give the oracle's answers at the transfers' own positions. */
@@ -61,6 +63,21 @@ final class HeadStartTest {
         IntStream.range(0, GRAPHS / 2).parallel().forEach(seed -> new Trial(seed, new Keys(seed, 4), true, true).run());
 
         assertThat(seen).contains("strong RING", "weak RING", "strong HIGH_RISK_FLOW", "weak HIGH_RISK_FLOW");
+    }
+
+    /** The cache is at the base when a search begins, and beyond it once the notice has come. */
+    @Test
+    void agreesWhileListsAreCached() {
+        IntStream.range(0, GRAPHS / 3).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4), true, seed % 5 == 0);
+            trial.cachesLists = true;
+            trial.run();
+            Stream.of(ListCache.Source.values())
+                    .filter(source -> trial.bank.lists.cache.probes(source) > 0)
+                    .forEach(source -> seen.add(source.name()));
+        });
+
+        assertThat(seen).contains("CACHE", "NOT_CACHED", "THINNED", "RING of 8 with a recent leg at 4");
     }
 
     @Test
@@ -196,6 +213,11 @@ final class HeadStartTest {
         }
 
         @Override
+        public void after(long delayNanos, Consumer<Reads> rest) {
+            reads.after(delayNanos, _ -> rest.accept(this));
+        }
+
+        @Override
         public void slowly(Consumer<Reads> rest) {
             throw new AssertionError("A hard search has left its base");
         }
@@ -217,6 +239,7 @@ final class HeadStartTest {
         private final List<Long> voids = new ArrayList<>();
         private final List<Name> recentIds = new ArrayList<>();
         private long lastPosition;
+        private boolean cachesLists;
 
         Trial(int seed, Keys keys, boolean isExact) {
             this(seed, keys, isExact, false);
@@ -243,6 +266,9 @@ final class HeadStartTest {
             for (int from = 0, to; from < graph.payments.size(); from = to) {
                 to = Math.min(graph.payments.size(), from + random.nextInt(1, 25));
                 bank.graph.announce();
+                for (int tick = 0; cachesLists && tick < 5; tick++) {
+                    bank.cacheLists(random.nextInt(60));
+                }
                 judge(lastPosition, saveAll(graph.payments.subList(from, to)));
             }
         }
