@@ -27,6 +27,12 @@ public interface EdgeStore extends Edges, LargeLists {
     /** Writer. Adds one list's entry for a transfer above the announced position. Positions never fall. */
     void add(long account, Direction direction, long other, long amountMinor, long timeMicros, long ref);
 
+    /** Writer. The same for a large import. It costs less, but until the next freeze is sealed each read of the shard passes over all such edges. */
+    void pile(long account, Direction direction, long other, long amountMinor, long timeMicros, long ref);
+
+    /** Any thread. The part of {@link #recentBytes} that is piled. */
+    long piledBytes();
+
     /** Writer. Makes everything through a position readable, but for the edges of the void positions, given in order. */
     void announce(long through, long[] voids);
 

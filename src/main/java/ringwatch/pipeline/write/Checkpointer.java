@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Placement;
@@ -30,8 +31,18 @@ public final class Checkpointer {
     /** With no live transfer for this long, there is no check to spare. */
     private static final long QUIET_NANOS = Nanos.seconds(2);
 
-    /** A checkpoint is due after this time, or when the edges that are only on the heap take this much. */
-    public record Pace(Duration every, long recentBytes) {
+    /** Larger seals of an import's piles mean fewer merges, and fewer compactions of its ids. */
+    private static final int PILE_FACTOR = 3;
+
+    /** An import that has piled nothing for so long may have ended. */
+    private static final long PILE_REST_NANOS = Nanos.seconds(1);
+
+    /** A checkpoint is due after this time, or when the edges that are only on the heap take this much. Piles may take more from the account. */
+    public record Pace(Duration every, long recentBytes, HeapAccount heap) {
+        public Pace(Duration every, long recentBytes) {
+            this(every, recentBytes, new HeapAccount(0));
+        }
+
         long recentBytesToHurry() {
             return 3 * recentBytes / 2;
         }
@@ -56,7 +67,12 @@ public final class Checkpointer {
     private final long everyNanos;
     private final Coalescer merging;
     private final Eraser eraser;
+    private final HeapAccount.Holding piles;
     private volatile Durable durable;
+
+    /** What the recent part may take beyond the usual, before a checkpoint and as much again during it. */
+    private volatile long extraBytes;
+
     private volatile boolean busy;
     private volatile boolean wantedSoon;
     private volatile boolean fetching;
@@ -76,6 +92,8 @@ public final class Checkpointer {
     private long liveTransfers;
     private long liveNanos;
     private long startedNanos;
+    private long piledBytes;
+    private long piledNanos;
     private Runnable alsoSave = () -> {};
     private BooleanSupplier leavesOutFetched = () -> false;
 
@@ -95,6 +113,7 @@ public final class Checkpointer {
         this.queue = queue;
         this.holdings = writer.holdings();
         this.pace = pace;
+        this.piles = new HeapAccount.Holding(pace.heap);
         this.everyNanos = pace.every.toNanos();
         this.merging = new Coalescer(loops.upkeep(), 0, () -> unhurried(this::merge));
         this.eraser =
@@ -157,22 +176,36 @@ public final class Checkpointer {
     public void tick(Ledger ledger) {
         long now = loops.write().nowNanos();
         noteTurn(ledger, now);
+        notePiles(now);
         long since = now - startedNanos;
         boolean isDue = wantedNow
                 || since >= (hasTurn ? everyNanos / 2 : everyNanos * 3 / 2)
                 || (wantedSoon && since >= SOON_NANOS)
-                || stores.edges().recentBytes() >= pace.recentBytes;
+                || (piledBytes > 0 && since >= PILE_REST_NANOS / 4 && (!quiet || now - piledNanos >= PILE_REST_NANOS))
+                || stores.edges().recentBytes() >= pace.recentBytes + extraBytes;
         if (isDue && !busy) {
             busy = true;
-            awaited = wantedNow || wantedSoon;
+            awaited = wantedNow || wantedSoon || piledBytes > 0;
             wantedNow = false;
-            wantedSoon = false;
+            // Only a checkpoint that finds nothing new lets all the merges go that an import has put off.
+            wantedSoon = piledBytes > 0 && now - piledNanos >= PILE_REST_NANOS;
             startedNanos += since;
             var state = ledger.state();
             queue.add(() -> freeze(state));
         } else if (mergeWaits && (hasTurn || quiet)) {
             mergeWaits = false;
             merging.request();
+        }
+    }
+
+    private void notePiles(long now) {
+        long bytes = stores.edges().piledBytes();
+        piledNanos = bytes > piledBytes ? now : piledNanos;
+        piledBytes = bytes;
+        long wanted = bytes > 0 ? (PILE_FACTOR - 1) * pace.recentBytes : 0;
+        if (wanted != extraBytes && (wanted == 0 || pace.heap.freeBytes() >= 4 * wanted)) {
+            extraBytes = wanted;
+            piles.resize(2 * wanted);
         }
     }
 
@@ -196,7 +229,7 @@ public final class Checkpointer {
     private void freeze(LedgerState state) {
         var sealing = stores.edges().freeze();
         int[] whole = holdings.onFreeze(leavesOutFetched.getAsBoolean());
-        queue.waitWhile(() -> stores.edges().recentBytes() >= pace.maxRecentBytes());
+        queue.waitWhile(() -> stores.edges().recentBytes() >= pace.maxRecentBytes() + 2 * extraBytes);
         loops.upkeep().execute(() -> unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole))));
     }
 

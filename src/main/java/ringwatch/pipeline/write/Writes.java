@@ -10,6 +10,11 @@ import ringwatch.store.Ref;
 
 /** Turns a saved transfer into edges. */
 public final class Writes {
+    /** One of an {@link EdgeStore}'s two ways in. */
+    interface Adder {
+        void add(long account, Direction direction, long other, long amountMinor, long timeMicros, long ref);
+    }
+
     private Writes() {}
 
     /** Enters a leg in its payer's out-list and its payee's in-list, as far as this node holds their shards. */
@@ -27,6 +32,10 @@ public final class Writes {
     }
 
     static SavedEvents.Legs legsInto(Keys keys, EdgeStore edges, IntPredicate holdsShard) {
+        return legsThrough(keys, edges::add, holdsShard);
+    }
+
+    static SavedEvents.Legs legsThrough(Keys keys, Adder edges, IntPredicate holdsShard) {
         return (position, id, payer, payee, amountMinor, timeMicros) -> {
             long ref = Ref.of(position, keys.shard(id));
             if (holdsShard.test(keys.shard(payer))) {

@@ -111,7 +111,7 @@ public final class CachedList {
 
     /** On the heap. */
     public long recentBytes() {
-        return Stream.of(view.parts.recent()).mapToLong(RecentLists::bytes).sum();
+        return Stream.of(view.parts.recent()).mapToLong(Recent::bytes).sum();
     }
 
     /** The newest recent lists may still grow, so they stay. */

@@ -12,7 +12,7 @@ import ringwatch.store.Edges.Band;
  * One shard's lists among some {@link NewEdges}. A short list is only a chain of links. A longer one also has {@link
  * EdgeBlock}s for all but its newest few edges. One thread adds while any read.
  */
-final class RecentLists implements Source {
+final class RecentLists implements Recent {
     private static final int CHAIN_EDGES = 16;
 
     /** An edge among the arrivals, and its usual share of the heads and the blocks. */
@@ -32,7 +32,8 @@ final class RecentLists implements Source {
         this.arrivals = arrivals;
     }
 
-    void add(long account, Direction direction, long other, long amount, long time, long ref) {
+    @Override
+    public void add(long account, Direction direction, long other, long amount, long time, long ref) {
         int edge = arrivals.append(shard, heads.get(account, direction), other, amount, time, ref);
         bounds.include(amount, time, ref);
         heads.set(account, direction, edge);
@@ -45,8 +46,8 @@ final class RecentLists implements Source {
         }
     }
 
-    /** Once nothing more is added: the lists of the edges above a position. */
-    RecentLists above(long position) {
+    @Override
+    public RecentLists above(long position) {
         var kept = new RecentLists(shard, arrivals.above(position));
         if (arrivals.hasAbove(position)) {
             for (long account : heads.accounts(0, kept.arrivals.floor())) {
@@ -57,21 +58,24 @@ final class RecentLists implements Source {
         return kept;
     }
 
-    boolean isAmong(NewEdges some) {
+    @Override
+    public boolean isAmong(NewEdges some) {
         return arrivals == some;
     }
 
-    long bytes() {
+    @Override
+    public long bytes() {
         return edges.get() * BYTES_PER_EDGE;
     }
 
-    /** Gives a word from where the account's heads are, for a {@link Prefetch}. */
-    long peekHeads(long account) {
+    @Override
+    public long peekHeads(long account) {
         return heads.peek(account);
     }
 
     /** The length of a list, with the edges that have since been sealed. It is kept with the newest edge. */
-    int length(long account, Direction direction) {
+    @Override
+    public int length(long account, Direction direction) {
         return lengthAt(heads.get(account, direction));
     }
 

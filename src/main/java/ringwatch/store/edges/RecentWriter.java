@@ -12,7 +12,9 @@ import ringwatch.store.Ref;
 /** The writer's work: it indexes each edge as it comes, so that announcing and freezing have next to nothing to do. */
 final class RecentWriter {
     private final ShardStates shards;
-    private final @Nullable RecentLists[] growingLists;
+
+    /** For each shard its lists, and then its pile. */
+    private final @Nullable Recent[] growingLists;
 
     /** For each shard, the last position that was added before it was dropped. */
     private final long[] droppedThrough;
@@ -27,8 +29,8 @@ final class RecentWriter {
     RecentWriter(ShardStates shards, long announced) {
         this.shards = shards;
         this.announced = announced;
-        growingLists = new RecentLists[shards.all().size()];
-        droppedThrough = new long[growingLists.length];
+        growingLists = new Recent[2 * shards.all().size()];
+        droppedThrough = new long[shards.all().size()];
     }
 
     /** For any thread. */
@@ -37,13 +39,18 @@ final class RecentWriter {
     }
 
     void add(int shard, long account, Direction direction, long other, long amount, long time, long ref) {
+        add(shard, false, account, direction, other, amount, time, ref);
+    }
+
+    void add(
+            int shard, boolean piles, long account, Direction direction, long other, long amount, long time, long ref) {
         long position = Ref.position(ref);
         Invariant.check(position >= added && position > announced, "edges come in order, unannounced", position);
         Invariant.check(amount > 0 && amount <= Transfer.MAX_AMOUNT_MINOR, "an amount is in range", position);
         Invariant.check(time >= 0 && time <= Transfer.MAX_TIME_MICROS, "a time is in range", position);
         Invariant.check(ref > 0 && ref <= Shard.MAX_REF, "a position is in range", position);
         added = position;
-        listsOf(shard).add(account, direction, other, amount, time, ref);
+        listsOf(shard, piles).add(account, direction, other, amount, time, ref);
         shards.countUnsealed(shard, 1);
     }
 
@@ -59,7 +66,7 @@ final class RecentWriter {
     }
 
     void drop(int shard) {
-        growingLists[shard] = null;
+        Arrays.fill(growingLists, 2 * shard, 2 * shard + 2, null);
         droppedThrough[shard] = added;
         shards.drop(shard);
     }
@@ -80,13 +87,14 @@ final class RecentWriter {
         arrivals.makeVoid(position, shard -> shards.countUnsealed(shard, position > droppedThrough[shard] ? -1 : 0));
     }
 
-    private RecentLists listsOf(int shard) {
-        var lists = growingLists[shard];
+    private Recent listsOf(int shard, boolean piles) {
+        int place = 2 * shard + (piles ? 1 : 0);
+        var lists = growingLists[place];
         if (lists != null) {
             return lists;
         }
-        var fresh = new RecentLists(shard, growing);
-        growingLists[shard] = fresh;
+        Recent fresh = piles ? new Pile(shard, growing) : new RecentLists(shard, growing);
+        growingLists[place] = fresh;
         shards.update(shard, state -> state.withNewest(fresh));
         return fresh;
     }

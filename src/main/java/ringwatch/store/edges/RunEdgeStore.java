@@ -98,6 +98,16 @@ public final class RunEdgeStore implements EdgeStore {
     }
 
     @Override
+    public void pile(long account, Direction direction, long other, long amountMinor, long timeMicros, long ref) {
+        writer.add(keys.shard(account), true, account, direction, other, amountMinor, timeMicros, ref);
+    }
+
+    @Override
+    public long piledBytes() {
+        return shards.recentBytes(Pile.class::isInstance);
+    }
+
+    @Override
     public void announce(long through, long[] voids) {
         writer.announce(through, voids);
     }
@@ -176,7 +186,7 @@ public final class RunEdgeStore implements EdgeStore {
 
     @Override
     public long recentBytes() {
-        return shards.recentBytes();
+        return shards.recentBytes(_ -> true);
     }
 
     @Override

@@ -59,7 +59,7 @@ final class RunKeeper {
         if (work == null) {
             throw new IllegalStateException("A freeze is sealed only once");
         }
-        policy.onSealed(shards.recentBytes());
+        policy.onSealed(shards.recentBytes(_ -> true));
         var entries = new ArrayList<Manifest.Entry>();
         for (int shard = 0; shard < work.shards().size(); shard++) {
             for (var run : seal(shard, work)) {

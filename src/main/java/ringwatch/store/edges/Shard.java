@@ -14,8 +14,8 @@ import ringwatch.store.Ref;
  * @param runs oldest first
  * @param recent oldest first
  */
-record Shard(int epoch, Run[] runs, RecentLists[] recent) {
-    static final Shard EMPTY = new Shard(0, new Run[0], new RecentLists[0]);
+record Shard(int epoch, Run[] runs, Recent[] recent) {
+    static final Shard EMPTY = new Shard(0, new Run[0], new Recent[0]);
     static final long MAX_REF = (1L << EntryLayout.MAX_REF_BITS) - 1;
 
     /** The highest ref that a position can have. */
@@ -68,13 +68,13 @@ record Shard(int epoch, Run[] runs, RecentLists[] recent) {
     }
 
     /** Puts some recent lists in the place of the oldest few. */
-    Shard withOldestRecent(int replaced, List<RecentLists> replacement) {
+    Shard withOldestRecent(int replaced, List<Recent> replacement) {
         var kept = Stream.of(recent).skip(replaced);
-        return new Shard(epoch, runs, Stream.concat(replacement.stream(), kept).toArray(RecentLists[]::new));
+        return new Shard(epoch, runs, Stream.concat(replacement.stream(), kept).toArray(Recent[]::new));
     }
 
-    Shard withNewest(RecentLists lists) {
+    Shard withNewest(Recent lists) {
         return new Shard(
-                epoch, runs, Stream.concat(Stream.of(recent), Stream.of(lists)).toArray(RecentLists[]::new));
+                epoch, runs, Stream.concat(Stream.of(recent), Stream.of(lists)).toArray(Recent[]::new));
     }
 }

@@ -3,6 +3,7 @@ package ringwatch.store.edges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -66,11 +67,11 @@ final class ShardStates {
         return edges;
     }
 
-    long recentBytes() {
+    long recentBytes(Predicate<Recent> counts) {
         long bytes = 0;
         for (var shard : states) {
             for (var lists : shard.recent()) {
-                bytes += lists.bytes();
+                bytes += counts.test(lists) ? lists.bytes() : 0;
             }
         }
         return bytes;

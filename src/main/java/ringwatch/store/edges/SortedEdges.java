@@ -1,7 +1,7 @@
 package ringwatch.store.edges;
 
 /** Numbered edges that never change. Those of one list stand together, in the order of their {@link SortKey}. */
-abstract sealed class SortedEdges permits Run, EdgeBlock {
+abstract sealed class SortedEdges permits Run, EdgeBlock, SortedPile {
     /** Each group of this many edges has its lowest and highest amount noted, so that a slice can step over it. */
     static final int ZONE_EDGES = 64;
 
@@ -33,7 +33,7 @@ abstract sealed class SortedEdges permits Run, EdgeBlock {
     abstract boolean zoneOverlaps(int index, long minAmount, long maxAmount);
 
     /** The first index in part of one list whose sort key is at least {@code key}, or else {@code to}. */
-    final int seek(int from, int to, long key) {
+    int seek(int from, int to, long key) {
         int zoneStart = zoneStart(from, to, key);
         int zoneEnd = zoneEnd(zoneStart, to);
         int samplesBelow = countBelow(firstSample(zoneStart), zoneEnd, SAMPLED, key);

@@ -5,7 +5,7 @@ import ringwatch.store.Direction;
 import ringwatch.store.Edges.Band;
 
 /** Holds some of a shard's edges: a run, or lists in memory. */
-sealed interface Source permits Run, RecentLists {
+sealed interface Source permits Run, Recent {
     /** Gets one sorted part of a list: the edges numbered {@code from} up to but not including {@code to}. */
     interface Parts {
         void accept(SortedEdges edges, int from, int to);

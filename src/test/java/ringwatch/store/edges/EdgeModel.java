@@ -23,7 +23,15 @@ record EdgeModel(List<Edge> edges) {
         }
 
         void addTo(EdgeStore store) {
-            store.add(account, direction, other, amount, time, ref);
+            addTo(store, false);
+        }
+
+        void addTo(EdgeStore store, boolean piles) {
+            if (piles) {
+                store.pile(account, direction, other, amount, time, ref);
+            } else {
+                store.add(account, direction, other, amount, time, ref);
+            }
         }
 
         boolean isIn(Band band) {

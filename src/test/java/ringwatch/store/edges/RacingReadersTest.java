@@ -78,7 +78,7 @@ class RacingReadersTest {
     private byte[] write(EdgeStore store, ExecutorService threads) {
         var checkpoint = CompletableFuture.completedFuture(new byte[0]);
         for (var edge : edges) {
-            edge.addTo(store);
+            edge.addTo(store, edge.position() / 1_000 % 7 == 0);
             long through = edge.position() - UNANNOUNCED;
             if (through > 0) {
                 store.announce(through, through % VOID_EVERY == 0 ? new long[] {through} : new long[0]);

@@ -26,6 +26,7 @@ final class StoreHistory {
     private final long[] accounts;
     private final long amountBound;
     private final long timeBound;
+    private final boolean piles;
     private final MemoryDisk disk = new MemoryDisk();
     private final EdgeModel model = new EdgeModel(new ArrayList<>());
     private EdgeStore store;
@@ -36,6 +37,7 @@ final class StoreHistory {
 
     StoreHistory(long seed) {
         random = new SplittableRandom(seed);
+        piles = seed % 3 == 0;
         keys = new Keys(seed, random.nextInt(1, 5));
         accounts = LongStream.range(0, random.nextInt(2, 200))
                 .map(i -> seed % 4 == 0 ? (i % 2 == 0 ? i : -i) : random.nextLong())
@@ -69,7 +71,7 @@ final class StoreHistory {
             for (var edge : List.of(
                     new Edge(payer, Direction.OUT, payee, amount, time, ref),
                     new Edge(payee, Direction.IN, payer, amount, time, ref))) {
-                edge.addTo(store);
+                edge.addTo(store, piles && random.nextInt(4) > 0);
                 model.edges().add(edge);
             }
         }
