@@ -5,7 +5,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
@@ -143,16 +145,31 @@ final class NodeControls implements Controls {
     }
 
     @Override
-    public CompletableFuture<Read<Placement>> resize(Resize resize) {
+    public CompletableFuture<Read<Placement>> resize(Resize resize, String tokenHash) {
         return inquiries
                 .ofLedger(ledger -> {
                     var current = ledger.placement();
                     if (!resize.isMetBy(current)
                             && resize.objection(current, declaredLost()).isEmpty()) {
-                        proposer.propose(new Proposal.Place(resize.applyTo(current)));
+                        order(resize.asEvent(current), resize.applyTo(current), tokenHash);
                     }
                     return current;
                 })
                 .thenCompose(_ -> placement());
+    }
+
+    @Override
+    public CompletableFuture<Read<Boolean>> noteBackup(String id, String tokenHash) {
+        return inquiries
+                .ofLedger(_ -> {
+                    order(new Event.BackupBegan(id), null, tokenHash);
+                    return id;
+                })
+                .thenCompose(_ -> inquiries.ofLedger(ledger -> ledger.hasBegunBackup(id)));
+    }
+
+    private void order(Event event, @Nullable Placement placement, String tokenHash) {
+        proposer.propose(
+                new Proposal.Ordered(event, placement, tokenHash.equals(keyring.adminTokenHash()) ? null : tokenHash));
     }
 }

@@ -12,6 +12,7 @@ import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.pipeline.write.Scrubber;
+import ringwatch.serve.casework.Expiry;
 
 /** Starts a node's parts, feeds the {@link Pipeline} from the log, and gives the parts their ticks. Owned by the front loop. */
 final class Relay implements Follower.Listener {
@@ -24,6 +25,7 @@ final class Relay implements Follower.Listener {
     private final Machine machine;
     private final Ledger ledger;
     private final Pipeline pipeline;
+    private final Expiry expiry;
     private IntConsumer formatListener = _ -> {};
     private int format;
     private boolean begun;
@@ -34,6 +36,10 @@ final class Relay implements Follower.Listener {
         machine = parts.machine;
         ledger = parts.ledger;
         pipeline = new Pipeline(parts);
+        expiry = new Expiry(
+                parts.casework,
+                new Expiry.Host(
+                        parts.front, ledger, parts.intake, parts.sequencer::leads, parts.keyring::adminTokenHash));
     }
 
     Parts parts() {
@@ -66,6 +72,7 @@ final class Relay implements Follower.Listener {
                 parts.legExchange.start();
             }
             new Scrubber(parts.storage.upkeepLoop, parts.storage.stores).start();
+
             parts.front.every(TICK_NANOS, this::tick);
             parts.front.every(GAUGES_NANOS, () -> parts.gauges.tick(parts.front.nowNanos()));
         });
@@ -150,6 +157,7 @@ final class Relay implements Follower.Listener {
             parts.recorder.tick();
             parts.takeover.tick(parts.front.nowNanos());
             parts.checkpointer.tick(ledger);
+            expiry.tick();
         }
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Conflict;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Precondition;
@@ -34,6 +35,9 @@ public final class ChangeRequest {
     /** What became of one event. */
     public sealed interface Fate {
         record Saved(long position) implements Fate {}
+
+        /** It waits for a second approval. */
+        record Requested(ApprovalRequest request) implements Fate {}
 
         record InConflict(Conflict conflict) implements Fate {}
 
@@ -103,7 +107,8 @@ public final class ChangeRequest {
                 .save(amendment)
                 .thenComposeAsync(
                         receipt -> switch (receipt) {
-                            case Receipt.Stored(long first) -> onSaved(free, first, to);
+                            case Receipt.Stored(long first) -> onSaved(free, first, List.of(), to);
+                            case Receipt.Requested(long first, var requests) -> onSaved(free, first, requests, to);
                             case Receipt.Outdated _ when triesLeft > 1 -> judge(from, to, triesLeft - 1);
                             default -> fail(from, to, receipt);
                         },
@@ -115,8 +120,11 @@ public final class ChangeRequest {
         return view.isStated() ? Precondition.at(readAt) : Precondition.at(readAt, new Precondition.Thing.Removed());
     }
 
-    private CompletableFuture<Result> onSaved(List<Integer> saved, long first, int next) {
+    private CompletableFuture<Result> onSaved(
+            List<Integer> saved, long first, List<ApprovalRequest> requests, int next) {
         IntStream.range(0, saved.size()).forEach(i -> fates.set(saved.get(i), new Fate.Saved(first + i)));
+        requests.forEach(
+                request -> fates.set(saved.get((int) (request.position() - first)), new Fate.Requested(request)));
         through = first + saved.size() - 1;
         view = view.withOwn(first, through);
         return saveFrom(next);

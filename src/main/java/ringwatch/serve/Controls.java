@@ -31,6 +31,9 @@ public interface Controls {
     /** Tries once to bring the newest format into force, if every node reads it. Trying again is harmless. */
     CompletableFuture<Read<Releases>> raiseFormat();
 
+    /** Tries once to enter a backup in the feed of changes, and tells whether it is there. Trying again is harmless. */
+    CompletableFuture<Read<Boolean>> noteBackup(String id, String tokenHash);
+
     /** The start of a backup. It has all that was acknowledged before the call. */
     CompletableFuture<Read<Snapshot>> snapshot();
 
@@ -52,7 +55,7 @@ public interface Controls {
     Set<Integer> seated();
 
     /** Tries once, and gives the placement after that. Trying again is harmless. */
-    CompletableFuture<Read<Placement>> resize(Resize resize);
+    CompletableFuture<Read<Placement>> resize(Resize resize, String tokenHash);
 
     /** What a change of the retention in force would forget. It saves nothing. The change runs on the front loop, and must not throw. */
     CompletableFuture<Read<Forgetting>> retention(UnaryOperator<Retention> change);

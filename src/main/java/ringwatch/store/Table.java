@@ -1,6 +1,7 @@
 package ringwatch.store;
 
 import ringwatch.base.model.Since;
+import ringwatch.store.legacy.StrayIds;
 
 /** The kinds of fact. Their order is part of the stored format: add at the end. */
 public enum Table {
@@ -46,7 +47,7 @@ public enum Table {
     /** A weak alert's number and the position at which an analyst opened a case from it, to the alert. On the case's shard. */
     @Since(4)
     OPENED_ALERTS,
-    /** A version of graded rules that has raised an alert, to those rules. */
+    /** A version of the rules, to those rules. */
     @Since(4)
     RULES,
     /** An account and a position, to a claim on its name. */
@@ -54,5 +55,11 @@ public enum Table {
     NUMBERINGS,
     /** A digest of a UUID in capitals and a position, to the id in mixed case that was saved there. */
     @Since(4)
-    MIXED_IDS
+    MIXED_IDS,
+    /** A position, to the change that was saved there and who made it. The position gives the shard. */
+    @Since(4)
+    CHANGES,
+    /** A transfer's position and a later one, to an outcome of that transfer. */
+    @Since(4)
+    OUTCOMES
 }

@@ -109,7 +109,17 @@ final class AcknowledgedIsSaved implements Checker {
                                 events.get(i),
                                 conflicts.contains(i),
                                 Objects.requireNonNull(firstSentNanos.get(receipted.chunk()))));
-            case Receipt.Refused _, Receipt.NoRoom _, Receipt.Revoked _, Receipt.Outdated _, Receipt.Unknown _ -> {}
+            case Receipt.Requested(long _, var requests) ->
+                requests.forEach(request -> require(
+                        witness.saved.contains(new Saved(request.position(), new Event.Requested(request))),
+                        "An acknowledged request is saved at the position given",
+                        receipted));
+            case Receipt.Refused _,
+                    Receipt.NoRoom _,
+                    Receipt.Objected _,
+                    Receipt.Revoked _,
+                    Receipt.Outdated _,
+                    Receipt.Unknown _ -> {}
         }
     }
 

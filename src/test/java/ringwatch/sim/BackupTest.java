@@ -15,6 +15,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
@@ -77,6 +78,9 @@ class BackupTest {
                         new Event.Acted(
                                 new Action(Action.Target.TRANSFER, subject, Action.Verb.RELEASE, "ada", 0, "", 0, 0))));
         cluster.save(List.of(new Transfer(subject, subject, subject, 1, 0, true, null)));
+        long position = cluster.witness.first(subject).orElseThrow().position();
+        save(new Event.OutcomeTold(
+                new PaymentOutcome(subject, position, PaymentOutcome.Kind.SETTLED, "", 0, "", false, "ada", 0)));
         var mixed = Name.of("aB%030d".formatted(name.length()));
         cluster.save(List.of(new Transfer(mixed, subject, subject, 1, 0, true, null)));
         var ring = cluster.openRing(3);

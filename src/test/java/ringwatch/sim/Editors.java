@@ -123,6 +123,7 @@ final class Editors {
                             result);
                     conflicts++;
                 }
+                case Fate.Requested _ -> require(false, "Nothing waits for an approval while none is needed", event);
                 case Fate.Failed _ -> {}
             }
         }

@@ -80,7 +80,7 @@ class LateChangesTest {
         faults.healAll();
         await(older);
 
-        assertThat(saved()).containsExactly(NEWER);
+        assertThat(saved()).containsExactly(NEWER, new Event.FileImported("right", ""));
     }
 
     @Test

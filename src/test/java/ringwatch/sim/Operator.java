@@ -40,7 +40,8 @@ final class Operator {
 
     private void ask() {
         var wish = wishes.element();
-        cluster.scheduler.pick(cluster.hosts).call(node -> node.controls().resize(wish), answer -> {
+        var host = cluster.scheduler.pick(cluster.hosts);
+        host.call(node -> node.controls().resize(wish, host.config.adminTokenHash()), answer -> {
             if (answer.orElse(null) instanceof Read.Found<Placement>(Placement placement) && wish.isMetBy(placement)) {
                 wishes.remove();
             }

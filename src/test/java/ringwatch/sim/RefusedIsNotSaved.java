@@ -19,6 +19,7 @@ final class RefusedIsNotSaved implements Checker {
     private final Witness witness;
     private final Map<Event, Integer> allowed = new HashMap<>();
     private final Set<Chunk> chunks = new HashSet<>();
+    private final Set<String> importedFiles = new HashSet<>();
     private final Set<Numbering> numberings = new HashSet<>();
 
     RefusedIsNotSaved(Witness witness) {
@@ -51,11 +52,18 @@ final class RefusedIsNotSaved implements Checker {
                 continue;
             }
             require(
-                    saved.event() instanceof Event.Forgot
+                    isTheLedgersOwn(saved.event())
                             || left.merge(withoutReading(asSent(saved.event())), -1, Integer::sum) >= 0,
                     "Nothing is saved that was refused, or twice for one request",
                     saved);
         }
+    }
+
+    /** Nobody sends these as events. */
+    private boolean isTheLedgersOwn(Event event) {
+        return event instanceof Event.Forgot
+                || event instanceof Event.MemberChanged
+                || (event instanceof Event.FileImported file && importedFiles.add(file.digest()));
     }
 
     private void allow(List<Event> events, int times) {

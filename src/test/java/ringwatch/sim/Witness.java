@@ -119,7 +119,7 @@ final class Witness {
                         announcedAsVoid.add(position);
                     }
                 }
-                case Change.OutOfTurn _, Change.Lapsed _ -> {}
+                case Change.OutOfTurn _, Change.Lapsed _, Change.Signed _ -> {}
                 case Rows decided -> rows.addAll(decided.unpack());
                 case Alerted alerted -> {
                     var alert = alerted.alert();

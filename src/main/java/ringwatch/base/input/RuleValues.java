@@ -13,24 +13,26 @@ import ringwatch.base.model.Rules.Unit;
 /** The values of the rules, as users write them and are shown them. */
 public final class RuleValues {
     private static final List<String> POLICIES = List.of("strict", "graded");
+    private static final List<String> RESOLUTIONS = List.of("release", "reject");
     private static final Duration MAX_DURATION = Duration.ofDays(1_000_000);
 
     private RuleValues() {}
 
-    /** Whether null is a value: no window, or no amount. */
+    /** Whether null is a value: no window, no amount or no expiry. */
     public static boolean takesNull(Unit unit) {
-        return unit == Unit.WINDOW || unit == Unit.AMOUNT;
+        return unit == Unit.WINDOW || unit == Unit.AMOUNT || unit == Unit.DEADLINE || unit == Unit.RESOLUTION;
     }
 
     /** What is accepted, besides null. */
     public static String expected(Unit unit) {
         return switch (unit) {
-            case WINDOW, DURATION -> "a positive ISO 8601 duration in days or less, such as P2D or PT90M";
+            case WINDOW, DURATION, DEADLINE -> "a positive ISO 8601 duration in days or less, such as P2D or PT90M";
             case AMOUNT -> Amounts.AN_AMOUNT;
             case LEGS -> "a number from 2 to " + Rules.MAX_LEGS;
             case TRANSFERS -> "a number from 0 to " + Rules.MAX_BUSY_LIMIT;
             case SWITCH -> "true or false";
             case POLICY -> "graded or strict";
+            case RESOLUTION -> "release or reject";
         };
     }
 
@@ -38,16 +40,17 @@ public final class RuleValues {
         var unit = field.unit();
         var name = field.label();
         if (text == null && takesNull(unit)) {
-            return unit == Unit.WINDOW ? Rules.NO_WINDOW : Rules.NO_AMOUNT;
+            return unit == Unit.WINDOW ? Rules.NO_WINDOW : 0;
         }
         var given = String.valueOf(text);
         return switch (unit) {
-            case WINDOW, DURATION -> micros(name, given, unit);
+            case WINDOW, DURATION, DEADLINE -> micros(name, given, unit);
             case AMOUNT -> Amounts.parse(name, given, currency);
             case LEGS -> within(2, number(given), Rules.MAX_LEGS, field, given);
             case TRANSFERS -> within(0, number(given), Rules.MAX_BUSY_LIMIT, field, given);
             case SWITCH -> EventParser.bool(name, given) ? 1 : 0;
             case POLICY -> within(0, POLICIES.indexOf(given), 1, field, given);
+            case RESOLUTION -> within(1, RESOLUTIONS.indexOf(given) + 1, 2, field, given);
         };
     }
 
@@ -56,6 +59,8 @@ public final class RuleValues {
         long value = rules.get(field);
         return switch (field.unit()) {
             case WINDOW, DURATION -> window(value);
+            case DEADLINE -> value == 0 ? null : window(value);
+            case RESOLUTION -> value == 0 ? null : RESOLUTIONS.get((int) value - 1);
             case AMOUNT -> value == Rules.NO_AMOUNT ? null : Amounts.format(value, currency);
             case LEGS, TRANSFERS -> value;
             case SWITCH -> value != 0;
@@ -65,6 +70,10 @@ public final class RuleValues {
 
     public static long windowMicros(String name, @Nullable String text) {
         return text == null ? Rules.NO_WINDOW : micros(name, text, Unit.WINDOW);
+    }
+
+    public static long durationMicros(String name, String text) {
+        return micros(name, text, Unit.DURATION);
     }
 
     public static @Nullable String window(long micros) {

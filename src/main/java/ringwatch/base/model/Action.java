@@ -2,6 +2,7 @@ package ringwatch.base.model;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param opened the weak alert that a case is opened from. The log brings it to that case's shard
  * @param transferPosition which of the transfers that have had its id a release or rejection is for. 0 in formats 1 and 2
  * @param overruled the objections that a release was made against, as a clause. Empty if there were none
+ * @param amountMinor that of the transfer which a release or rejection is for. 0 before format 4
+ * @param approvedBy the second name, or empty if it needed none
  */
 public record Action(
         Target target,
@@ -26,7 +29,9 @@ public record Action(
         long alertsThrough,
         @Since(4) @Nullable Alert opened,
         @Since(4) long transferPosition,
-        @Since(4) String overruled) {
+        @Since(4) String overruled,
+        @Since(4) long amountMinor,
+        @Since(4) String approvedBy) {
 
     private static final String DESPITE = "\nReleased although ";
 
@@ -97,18 +102,42 @@ public record Action(
             String why,
             long seen,
             long alertsThrough) {
-        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, 0, "");
+        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, 0, "", 0, "");
     }
 
     public static Action opening(Alert weak, String by, long atMicros, String why) {
         return new Action(
-                Target.TRANSFER, weak.transfer(), Verb.OPEN_CASE, by, atMicros, why, 0, weak.number(), weak, 0, "");
+                Target.TRANSFER,
+                weak.transfer(),
+                Verb.OPEN_CASE,
+                by,
+                atMicros,
+                why,
+                0,
+                weak.number(),
+                weak,
+                0,
+                "",
+                0,
+                "");
     }
 
     /** Actions outlive any retention, and an alert's evidence must not. */
     public Action asKept() {
         return new Action(
-                target, subject, verb, by, atMicros, why, seen, alertsThrough, null, transferPosition, overruled);
+                target,
+                subject,
+                verb,
+                by,
+                atMicros,
+                why,
+                seen,
+                alertsThrough,
+                null,
+                transferPosition,
+                overruled,
+                amountMinor,
+                approvedBy);
     }
 
     /** The reason as it is shown and exported, with any objections that were overruled. */
@@ -118,7 +147,19 @@ public record Action(
 
     public Action despite(String objections) {
         return new Action(
-                target, subject, verb, by, atMicros, why, seen, alertsThrough, opened, transferPosition, objections);
+                target,
+                subject,
+                verb,
+                by,
+                atMicros,
+                why,
+                seen,
+                alertsThrough,
+                opened,
+                transferPosition,
+                objections,
+                amountMinor,
+                approvedBy);
     }
 
     /** Whether one author asked for the same, with the same reason, in this and in a saved action on the same subject. */
@@ -131,10 +172,81 @@ public record Action(
     }
 
     public Action forTransferAt(long position) {
-        return new Action(target, subject, verb, by, atMicros, why, seen, alertsThrough, opened, position, overruled);
+        return new Action(
+                target,
+                subject,
+                verb,
+                by,
+                atMicros,
+                why,
+                seen,
+                alertsThrough,
+                opened,
+                position,
+                overruled,
+                amountMinor,
+                approvedBy);
+    }
+
+    public Action ofAmount(long minor) {
+        return new Action(
+                target,
+                subject,
+                verb,
+                by,
+                atMicros,
+                why,
+                seen,
+                alertsThrough,
+                opened,
+                transferPosition,
+                overruled,
+                minor,
+                approvedBy);
+    }
+
+    /** It is dated by its approval, from which it counts. */
+    public Action withApproval(String name, long micros) {
+        return new Action(
+                target,
+                subject,
+                verb,
+                by,
+                micros,
+                why,
+                seen,
+                alertsThrough,
+                opened,
+                transferPosition,
+                overruled,
+                amountMinor,
+                name);
+    }
+
+    /** The flag that it sets or clears, which follows it in its batch. */
+    public Optional<Event.Flagged> flag() {
+        boolean remove = verb == Verb.UNFLAG_MULE || verb == Verb.UNEXEMPT;
+        return switch (verb) {
+            case FLAG_MULE, UNFLAG_MULE -> Optional.of(new Event.Flagged(subject, Flag.MULE, remove));
+            case EXEMPT, UNEXEMPT -> Optional.of(new Event.Flagged(subject, Flag.EXEMPT_ACCOUNT, remove));
+            default -> Optional.empty();
+        };
     }
 
     public Action withAlertsThrough(long number) {
-        return new Action(target, subject, verb, by, atMicros, why, seen, number, opened, transferPosition, overruled);
+        return new Action(
+                target,
+                subject,
+                verb,
+                by,
+                atMicros,
+                why,
+                seen,
+                number,
+                opened,
+                transferPosition,
+                overruled,
+                amountMinor,
+                approvedBy);
     }
 }

@@ -27,18 +27,23 @@ public sealed interface Event {
     record Identifier(Name customer, Name identifier, boolean remove) implements Event {}
 
     /** Sets or clears a flag on an account or an identifier. */
-    record Flagged(Name subject, Flag flag, boolean remove) implements Event {}
+    record Flagged(Name subject, Flag flag, boolean remove) implements Event, Guarded {
+        /** Whether it lets more money pass: it removes a mule flag, or is an exemption. */
+        public boolean loosens() {
+            return (flag == Flag.MULE) == remove;
+        }
+    }
 
     record HighRisk(String country, boolean remove) implements Event {}
 
     /** Sets the given fields of the rules to those of {@code values}, and leaves the rest. */
-    record RulesChanged(Rules values, List<Rules.Field> fields) implements Event {}
+    record RulesChanged(Rules values, List<Rules.Field> fields) implements Event, Guarded {}
 
-    record TokenGranted(Grant grant) implements Event {}
+    record TokenGranted(Grant grant) implements Event, Guarded {}
 
     record TokenRevoked(String tokenHash) implements Event {}
 
-    record Acted(Action action) implements Event {}
+    record Acted(Action action) implements Event, Guarded {}
 
     record RetentionChanged(Retention retention) implements Event {}
 
@@ -79,7 +84,37 @@ public sealed interface Event {
 
     /** Lets a token that came with a backup work. It does nothing for one that is revoked. */
     @Since(4)
-    record TokenEnabled(String tokenHash) implements Event {}
+    record TokenEnabled(String tokenHash) implements Event, Guarded {}
+
+    /** The ledger saves this in the place of a change that needs a second approval.  */
+    @Since(4)
+    record Requested(ApprovalRequest request) implements Event {}
+
+    /** Ends a request. If it approves, the change lies just before it in its batch. */
+    @Since(4)
+    record Answered(String requestId, boolean approves, String by, long atMicros) implements Event {}
+
+    /** The ledger saves this with a file's first chunk. It changes nothing. */
+    @Since(4)
+    record FileImported(String digest, String name) implements Event {}
+
+    /** Comes before a backup's snapshot. It changes nothing. */
+    @Since(4)
+    record BackupBegan(String id) implements Event {}
+
+    /** The ledger saves this with the placement that an operator asked for. The member is as it is from then on. */
+    @Since(4)
+    record MemberChanged(Member member, Step step) implements Event {
+        /** The order is part of the stored format. */
+        public enum Step {
+            ADD,
+            REMOVE,
+            LOCATE
+        }
+    }
+
+    @Since(4)
+    record OutcomeTold(PaymentOutcome outcome) implements Event {}
 
     default boolean isReferenceData() {
         return this instanceof Account

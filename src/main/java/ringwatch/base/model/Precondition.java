@@ -35,6 +35,12 @@ public record Precondition(long readAt, List<Thing> reads) {
 
         /** Each thing that the batch itself removes. */
         record Removed() implements Thing {}
+
+        /** Every field of the rules. */
+        record AllRules() implements Thing {}
+
+        /** The outcomes of the transfer at a position. */
+        record Outcomes(long position) implements Thing {}
     }
 
     public static Precondition at(long readAt, Thing... reads) {

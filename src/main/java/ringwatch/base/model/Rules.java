@@ -9,11 +9,12 @@ import java.util.Arrays;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /**
- * The settings of the checks, each as one number. {@link Field} describes them all.
+ * The settings of the checks and of casework, each as one number. {@link Field} describes them all.
  *
  * @param version the position of the event that made these rules, or 0 for those that the cluster began with
  * @param further the settings after the first four, in the order of the fields. It ends early in rules that were stored before
@@ -55,7 +56,11 @@ public record Rules(
         /** 1 for true. */
         SWITCH,
         /** 0 for strict, 1 for graded. */
-        POLICY
+        POLICY,
+        /** Microseconds, or 0 for none. */
+        DEADLINE,
+        /** 0 for none, 1 for release, 2 for reject. */
+        RESOLUTION
     }
 
     /**
@@ -80,9 +85,17 @@ public record Rules(
         @Since(4)
         RECENT_WINDOW(Unit.DURATION, days(7), "How far either way a transfer is recent", NEAR_MULE, HIGH_RISK_FLOW),
         @Since(4)
-        MULE_MONEY(Unit.AMOUNT, 1000, "The least sum that is followed away from a mule", NEAR_MULE);
+        MULE_MONEY(Unit.AMOUNT, 1000, "The least sum that is followed away from a mule", NEAR_MULE),
+        @Since(4)
+        SECOND_APPROVAL_FROM(Unit.AMOUNT, NO_AMOUNT, "The least release that needs a second name"),
+        @Since(4)
+        HOLD_FOR(Unit.DEADLINE, 0, "How long a stopped transfer may wait"),
+        @Since(4)
+        ON_EXPIRY(Unit.RESOLUTION, 0, "What is then done with it");
 
         public static final List<Field> ALL = List.of(values());
+        public static final List<Field> OF_CHECKS =
+                ALL.stream().filter(field -> !field.reasons.isEmpty()).toList();
 
         private final Unit unit;
         private final long preset;
@@ -172,6 +185,30 @@ public record Rules(
     /** With {@link #NO_AMOUNT}, no path is strong by the money along it. */
     public long muleMoneyMinor() {
         return get(Field.MULE_MONEY);
+    }
+
+    public boolean hasSecondApprovals() {
+        return get(Field.SECOND_APPROVAL_FROM) != NO_AMOUNT;
+    }
+
+    /** An amount of 0 is one that is not known. */
+    public boolean needsApprovalToRelease(long amountMinor) {
+        return hasSecondApprovals() && (amountMinor == 0 || amountMinor >= get(Field.SECOND_APPROVAL_FROM));
+    }
+
+    public long holdForMicros() {
+        return get(Field.HOLD_FOR);
+    }
+
+    /** Nothing if holds do not expire. */
+    public Optional<Action.Verb> onExpiry() {
+        return Optional.of(get(Field.ON_EXPIRY) == 1 ? Action.Verb.RELEASE : Action.Verb.REJECT)
+                .filter(_ -> get(Field.ON_EXPIRY) != 0);
+    }
+
+    /** Such rules are never saved. */
+    public boolean hasHalfAnExpiry() {
+        return (holdForMicros() == 0) != onExpiry().isEmpty();
     }
 
     public Rules with(Field changed, long value) {

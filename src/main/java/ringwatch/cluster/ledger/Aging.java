@@ -120,7 +120,8 @@ public final class Aging {
         }
     }
 
-    Progress progressAtAge(long micros) {
+    /** How far the ledger had come so long ago, or a little earlier. */
+    public Progress progressAtAge(long micros) {
         var progress = Progress.NONE;
         for (int i = 0; i < marks.size() && clockMicros - marks.get(i).clockMicros >= micros; i++) {
             progress = marks.get(i).progress;

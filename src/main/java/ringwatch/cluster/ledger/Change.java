@@ -3,13 +3,16 @@ package ringwatch.cluster.ledger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.SignedChange;
 
 /** What an entry meant, once the ledger has set aside all that was repeated or stale. */
 public sealed interface Change
         permits Change.Accepted,
                 Change.OutOfTurn,
                 Change.Lapsed,
+                Change.Signed,
                 Change.Announced,
                 Rows,
                 Alerted,
@@ -34,6 +37,9 @@ public sealed interface Change
 
     /** A batch came in its turn, but its permit or its precondition no longer held. It is not saved, now or ever. */
     record Lapsed(BatchId id) implements Change {}
+
+    /** Who made the changes that were just accepted, and the rules before them. */
+    record Signed(List<SignedChange> changes, Rules before) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones. */
     record Announced(long through, long[] voids, List<Saved> events) implements Change {}

@@ -4,14 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
@@ -23,12 +21,15 @@ import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.Signature;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.OwedChecks.Moment;
 import ringwatch.cluster.legacy.Proviso;
 
-/** A pure function of the log's entries. Owned by the front loop; the placement and the tokens may be read anywhere. */
+/** A pure function of the log's entries. Owned by the front loop; the placement, the policy and the tokens may be read anywhere. */
 public final class Ledger {
+    private static final int KEPT_BACKUPS = 16;
+
     private Unannounced unannounced;
     private long index;
     private long term;
@@ -41,10 +42,12 @@ public final class Ledger {
     private Repeats repeats;
     private FormatHistory formats;
     private Preconditions preconditions;
-    private Policy policy;
+    private volatile Policy policy;
     private Aging aging;
     private Cutoff announcedCutoff;
-    private volatile Map<String, Grant> grants;
+    private Approvals approvals;
+    private List<String> backups;
+    private volatile Grants grants;
     private volatile Placement placement;
     private volatile long appliedThrough;
     private volatile int format;
@@ -72,7 +75,9 @@ public final class Ledger {
         policy = state.policy();
         aging = new Aging(state.aging());
         announcedCutoff = state.announcedCutoff();
-        grants = byHash(state.grants().stream());
+        grants = new Grants(state.grants());
+        approvals = new Approvals(state.approvals(), grants);
+        backups = state.backups();
         placement = state.placement();
     }
 
@@ -93,7 +98,9 @@ public final class Ledger {
                 aging.state(),
                 announcedCutoff,
                 formats.state(),
-                preconditions.state());
+                preconditions.state(),
+                approvals.state(),
+                backups);
     }
 
     public List<Change> apply(Envelope.Opened entry) {
@@ -104,8 +111,11 @@ public final class Ledger {
         format = formats.inForce();
         age(entry, changes);
         long wallMicros = entry.wallMicros();
-        stamps.onEntry(
-                wallMicros, entry.uptime().map(Proposal.Uptime::agreement).orElse(Agreement.UNCHECKED));
+        var agreement = entry.uptime().map(Proposal.Uptime::agreement).orElse(Agreement.UNCHECKED);
+        stamps.onEntry(wallMicros, agreement);
+        if (agreement != Agreement.UNHEARD) {
+            endTokens(wallMicros, changes);
+        }
         if (entry.term() > term && entry.format() == 1) {
             // Release 0.1.0 showed a timeout for all that a change of leader found undecided.
             owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough, changes));
@@ -116,10 +126,11 @@ public final class Ledger {
             switch (proposal) {
                 case Proposal.Transfers(var packed) -> save(packed, changes);
                 case Proposal.Amended(var batch, var permit, var precondition)
-                when holds(permit) && holds(precondition, batch.events(), batch.chunk()) -> {
-                    preconditions.endConditions();
-                    save(batch, UnaryOperator.identity(), events -> WriteSet.of(events, precondition), changes);
-                }
+                when holds(permit)
+                        && holds(precondition, batch.events(), batch.chunk())
+                        && objectionTo(batch.events(), batch.chunk(), permit.tokenHash())
+                                .isEmpty() ->
+                    amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
                 case Proposal.Amended amended -> lapse(amended.batch().id(), changes);
                 case Proposal.Batch batch -> save(batch, this::asOnceSaved, WriteSet::of, changes);
                 case Proposal.Provided(var batch, var proviso)
@@ -132,6 +143,7 @@ public final class Ledger {
                 case Proposal.Verdicts verdicts -> owed.onJudged(new Outcomes(verdicts.asVouched()), moment);
                 case Proposal.Expired(var batches) -> owed.onExpired(Set.copyOf(batches), moment);
                 case Proposal.Place(var next) -> place(next, changes);
+                case Proposal.Ordered order -> obey(order, wallMicros, changes);
                 case Proposal.ResetStamps(long seenMicros) -> stamps.reset(seenMicros);
                 case Proposal.Uptime _ -> {} // It has aged the ledger already.
                 case Proposal.Trim(long throughIndex) -> {
@@ -215,16 +227,24 @@ public final class Ledger {
     }
 
     public List<Grant> grants() {
-        return List.copyOf(grants.values());
+        return grants.all();
     }
 
     /** It never changes. The ledger takes a new one instead. */
     public Map<String, Grant> grantsByHash() {
-        return grants;
+        return grants.byHash();
     }
 
     public Optional<Grant> grant(String tokenHash) {
-        return Optional.ofNullable(grants.get(tokenHash)).filter(grant -> !grant.disabled());
+        return grants.inForce(tokenHash);
+    }
+
+    public Approvals approvals() {
+        return approvals;
+    }
+
+    public boolean hasBegunBackup(String id) {
+        return backups.contains(id);
     }
 
     public List<Integer> chunksOf(String fileDigest) {
@@ -242,6 +262,13 @@ public final class Ledger {
 
     public boolean holds(Precondition precondition, Events events, @Nullable Chunk chunk) {
         return preconditions.holds(precondition, events, chunk, policy.cutoff());
+    }
+
+    /** Why no such batch is saved now. The token must be in force, or null for that of the cluster's folder. */
+    public Optional<String> objectionTo(Events events, @Nullable Chunk chunk, @Nullable String tokenHash) {
+        return events instanceof Events.Plain(var plain)
+                ? approvals.objectionTo(plain, chunk != null, tokenHash, policy.rules())
+                : Optional.empty();
     }
 
     private boolean holds(Permit permit) {
@@ -268,13 +295,62 @@ public final class Ledger {
                 entry, entry.term() > term, () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
         preconditions.forgetThrough(
                 () -> aging.progressAtAge(RecentWrites.KEPT_MICROS).position());
-        aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1).ifPresent(cutoff -> {
-            var saved = new Saved(++lastPosition, new Event.Forgot(cutoff));
-            policy = policy.after(saved);
-            var events = SavedEvents.of(List.of(saved));
-            unannounced.add(events);
-            changes.add(new Change.Accepted(BatchId.LEDGER, events));
-        });
+        aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1)
+                .ifPresent(cutoff -> saveOwn(new Event.Forgot(cutoff), changes));
+    }
+
+    private Saved saveOwn(Event event, List<Change> changes) {
+        var saved = new Saved(++lastPosition, event);
+        takeEffect(saved, BatchId.LEDGER);
+        var events = SavedEvents.of(List.of(saved));
+        unannounced.add(events);
+        changes.add(new Change.Accepted(BatchId.LEDGER, events));
+        return saved;
+    }
+
+    private void saveOwn(Event event, Signature signature, List<Change> changes) {
+        changes.add(new Change.Signed(approvals.sign(List.of(saveOwn(event, changes)), signature), policy.rules()));
+    }
+
+    private void endTokens(long wallMicros, List<Change> changes) {
+        for (var grant : grants.expiredAt(wallMicros)) {
+            saveOwn(
+                    new Event.TokenRevoked(grant.tokenHash()),
+                    new Signature(Signature.EXPIRY, null, wallMicros, null),
+                    changes);
+        }
+    }
+
+    private void obey(Proposal.Ordered order, long wallMicros, List<Change> changes) {
+        if (order.tokenHash() != null && grant(order.tokenHash()).isEmpty()) {
+            return;
+        }
+        boolean counts = order.placement() != null
+                ? place(order.placement(), changes)
+                : order.event() instanceof Event.BackupBegan(var id) && !hasBegunBackup(id);
+        if (counts) {
+            saveOwn(order.event(), grants.sign(order.tokenHash(), wallMicros), changes);
+        }
+    }
+
+    /** A file is signed once, and not its rows. */
+    private void amend(Proposal.Batch batch, Precondition precondition, Signature signature, List<Change> changes) {
+        preconditions.endConditions();
+        var rules = policy.rules();
+        var chunk = batch.chunk();
+        boolean isOfNewFile = chunk != null && !repeats.hasChunkOf(chunk.fileDigest());
+        var saved = save(
+                batch,
+                events -> events instanceof Events.Plain(var plain)
+                        ? new Events.Plain(approvals.holdBack(plain, signature, rules, lastPosition + 1, owed.alerts()))
+                        : events,
+                events -> WriteSet.of(events, precondition),
+                changes);
+        if (chunk == null && !saved.isEmpty()) {
+            changes.add(new Change.Signed(approvals.sign(saved, signature), rules));
+        } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
+            saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
+        }
     }
 
     /** Whether remembering the chunk would keep the ledger within its bound. */
@@ -324,13 +400,13 @@ public final class Ledger {
         return repeats.take(sender, sequence);
     }
 
-    private void save(
+    private List<Saved> save(
             Proposal.Batch batch,
             UnaryOperator<Events> asSaved,
             Function<Events, WriteSet> writes,
             List<Change> changes) {
         if (!isInTurn(batch.id().sender(), batch.id().sequence(), changes)) {
-            return;
+            return List.of();
         }
         boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
         var taken = isNew ? asSaved.apply(batch.events()) : new Events.Plain(List.of());
@@ -341,6 +417,7 @@ public final class Ledger {
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));
         unannounced.add(events);
         changes.add(new Change.Accepted(batch.id(), events));
+        return events;
     }
 
     /** The events of a batch from before format 4. */
@@ -360,15 +437,14 @@ public final class Ledger {
     }
 
     private void takeEffect(Saved saved, BatchId batch) {
+        grants.note(saved.event());
+        approvals.note(saved);
         switch (saved.event()) {
             case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);
-            case Event.TokenGranted(var grant) -> grants = byHash(Stream.concat(grants().stream(), Stream.of(grant)));
-            case Event.TokenEnabled(var hash) ->
-                grants = byHash(grants().stream()
-                        .map(grant -> grant.tokenHash().equals(hash) ? grant.withDisabled(false) : grant));
-            case Event.TokenRevoked(var hash) ->
-                grants = byHash(
-                        grants().stream().filter(grant -> !grant.tokenHash().equals(hash)));
+            case Event.BackupBegan(var id) ->
+                backups = Stream.concat(Stream.of(id), backups.stream())
+                        .limit(KEPT_BACKUPS)
+                        .toList();
             case Event.RetentionChanged(var retention) -> aging.set(retention);
             case Event.ImportBegan(var digest, long position, var dialect) ->
                 repeats.begin(digest, Math.min(position, saved.position()), dialect);
@@ -400,16 +476,13 @@ public final class Ledger {
         owed.onAnnounced(from, voids, new Moment(wallMicros, announcedThrough, changes));
     }
 
-    private void place(Placement next, List<Change> changes) {
-        if (next.version() == placement.version() + 1) {
+    private boolean place(Placement next, List<Change> changes) {
+        boolean isNext = next.version() == placement.version() + 1;
+        if (isNext) {
             placement = next;
             placementIndex = index;
             changes.add(new Change.Placed(next, lastPosition));
         }
-    }
-
-    private static Map<String, Grant> byHash(Stream<Grant> grants) {
-        return grants.collect(
-                Collectors.toMap(Grant::tokenHash, grant -> grant, (first, _) -> first, LinkedHashMap::new));
+        return isNext;
     }
 }

@@ -25,6 +25,7 @@ import ringwatch.cluster.log.RestoredLog;
  * @param kept the events that are not announced. Before format 4, others precede them: see {@link Preconditions}
  * @param savedBeforeFormats see {@link FormatHistory}
  * @param preconditions null before format 4, and before the first entry
+ * @param backups the ids of the last few that were begun
  */
 public record LedgerState(
         long index,
@@ -42,7 +43,9 @@ public record LedgerState(
         Aging.State aging,
         Cutoff announcedCutoff,
         @Since(4) long[] savedBeforeFormats,
-        @Since(4) Preconditions.@Nullable State preconditions) {
+        @Since(4) Preconditions.@Nullable State preconditions,
+        @Since(4) List<Approvals.Entry> approvals,
+        @Since(4) List<String> backups) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
@@ -98,7 +101,9 @@ public record LedgerState(
                 Aging.State.FIRST,
                 Cutoff.NONE,
                 FormatHistory.beginningIn(config.firstFormat()),
-                null);
+                null,
+                List.of(),
+                List.of());
     }
 
     public List<Saved> unannounced() {
@@ -153,7 +158,9 @@ public record LedgerState(
                 aging,
                 announcedCutoff,
                 savedBeforeFormats,
-                newPreconditions);
+                newPreconditions,
+                approvals,
+                backups);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh, and whose tokens are disabled. */
@@ -179,6 +186,8 @@ public record LedgerState(
                 aging,
                 announcedCutoff,
                 savedBeforeFormats,
-                preconditions);
+                preconditions,
+                approvals,
+                backups);
     }
 }

@@ -82,4 +82,16 @@ public sealed interface Proposal {
     /** A batch that counts only while its permit and its precondition hold. */
     @Since(4)
     record Amended(Batch batch, Permit permit, Precondition precondition) implements Proposal {}
+
+    /**
+     * An operator's change of the members, or the start of a backup. Neither may be refused for lack of room, as a batch is.
+     *
+     * @param placement with one it counts only as a {@link Place} does, and without one only once for its backup
+     * @param tokenHash null for the token of the cluster's folder
+     */
+    @Since(4)
+    record Ordered(
+            Event event,
+            @Nullable Placement placement,
+            @Nullable String tokenHash) implements Proposal {}
 }

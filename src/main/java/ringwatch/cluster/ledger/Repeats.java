@@ -74,6 +74,10 @@ final class Repeats {
         }
     }
 
+    boolean hasChunkOf(String fileDigest) {
+        return chunks.containsKey(fileDigest);
+    }
+
     List<Integer> chunksOf(String fileDigest) {
         return chunks.getOrDefault(fileDigest, new BitSet()).stream().boxed().toList();
     }

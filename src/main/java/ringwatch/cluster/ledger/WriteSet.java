@@ -17,6 +17,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
+import ringwatch.base.model.Rules;
 
 /**
  * What a batch sets, in threes: the hash of a thing, such as one flag of one account, that of its new value, and how many events
@@ -45,10 +46,11 @@ final class WriteSet {
         ACTIONS,
         ANY_CASE,
         ANY_CONFIRMATION,
-        NUMBERING
+        NUMBERING,
+        OUTCOMES
     }
 
-    /** Of accounts and identifiers, which come by the million. */
+    /** Of accounts, identifiers and outcomes, which come by the million. */
     final LongArrayList rows = new LongArrayList();
 
     final LongArrayList others = new LongArrayList();
@@ -148,18 +150,23 @@ final class WriteSet {
                 put(rows, thing.getAsLong(), value(row.isRemoval()));
             }
             case Event.RulesChanged(var rules, var fields) ->
-                fields.forEach(
-                        field -> put(thing(Kind.RULE).putInt(field.ordinal()).getAsLong(), value(rules.get(field))));
+                fields.forEach(field -> put(rule(field), value(rules.get(field))));
             case Event.RetentionChanged(var retention) ->
                 put(
                         thing(Kind.RETENTION).getAsLong(),
                         HASHER.hashLongLongToLong(retention.wantedEdgesMicros(), retention.recordsMicros()));
             case Event.Acted(var action) -> add(action);
+            case Event.OutcomeTold(var outcome) -> put(new Thing.Outcomes(outcome.transferPosition()));
             // None of these can be undone.
             case Event.Payment _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
                     Event.TokenEnabled _,
+                    Event.Requested _,
+                    Event.Answered _,
+                    Event.FileImported _,
+                    Event.BackupBegan _,
+                    Event.MemberChanged _,
                     Event.Forgot _,
                     Event.Condition _,
                     Event.ImportBegan _,
@@ -215,9 +222,12 @@ final class WriteSet {
             case Thing.AnyCase _ -> LongStream.of(thing(Kind.ANY_CASE).getAsLong());
             case Thing.AnyConfirmation _ ->
                 LongStream.of(thing(Kind.ANY_CONFIRMATION).getAsLong());
+            case Thing.AllRules _ -> Rules.Field.ALL.stream().mapToLong(this::rule);
+            case Thing.Outcomes(long position) ->
+                LongStream.of(thing(Kind.OUTCOMES).putLong(position).getAsLong());
             case Thing.TransferRecord _, Thing.Removed _ -> LongStream.empty(); // Neither has a hash of its own.
         };
-        hashes.forEach(hashed -> put(hashed, TOUCHED));
+        hashes.forEach(hashed -> put(thing instanceof Thing.Outcomes ? rows : others, hashed, TOUCHED));
     }
 
     private void put(long thing, long value) {
@@ -228,6 +238,10 @@ final class WriteSet {
         writes.add(thing);
         writes.add(isReading ? READ : value);
         writes.add(eventsAfter);
+    }
+
+    private long rule(Rules.Field field) {
+        return thing(Kind.RULE).putInt(field.ordinal()).getAsLong();
     }
 
     private long flag(Name subject, Flag flag) {

@@ -2,9 +2,11 @@ package ringwatch.cluster.placement;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 
@@ -16,6 +18,19 @@ public sealed interface Resize {
     Optional<String> objection(Placement placement, Set<Integer> declaredLost);
 
     Placement applyTo(Placement placement);
+
+    /** How the feed of changes shows it. There must be no objection. */
+    default Event.MemberChanged asEvent(Placement before) {
+        var members = applyTo(before).members();
+        IntFunction<Member> member = id ->
+                members.stream().filter(each -> each.id() == id).findFirst().orElseThrow();
+        return switch (this) {
+            case Add(var added) -> new Event.MemberChanged(added, Event.MemberChanged.Step.ADD);
+            case Remove(int node) -> new Event.MemberChanged(member.apply(node), Event.MemberChanged.Step.REMOVE);
+            case Locate(int node, var _) ->
+                new Event.MemberChanged(member.apply(node), Event.MemberChanged.Step.LOCATE);
+        };
+    }
 
     /** Takes in a node, which starts empty. */
     record Add(Member member) implements Resize {

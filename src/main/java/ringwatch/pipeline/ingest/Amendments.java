@@ -8,10 +8,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Events;
@@ -63,12 +65,7 @@ public final class Amendments {
 
     /** A barrier goes first. Meanwhile a sender that has hung up is noticed, and a node that is cut off offers nothing. */
     void save(Amendment amendment, Consumer<Receipt> then) {
-        var pending = new Pending(
-                amendment,
-                null,
-                saved -> then.accept(new Receipt.Stored(
-                        saved.isEmpty() ? 0 : saved.getFirst().position())),
-                then);
+        var pending = new Pending(amendment, null, saved -> then.accept(receiptFor(saved)), then);
         open.add(pending);
         outbox.barrier(pending::prepare);
     }
@@ -91,6 +88,15 @@ public final class Amendments {
                 .filter(pending -> now - pending.dueNanos >= 0)
                 .toList()
                 .forEach(pending -> pending.fail(pending.isOffered ? new Receipt.Unknown() : UNREACHABLE));
+    }
+
+    private static Receipt receiptFor(List<Saved> saved) {
+        long first = saved.isEmpty() ? 0 : saved.getFirst().position();
+        var requests = saved.stream()
+                .flatMap(each ->
+                        each.event() instanceof Event.Requested(var request) ? Stream.of(request) : Stream.empty())
+                .toList();
+        return requests.isEmpty() ? new Receipt.Stored(first) : new Receipt.Requested(first, requests);
     }
 
     /** Also notices that this node has stood still. */
@@ -157,7 +163,8 @@ public final class Amendments {
             } else if (!ledger.holds(precondition, new Events.Plain(amendment.events()), chunk)) {
                 return Optional.of(new Receipt.Outdated());
             }
-            return Optional.empty();
+            return ledger.objectionTo(new Events.Plain(amendment.events()), chunk, loggedToken)
+                    .map(Receipt.Objected::new);
         }
 
         private void send(@Nullable String loggedToken, long now) {

@@ -1,11 +1,18 @@
 package ringwatch.pipeline.ingest;
 
 import java.util.List;
+import ringwatch.base.model.ApprovalRequest;
 
 /** What became of events that get no decision. They are saved all together or not at all. */
 public sealed interface Receipt {
     /** Saved at consecutive positions. */
     record Stored(long firstPosition) implements Receipt {}
+
+    /** Likewise, but requests for a second approval stand in the place of some. */
+    record Requested(long firstPosition, List<ApprovalRequest> requests) implements Receipt {}
+
+    /** Not saved, and sending it again will not help until the cause is gone. */
+    record Objected(String cause) implements Receipt {}
 
     /** A chunk is saved, now or earlier, but for the rows at these indexes, whose ids other transfers have. */
     record Loaded(List<Integer> conflicts) implements Receipt {}

@@ -41,6 +41,8 @@ public final class Kept implements Facts {
                     COUNTRIES,
                     CITATIONS,
                     OPENED_ALERTS,
+                    CHANGES,
+                    OUTCOMES,
                     RULES,
                     NUMBERINGS -> 0;
         };

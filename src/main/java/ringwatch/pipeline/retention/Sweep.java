@@ -52,7 +52,8 @@ final class Sweep {
         return switch (table) {
             case IDS -> eraseBelow(shard, table, Ids.lowestKept(cutoff));
             case TRANSFERS, ROWS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
-            case TRANSFER_ALERTS, TRANSFER_WEAK_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
+            case TRANSFER_ALERTS, TRANSFER_WEAK_ALERTS, OUTCOMES ->
+                eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
             case TIMEOUTS -> eraseResults(shard, table, FactKey::number);
             case ROW_FEED ->
                 eraseResults(shard, table, row -> RowSink.rowIn(row).position());
@@ -62,7 +63,7 @@ final class Sweep {
             case OPENED_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.alerts() + 1));
             case SELF_PAYERS, STRAY_IDS, MIXED_IDS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
             case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
-            case REFERENCE, ACTIONS, COUNTRIES, RULES, NUMBERINGS -> true;
+            case REFERENCE, ACTIONS, COUNTRIES, RULES, NUMBERINGS, CHANGES -> true;
         };
     }
 

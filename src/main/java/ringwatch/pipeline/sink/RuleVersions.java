@@ -8,7 +8,7 @@ import ringwatch.store.FactStore;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
-/** Keeps the rules that alerts were graded by, so that their strength can be explained. The ledger knows only the present ones. */
+/** Keeps each version of the rules, when it is changed and when it grades an alert. The ledger knows only the present one. */
 public final class RuleVersions {
     /** There are so few that one shard has them all. */
     public static final int SHARD = 0;
@@ -21,13 +21,20 @@ public final class RuleVersions {
     public Optional<FactStore.Fact> factOf(Rules rules) {
         boolean isNew = rules.version() != lastVersion;
         lastVersion = rules.version();
-        return isNew && rules.graded()
-                ? Optional.of(new FactStore.Fact(SHARD, Table.RULES, FactKey.of(rules.version()), RULES.encode(rules)))
-                : Optional.empty();
+        return isNew && rules.graded() ? Optional.of(factOfAny(rules)) : Optional.empty();
+    }
+
+    static FactStore.Fact factOfAny(Rules rules) {
+        return new FactStore.Fact(SHARD, Table.RULES, FactKey.of(rules.version()), RULES.encode(rules));
     }
 
     /** Of a version that has raised an alert. Nothing if it was strict. */
     public static Optional<Rules> graded(Facts facts, long version) {
+        return of(facts, version).filter(Rules::graded);
+    }
+
+    /** Nothing for a version that was replaced before format 4, and perhaps for the one in force. */
+    public static Optional<Rules> of(Facts facts, long version) {
         return Optional.ofNullable(facts.get(SHARD, Table.RULES, FactKey.of(version)))
                 .map(RULES::decode);
     }

@@ -6,12 +6,18 @@ import ringwatch.base.model.Name;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
-/** Tells whether a transfer is <em>undone</em>, which it is once an analyst has rejected it. The facts are on its id's shard. */
+/** Tells whether a transfer is <em>undone</em>, which it is once it is rejected or returned in full. The facts are on its id's shard. */
 public final class Undoings {
     private Undoings() {}
 
-    /** Only a transfer's first release or rejection counts. One of an older release names no position. */
     public static boolean isUndone(Keys keys, Facts facts, Name id, long savedAt, long position) {
+        return wasRejectedHere(keys, facts, id, savedAt, position)
+                || OutcomeSink.of(facts, keys.shard(id), savedAt, position).stream()
+                        .anyMatch(told -> told.outcome().undoes());
+    }
+
+    /** Only a transfer's first release or rejection counts. One of an older release names no position. */
+    private static boolean wasRejectedHere(Keys keys, Facts facts, Name id, long savedAt, long position) {
         boolean[] isRejected = {false};
         var prefix = Indexes.actionsPrefix(keys, Action.Target.TRANSFER, id);
         facts.scanNumbers(keys.shard(id), Table.ACTIONS, prefix, savedAt, position, (_, value) -> {

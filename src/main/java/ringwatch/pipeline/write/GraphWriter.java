@@ -23,9 +23,11 @@ import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.legacy.UnnamedResolutions;
 import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.ChangeSink;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.OpenedCases;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.RuleVersions;
 import ringwatch.store.EdgeStore;
@@ -120,6 +122,7 @@ public final class GraphWriter {
         for (var change : changes) {
             switch (change) {
                 case Change.Accepted accepted -> save(accepted.events());
+                case Change.Signed signed -> ChangeSink.addFacts(keys, signed, holdings::holds, batch);
                 case Change.Announced notice -> announce(index, notice);
                 case Rows rows -> record(rows);
                 case Alerted alerted -> record(alerted);
@@ -188,6 +191,8 @@ public final class GraphWriter {
             cutoffs.add(cutoff);
         } else if (saved.event() instanceof Event.Acted(var action)) {
             save(saved.position(), action);
+        } else if (saved.event() instanceof Event.OutcomeTold(var outcome)) {
+            addIfHeld(OutcomeSink.factOf(keys, saved.position(), outcome));
         } else {
             ReferenceData.addFacts(keys, saved, holdings::holds, batch);
         }

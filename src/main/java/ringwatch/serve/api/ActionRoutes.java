@@ -1,12 +1,11 @@
 package ringwatch.serve.api;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import ringwatch.base.config.Lineage;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
@@ -32,10 +31,10 @@ final class ActionRoutes {
     private final FormerNames names;
     private final Actions actions;
     private final SameHistory sameHistory;
-    private final Lineage lineage;
+    private final ClusterConfig config;
 
-    ActionRoutes(Service service, FormerNames names, SameHistory history, Lineage lineage) {
-        this.lineage = lineage;
+    ActionRoutes(Service service, FormerNames names, SameHistory history, ClusterConfig config) {
+        this.config = config;
         this.sameHistory = history;
         this.service = service;
         this.names = names;
@@ -45,17 +44,17 @@ final class ActionRoutes {
     void addTo(Routes routes) {
         routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, sameHistory.guard(this::onCase));
         routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, sameHistory.guard(this::onAccount));
-        new ResolutionRoutes(service, actions, lineage).addTo(routes, sameHistory);
+        new ResolutionRoutes(service, actions, config).addTo(routes, sameHistory);
     }
 
     private CompletionStage<Reply> onCase(Call call, JsonRow row) {
         var id = call.parameter("id");
         var action = actions.parse(call, row, Action.Target.CASE, id);
         return untilSaved(() -> tryOnCase(call, row, id, action), MAX_TRIES)
-                .thenCompose(entry -> answerOnCase(call, entry, row));
+                .thenCompose(effect -> answerOnCase(call, effect.entries().getFirst(), row));
     }
 
-    private CompletionStage<Optional<History.Entry>> tryOnCase(Call call, JsonRow row, String id, Action action) {
+    private CompletionStage<Actions.Effect> tryOnCase(Call call, JsonRow row, String id, Action action) {
         long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
         long seen = seenBy(call, action, row);
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
@@ -123,10 +122,11 @@ final class ActionRoutes {
         long seen = seenBy(call, action, row);
         long given = Actions.seenIfGiven(row);
         return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES)
-                .thenApply(entry -> Reply.ok(view(entry, given, wasChecked(entry, given))));
+                .thenApply(effect -> effect.reply(
+                        new ChangeViews(config.currency()), entry -> view(entry, given, wasChecked(entry, given))));
     }
 
-    private CompletionStage<Optional<History.Entry>> tryOnAccount(Call call, Action action, long seen) {
+    private CompletionStage<Actions.Effect> tryOnAccount(Call call, Action action, long seen) {
         return changesOfAccount(call, action).thenCompose(changes -> {
             if (changes.bareFlagAt() > seen) {
                 throw new Problem(
@@ -135,12 +135,12 @@ final class ActionRoutes {
             }
             var unseen = changes.history().unseenChange(action, seen);
             if (unseen.filter(entry -> action.repeats(entry.action())).isPresent()) {
-                return CompletableFuture.completedFuture(unseen);
+                return CompletableFuture.completedFuture(Actions.Effect.of(unseen.get()));
             }
             Actions.refuse(unseen);
             var attempt = new Actions.Attempt(
                     action, preconditionOf(action, changes.readAt(), new Thing.Flags(action.subject())));
-            return Actions.flagOf(action)
+            return action.flag()
                     .filter(_ -> seen == Long.MAX_VALUE)
                     .map(flag -> refuseIfUndone(call, flag, changes))
                     .orElse(CompletableFuture.completedFuture(true))
@@ -203,15 +203,15 @@ final class ActionRoutes {
     }
 
     /** A try whose precondition failed is made afresh, and then finds what came between: a colleague's action, or its own twin. */
-    private static CompletionStage<History.Entry> untilSaved(
-            Supplier<CompletionStage<Optional<History.Entry>>> tryOnce, int triesLeft) {
+    private static CompletionStage<Actions.Effect> untilSaved(
+            Supplier<CompletionStage<Actions.Effect>> tryOnce, int triesLeft) {
         if (triesLeft == 0) {
             throw OutcomeViews.failure(new Receipt.Outdated());
         }
         return tryOnce.get()
-                .thenCompose(entry -> entry.isPresent()
-                        ? CompletableFuture.completedFuture(entry.get())
-                        : untilSaved(tryOnce, triesLeft - 1));
+                .thenCompose(effect -> effect.isEmpty()
+                        ? untilSaved(tryOnce, triesLeft - 1)
+                        : CompletableFuture.completedFuture(effect));
     }
 
     /**

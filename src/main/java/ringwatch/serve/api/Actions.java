@@ -8,11 +8,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.ingest.Amendment;
@@ -39,18 +40,38 @@ final class Actions {
     /** An action, and what must be unchanged for it to be saved. */
     record Attempt(Action action, Precondition precondition) {}
 
+    /** What a try saved. It is empty if its precondition failed. */
+    record Effect(List<History.Entry> entries, List<ApprovalRequest> requests) {
+        static final Effect NONE = new Effect(List.of(), List.of());
+
+        static Effect of(History.Entry entry) {
+            return new Effect(List.of(entry), List.of());
+        }
+
+        boolean isEmpty() {
+            return entries.isEmpty() && requests.isEmpty();
+        }
+
+        /** For one action. */
+        Reply reply(ChangeViews views, Function<History.Entry, Json.Members> view) {
+            return requests.isEmpty()
+                    ? Reply.ok(view.apply(entries.getFirst()))
+                    : views.accepted(requests.getFirst()).reply();
+        }
+    }
+
     private final Service service;
 
     Actions(Service service) {
         this.service = service;
     }
 
-    /** Gives the entry of the action, or of the one that it is a resend of. Gives nothing if its precondition failed. */
-    CompletionStage<Optional<History.Entry>> act(Call call, Attempt attempt, History before) {
+    /** A resend has the effect of its first copy. */
+    CompletionStage<Effect> act(Call call, Attempt attempt, History before) {
         var action = attempt.action;
         var original = before.originalOf(action);
         if (original.isPresent()) {
-            return CompletableFuture.completedFuture(original);
+            return CompletableFuture.completedFuture(Effect.of(original.get()));
         }
         refuse(before.clashOf(action));
         // Notes run out first, so that they cannot keep a case from being closed.
@@ -58,32 +79,38 @@ final class Actions {
         if (before.entries().size() >= most) {
             throw new Problem(409, "action: there are " + most + " actions on this already, which is the limit");
         }
-        return save(call, List.of(attempt)).thenApply(entries -> {
-            if (entries.stream().anyMatch(entry -> !entry.counts())) {
+        return save(call, List.of(attempt)).thenApply(effect -> {
+            if (effect.entries.stream().anyMatch(entry -> !entry.counts())) {
                 throw refusal("a colleague acted on this at the same moment");
             }
-            return entries.stream().findFirst();
+            return effect;
         });
     }
 
-    /** Saves actions on subjects of one kind, and gives their entries: none if a precondition failed. */
-    CompletionStage<List<History.Entry>> save(Call call, List<Attempt> attempts) {
+    /** Saves actions on subjects of one kind. Only one by itself may set a flag. */
+    CompletionStage<Effect> save(Call call, List<Attempt> attempts) {
         if (attempts.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return CompletableFuture.completedFuture(Effect.NONE);
         }
         var events = new ArrayList<Event>();
-        int[] offsets =
-                attempts.stream().mapToInt(attempt -> append(attempt, events)).toArray();
+        for (var attempt : attempts) {
+            events.add(new Event.Acted(attempt.action));
+            attempt.action.flag().ifPresent(events::add);
+        }
         var precondition =
                 Precondition.allOf(attempts.stream().map(Attempt::precondition).toList());
         return call.after(service.intake().save(new Amendment(events, call.author(), precondition)), receipt -> receipt)
-                .thenCompose(receipt -> receipt instanceof Receipt.Outdated
-                        ? CompletableFuture.completedFuture(List.of())
-                        : readBack(call, attempts, OutcomeViews.firstPosition(receipt), offsets));
+                .thenCompose(receipt -> switch (receipt) {
+                    case Receipt.Outdated _ -> CompletableFuture.completedFuture(Effect.NONE);
+                    case Receipt.Requested(long first, var requests) ->
+                        readBack(call, attempts, first).thenApply(entries -> new Effect(entries, requests));
+                    default ->
+                        readBack(call, attempts, OutcomeViews.firstPosition(receipt))
+                                .thenApply(entries -> new Effect(entries, List.of()));
+                });
     }
 
-    private CompletionStage<List<History.Entry>> readBack(
-            Call call, List<Attempt> attempts, long first, int[] offsets) {
+    private CompletionStage<List<History.Entry>> readBack(Call call, List<Attempt> attempts, long first) {
         var subjects =
                 attempts.stream().map(attempt -> attempt.action.subject()).toList();
         return call.after(
@@ -93,8 +120,8 @@ final class Actions {
                     }
                     return IntStream.range(0, histories.size())
                             .boxed()
-                            .flatMap(i -> histories.get(i).entries().stream()
-                                    .filter(entry -> entry.position() == first + offsets[i]))
+                            .flatMap(i ->
+                                    histories.get(i).entries().stream().filter(entry -> entry.position() == first + i))
                             .toList();
                 });
     }
@@ -165,22 +192,5 @@ final class Actions {
             throw new BadInput("why", why, accepted);
         }
         return why;
-    }
-
-    /** Adds the action and the flag that it sets, and gives the action's place. */
-    private static int append(Attempt attempt, List<Event> events) {
-        int offset = events.size();
-        events.add(new Event.Acted(attempt.action));
-        flagOf(attempt.action).ifPresent(events::add);
-        return offset;
-    }
-
-    static Optional<Event.Flagged> flagOf(Action action) {
-        boolean remove = action.verb() == Action.Verb.UNFLAG_MULE || action.verb() == Action.Verb.UNEXEMPT;
-        return switch (action.verb()) {
-            case FLAG_MULE, UNFLAG_MULE -> Optional.of(new Event.Flagged(action.subject(), Flag.MULE, remove));
-            case EXEMPT, UNEXEMPT -> Optional.of(new Event.Flagged(action.subject(), Flag.EXEMPT_ACCOUNT, remove));
-            default -> Optional.empty();
-        };
     }
 }

@@ -34,7 +34,8 @@ final class Authenticator {
     }
 
     static Problem unknownToken() {
-        return unauthorized("the token is unknown or revoked, or has not been enabled since a restore");
+        return unauthorized(
+                "the token is unknown, revoked or expired, waits for a second approval, or has not been enabled since a restore");
     }
 
     /** As of a moment ago. */

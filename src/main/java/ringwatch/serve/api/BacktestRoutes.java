@@ -4,6 +4,7 @@ import java.util.Currency;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Rules;
 import ringwatch.serve.Service;
 import ringwatch.serve.backtest.Backtests;
 import tools.jackson.databind.JsonNode;
@@ -63,8 +64,8 @@ final class BacktestRoutes {
 
     private Json.Members view(Backtests.Result result) {
         return json -> {
-            Json.object(json, "in_force", RuleRoutes.settings(result.inForce(), currency));
-            Json.object(json, "tried", RuleRoutes.settings(result.tried(), currency));
+            Json.object(json, "in_force", RuleRoutes.settings(result.inForce(), Rules.Field.OF_CHECKS, currency));
+            Json.object(json, "tried", RuleRoutes.settings(result.tried(), Rules.Field.OF_CHECKS, currency));
             Json.objects(json, "items", result.judged(), this::view);
             json.writeArrayPropertyStart("left");
             result.left().forEach(json::writeNumber);

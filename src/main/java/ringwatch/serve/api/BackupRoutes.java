@@ -1,5 +1,7 @@
 package ringwatch.serve.api;
 
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -39,7 +41,19 @@ final class BackupRoutes {
             throw new BadInput(
                     "with_lineage: the backup of a restored cluster needs its lineage. Use this release's backup command");
         }
-        return call.read(service.controls().snapshot(), found -> Reply.ok(BINARY, Snapshot.SEALED.seal(found)));
+        var id = Objects.requireNonNullElseGet(
+                call.query("id"), () -> UUID.randomUUID().toString());
+        if (!id.matches("[0-9a-f-]{1,36}")) {
+            throw new BadInput("id", id, "a UUID in small letters");
+        }
+        return call.read(service.controls().noteBackup(id, call.caller().tokenHash()), isNoted -> isNoted)
+                .thenCompose(isNoted -> {
+                    if (!isNoted) {
+                        throw Problem.unavailable("the log has not taken note of the backup");
+                    }
+                    return call.read(
+                            service.controls().snapshot(), found -> Reply.ok(BINARY, Snapshot.SEALED.seal(found)));
+                });
     }
 
     private CompletionStage<Reply> part(Call call) {

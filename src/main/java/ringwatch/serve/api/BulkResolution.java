@@ -41,6 +41,7 @@ final class BulkResolution {
     private @Nullable CaseView untouchedCase;
 
     private int resolved;
+    private int requested;
 
     BulkResolution(
             Service service, Call call, Action.Verb verb, JsonRow row, BiFunction<Action, Standing, Ruling> rule) {
@@ -59,6 +60,21 @@ final class BulkResolution {
 
     int resolved() {
         return resolved;
+    }
+
+    /** Whether all that it saved waits for a second approval. The same call again would then get no further. */
+    boolean onlyAsked() {
+        return resolved == 0 && requested > 0;
+    }
+
+    Reply reply(Json.Members counts) {
+        return requested == 0
+                ? Reply.ok(counts)
+                : new Answer(202, json -> {
+                            counts.write(json);
+                            json.writeNumberProperty("awaiting_approval", requested);
+                        })
+                        .reply();
     }
 
     /** How many still wait, by the cause or the first objection. One cause is named even if it spared none. */
@@ -92,14 +108,12 @@ final class BulkResolution {
                     .filter(standing -> positions.contains(standing.file().position()))
                     .flatMap(this::attempt)
                     .toList();
-            return save(attempts, standings).thenCompose(entries -> {
-                resolved += (int) entries.stream().filter(History.Entry::counts).count();
-                var saved =
-                        entries.stream().map(entry -> entry.action().subject()).collect(Collectors.toSet());
-                var left = attempts.stream()
-                        .map(attempt -> attempt.action().subject())
-                        .filter(id -> !saved.contains(id));
-                return resolve(left.toList(), positions, triesLeft - 1);
+            return save(attempts, standings).thenCompose(effect -> {
+                resolved += (int)
+                        effect.entries().stream().filter(History.Entry::counts).count();
+                requested += effect.requests().size();
+                var left = attempts.stream().map(attempt -> attempt.action().subject());
+                return resolve(effect.isEmpty() ? left.toList() : List.of(), positions, triesLeft - 1);
             });
         });
     }
@@ -127,7 +141,7 @@ final class BulkResolution {
         return Stream.of();
     }
 
-    private CompletionStage<List<History.Entry>> save(List<Actions.Attempt> attempts, List<Standing> standings) {
+    private CompletionStage<Actions.Effect> save(List<Actions.Attempt> attempts, List<Standing> standings) {
         var earlier = untouchedCase;
         if (earlier == null || attempts.isEmpty()) {
             return actions.save(call, attempts);

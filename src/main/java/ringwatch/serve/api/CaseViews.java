@@ -35,6 +35,9 @@ record CaseViews(Currency currency) {
         return json -> {
             deed(entry).write(json);
             json.writeStringProperty("by", entry.action().by());
+            if (!entry.action().approvedBy().isEmpty()) {
+                json.writeStringProperty("approved_by", entry.action().approvedBy());
+            }
             json.writeStringProperty("why", entry.action().explanation());
             json.writeBooleanProperty("counts", entry.counts());
         };

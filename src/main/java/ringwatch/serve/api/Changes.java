@@ -2,9 +2,11 @@ package ringwatch.serve.api;
 
 import static ringwatch.client.Call.POSITION_HEADER;
 
+import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.LongFunction;
 import ringwatch.base.model.Conflict;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.SenderView;
@@ -14,7 +16,7 @@ import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
 
 /** A {@link ChangeRequest} over HTTP: the header that it comes with, the header of its answer, and 412 and 428. */
-record Changes(Service service) {
+record Changes(Service service, Currency currency) {
     CompletionStage<List<Fate>> save(Call call, List<Event> events) {
         return viewOf(call)
                 .thenCompose(view -> ChangeRequest.save(service, events, call.author(), view, call.executor()))
@@ -26,9 +28,12 @@ record Changes(Service service) {
                 });
     }
 
-    /** Gives its position, or fails with the problem. */
-    CompletionStage<Long> save(Call call, Event event) {
-        return save(call, List.of(event)).thenApply(fates -> positionOf(call, fates.getFirst()));
+    /** Answers by its position, or else with what became of it. */
+    CompletionStage<Reply> save(Call call, Event event, LongFunction<CompletionStage<Reply>> onSaved) {
+        return save(call, List.of(event))
+                .thenCompose(fates -> fates.getFirst() instanceof Fate.Saved(long position)
+                        ? onSaved.apply(position)
+                        : whole(call, fates.getFirst()).now());
     }
 
     /**
@@ -47,12 +52,22 @@ record Changes(Service service) {
         };
     }
 
-    static Answer answer(Call call, Fate fate) {
-        try {
-            return new Answer(200, Views.position(positionOf(call, fate)));
-        } catch (Problem problem) {
-            return problem.answer();
-        }
+    Answer answer(Call call, Fate fate) {
+        return switch (fate) {
+            case Fate.Saved(long position) -> new Answer(200, Views.position(position));
+            case Fate.Requested(var request) -> new ChangeViews(currency).accepted(request);
+            case Fate.Failed(var receipt) -> OutcomeViews.failure(receipt).answer();
+            case Fate.InConflict(Conflict(String thing, long position)) -> {
+                var cause = "it could undo a change of %s (position %d)".formatted(thing, position);
+                yield (call.view().isStated() ? outdated(cause) : headerNeeded(cause)).answer();
+            }
+        };
+    }
+
+    private Reply whole(Call call, Fate fate) {
+        return fate instanceof Fate.Failed(var receipt)
+                ? OutcomeViews.failure(receipt).reply()
+                : answer(call, fate).reply();
     }
 
     static Problem headerNeeded(String cause) {
@@ -60,17 +75,6 @@ record Changes(Service service) {
                 428,
                 POSITION_HEADER + ": got none, but " + cause
                         + ". If you mean it, send it again with this answer's header");
-    }
-
-    private static long positionOf(Call call, Fate fate) {
-        return switch (fate) {
-            case Fate.Saved(long position) -> position;
-            case Fate.Failed(var receipt) -> throw OutcomeViews.failure(receipt);
-            case Fate.InConflict(Conflict(String thing, long position)) -> {
-                var cause = "it could undo a change of %s (position %d)".formatted(thing, position);
-                throw call.view().isStated() ? outdated(cause) : headerNeeded(cause);
-            }
-        };
     }
 
     /** A position beyond the end of the log would vouch for changes that are yet to be made. */

@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
@@ -22,6 +23,7 @@ import tools.jackson.core.JsonGenerator;
 /** What the {@code import} command speaks: files in numbered chunks, each of which is saved only once. See {@link Imports}. */
 final class ImportRoutes {
     private static final int MAX_DIALECT_CHARS = 4096;
+    private static final int MAX_NAME_CHARS = 255;
 
     private final Service service;
     private final FormerNames names;
@@ -116,7 +118,9 @@ final class ImportRoutes {
     private CompletionStage<Reply> load(Call call) {
         // Every node's ledger keeps a bit for each number up to a file's highest, for ever.
         var chunk = new Chunk(
-                digest(call), Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")));
+                digest(call),
+                Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")),
+                fileName(call));
         return names.ofEvents(call, eventsOf(call), stored -> sift(call, chunk, stored));
     }
 
@@ -185,6 +189,14 @@ final class ImportRoutes {
 
     private static String digest(Call call) {
         return matching(call, "digest", "\\p{Graph}{1,128}", "1 to 128 visible ASCII characters");
+    }
+
+    private static String fileName(Call call) {
+        var name = Objects.requireNonNullElse(call.query("name"), "");
+        if (name.length() > MAX_NAME_CHARS) {
+            throw new BadInput("name", name, "at most " + MAX_NAME_CHARS + " characters");
+        }
+        return name;
     }
 
     /** Only the command reads it. */

@@ -44,7 +44,7 @@ final class MemberRoutes {
     }
 
     private CompletionStage<Reply> resize(Call call, Resize resize) {
-        return call.read(service.controls().resize(resize), placement -> {
+        return call.read(service.controls().resize(resize, call.caller().tokenHash()), placement -> {
             if (resize.isMetBy(placement)) {
                 return view(placement);
             }

@@ -72,6 +72,7 @@ final class OutcomeViews {
     static Problem failure(Receipt receipt) {
         return switch (receipt) {
             case Receipt.Refused(String cause) -> Problem.refused(cause);
+            case Receipt.Objected(String cause) -> new Problem(409, "Not saved: " + cause);
             case Receipt.Revoked _ -> Authenticator.unknownToken();
             case Receipt.Outdated _ -> Problem.refused("others keep changing the same thing");
             default -> Problem.unknown();

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -21,9 +22,9 @@ final class ReferenceRoutes {
     private final FormerNames names;
     private final EventParser parser;
 
-    ReferenceRoutes(Service service, EventParser parser, FormerNames names) {
+    ReferenceRoutes(Service service, EventParser parser, FormerNames names, Currency currency) {
         this.service = service;
-        this.changes = new Changes(service);
+        this.changes = new Changes(service, currency);
         this.names = names;
         this.parser = parser;
     }
@@ -42,7 +43,7 @@ final class ReferenceRoutes {
         return names.ofRows(call, batch, events -> changes.save(call, events)).thenApply(fates -> {
             refuseWholeIfNoneIsSaved(fates);
             return batch.reply(
-                    fates.stream().map(fate -> Changes.answer(call, fate)).toList());
+                    fates.stream().map(fate -> changes.answer(call, fate)).toList());
         });
     }
 

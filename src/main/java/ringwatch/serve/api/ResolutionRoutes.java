@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Precondition;
@@ -28,9 +29,11 @@ final class ResolutionRoutes {
     private final Service service;
     private final Actions actions;
     private final Paging positions;
+    private final ChangeViews views;
 
-    ResolutionRoutes(Service service, Actions actions, Lineage lineage) {
-        this.positions = new Paging(lineage, Lineage.Fork::positions);
+    ResolutionRoutes(Service service, Actions actions, ClusterConfig config) {
+        this.positions = new Paging(config.lineage(), Lineage.Fork::positions);
+        this.views = new ChangeViews(config.currency());
         this.service = service;
         this.actions = actions;
     }
@@ -101,9 +104,9 @@ final class ResolutionRoutes {
                         }
                     }
                     return actions.act(call, attempt, history)
-                            .thenCompose(entry -> entry.isPresent()
-                                    ? Reply.ok(CaseViews.action(entry.get())).now()
-                                    : onTransfer(call, request.pinnedTo(position), triesLeft - 1));
+                            .thenCompose(effect -> effect.isEmpty()
+                                    ? onTransfer(call, request.pinnedTo(position), triesLeft - 1)
+                                    : effect.reply(views, CaseViews::action).now());
                 });
     }
 
@@ -133,10 +136,11 @@ final class ResolutionRoutes {
                     listing.items().stream().map(timeout -> timeout.standing().file());
             return bulk.resolve(
                             files.filter(file -> isMeant.test(file.position())).toList())
-                    .thenApply(_ -> Reply.ok(json -> {
+                    .thenApply(_ -> bulk.reply(json -> {
                         json.writeNumberProperty("released", bulk.resolved());
                         bulk.spared(Ruling.Cause.CHANGED_SINCE).write(json);
-                        json.writeBooleanProperty("more", listing.items().size() == limit || !listing.complete());
+                        json.writeBooleanProperty(
+                                "more", (listing.items().size() == limit || !listing.complete()) && !bulk.onlyAsked());
                     }));
         });
     }
@@ -178,7 +182,7 @@ final class ResolutionRoutes {
                     // resolved.
                     return actions.refuseIfColleagueResolved(call, id, Paging.after(call) == 0 ? seen : Long.MAX_VALUE)
                             .thenCompose(_ -> bulk.resolve(files))
-                            .thenApply(_ -> Reply.ok(json -> {
+                            .thenApply(_ -> bulk.reply(json -> {
                                 json.writeNumberProperty("resolved", bulk.resolved());
                                 bulk.spared(Ruling.Cause.IN_OTHER_CASES).write(json);
                                 json.writeStringProperty("next", more ? Long.toString(file.next()) : null);

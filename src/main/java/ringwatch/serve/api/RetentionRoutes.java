@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.Currency;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
@@ -25,9 +26,9 @@ final class RetentionRoutes {
     private final Service service;
     private final Changes changes;
 
-    RetentionRoutes(Service service) {
+    RetentionRoutes(Service service, Currency currency) {
         this.service = service;
-        this.changes = new Changes(service);
+        this.changes = new Changes(service, currency);
     }
 
     void addTo(Routes routes) {
@@ -76,11 +77,14 @@ final class RetentionRoutes {
             throw Changes.headerNeeded(
                     "a shorter retention always needs it, since nothing brings back what is forgotten");
         }
-        return changes.save(call, new Event.RetentionChanged(planned.retention()))
-                .thenApply(position -> Reply.ok(json -> {
-                    Views.position(position).write(json);
-                    view(planned).write(json);
-                }));
+        return changes.save(
+                call,
+                new Event.RetentionChanged(planned.retention()),
+                position -> Reply.ok(json -> {
+                            Views.position(position).write(json);
+                            view(planned).write(json);
+                        })
+                        .now());
     }
 
     /** Empty if the field is absent. Null is a value: for ever. */

@@ -1,10 +1,12 @@
 package ringwatch.serve.api;
 
 import java.util.Currency;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Policy;
@@ -20,7 +22,7 @@ final class RuleRoutes {
 
     RuleRoutes(Service service, Currency currency) {
         this.service = service;
-        this.changes = new Changes(service);
+        this.changes = new Changes(service, currency);
         this.currency = currency;
     }
 
@@ -30,13 +32,34 @@ final class RuleRoutes {
     }
 
     private CompletionStage<Reply> show(Call call) {
-        return call.read(service.results().policy(), policy -> Reply.ok(view(policy)));
+        long version = CaseRoutes.number("version", call.query("version"), -1);
+        if (version < 0) {
+            return call.read(service.results().policy(), policy -> Reply.ok(view(policy)));
+        }
+        return call.read(service.results().policy(), Policy::rules)
+                .thenCompose(inForce -> call.read(
+                        service.casework().oversight().rules(version, inForce),
+                        () -> new Problem(404, "version: no rules are on record as version " + version),
+                        rules -> Reply.ok(view(rules))));
+    }
+
+    private CompletionStage<Reply> change(Call call) {
+        var change = parse(call.json(), currency);
+        if (change.fields().contains(Rules.Field.HOLD_FOR) == change.fields().contains(Rules.Field.ON_EXPIRY)) {
+            return save(call, change, Rules.DEFAULT);
+        }
+        return call.read(service.results().policy(), Policy::rules).thenCompose(inForce -> save(call, change, inForce));
     }
 
     /** The change is saved even if the rules cannot be read back, and then its position is the whole answer. */
-    private CompletionStage<Reply> change(Call call) {
-        return changes.save(call, parse(call.json(), currency))
-                .thenCompose(position -> call.after(
+    private CompletionStage<Reply> save(Call call, Event.RulesChanged change, Rules others) {
+        if (others.after(change, 0).hasHalfAnExpiry()) {
+            throw new BadInput("hold_for, on_expiry: got one without the other, expected both or neither to be set");
+        }
+        return changes.save(
+                call,
+                change,
+                position -> call.after(
                         service.results().policy(),
                         read -> Reply.ok(json -> {
                             Views.position(position).write(json);
@@ -73,23 +96,28 @@ final class RuleRoutes {
         return switch (field.unit()) {
             case SWITCH -> Objects.toString(row.bool(field.label()), null);
             case AMOUNT -> row.decimal(field.label());
-            case WINDOW, DURATION, LEGS, TRANSFERS, POLICY -> row.get(field.label());
+            case WINDOW, DURATION, LEGS, TRANSFERS, POLICY, DEADLINE, RESOLUTION -> row.get(field.label());
         };
     }
 
     private Json.Members view(Policy policy) {
-        var rules = policy.rules();
         return json -> {
-            json.writeNumberProperty("version", rules.version());
-            settings(rules, currency).write(json);
+            view(policy.rules()).write(json);
             Json.strings(json, "high_risk_countries", policy.highRiskCountries(), country -> country);
         };
     }
 
-    static Json.Members settings(Rules stored, Currency currency) {
+    private Json.Members view(Rules rules) {
+        return json -> {
+            json.writeNumberProperty("version", rules.version());
+            settings(rules, Rules.Field.ALL, currency).write(json);
+        };
+    }
+
+    static Json.Members settings(Rules stored, List<Rules.Field> fields, Currency currency) {
         var rules = stored.completed(currency);
         return json -> {
-            for (var field : Rules.Field.ALL) {
+            for (var field : fields) {
                 json.writeName(field.label());
                 switch (RuleValues.shown(field, rules, currency)) {
                     case null -> json.writeNull();

@@ -1,5 +1,7 @@
 package ringwatch.serve.api;
 
+import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -7,14 +9,17 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import ringwatch.base.config.Tokens;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
+import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.FormerBanks;
 
@@ -26,9 +31,11 @@ final class TokenRoutes {
     private static final long MAX_WAIT_NANOS = Outbox.IN_TOUCH_NANOS * 4 / 3;
 
     private final Service service;
+    private final ChangeViews views;
 
-    TokenRoutes(Service service) {
+    TokenRoutes(Service service, Currency currency) {
         this.service = service;
+        this.views = new ChangeViews(currency);
     }
 
     void addTo(Routes routes) {
@@ -41,12 +48,37 @@ final class TokenRoutes {
     private CompletionStage<Reply> create(Call call) {
         var row = call.json();
         var token = Tokens.create();
-        var grant = new Grant(Tokens.hash(token), name(row), role(row));
-        return save(call, new Event.TokenGranted(grant))
-                .thenApply(_ -> Reply.ok(json -> {
-                    json.writeStringProperty("token", token);
-                    view(grant).write(json);
-                }));
+        var grant = new Grant(Tokens.hash(token), name(row), role(row)).expiringAt(expiry(row));
+        var events = new ArrayList<Event>(List.of(new Event.TokenGranted(grant)));
+        if (grant.role() == Grant.Role.BANK && grant.expiresMicros() != 0) {
+            events.add(FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros()));
+        }
+        return saveOrAsk(call, events, grant)
+                .thenApply(answer -> new Answer(answer.status(), json -> {
+                            json.writeStringProperty("token", token);
+                            answer.members().write(json);
+                        })
+                        .reply());
+    }
+
+    /** A misspelt field would give a token that never ends. */
+    private long expiry(JsonRow row) {
+        Stream.of("expires_at", "expires_in", "expire", "expiry", "ttl")
+                .filter(row::has)
+                .forEach(field -> {
+                    throw new BadInput(field + ": unknown field, expected expires");
+                });
+        var life = row.get("expires");
+        return life == null ? 0 : service.nowMicros() + RuleValues.durationMicros("expires", life);
+    }
+
+    private CompletionStage<Answer> saveOrAsk(Call call, List<Event> events, Grant result) {
+        return call.after(service.intake().save(new Amendment(events, call.author())), receipt -> switch (receipt) {
+            case Receipt.Stored _ -> new Answer(200, view(result));
+            case Receipt.Requested requested ->
+                views.accepted(requested.requests().getFirst());
+            default -> throw OutcomeViews.failure(receipt);
+        });
     }
 
     private CompletionStage<Reply> list(Call call) {
@@ -58,8 +90,9 @@ final class TokenRoutes {
     private CompletionStage<Reply> enable(Call call) {
         var id = call.parameter("id");
         return call.read(service.results().grants(), grants -> find(id, grants).orElseThrow(() -> unknown(id)))
-                .thenCompose(grant -> save(call, new Event.TokenEnabled(grant.tokenHash()))
-                        .thenApply(_ -> Reply.ok(view(grant.withDisabled(false)))));
+                .thenCompose(grant ->
+                        saveOrAsk(call, List.of(new Event.TokenEnabled(grant.tokenHash())), grant.withDisabled(false)))
+                .thenApply(Answer::reply);
     }
 
     private CompletionStage<Reply> revoke(Call call) {
@@ -141,9 +174,7 @@ final class TokenRoutes {
 
     private static Json.Members view(Grant grant) {
         return json -> {
-            json.writeStringProperty("id", grant.id());
-            json.writeStringProperty("name", grant.name());
-            json.writeStringProperty("role", grant.role().name().toLowerCase(Locale.ROOT));
+            ChangeViews.grant(grant).write(json);
             json.writeBooleanProperty("enabled", !grant.disabled());
         };
     }

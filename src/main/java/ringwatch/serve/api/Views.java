@@ -112,7 +112,7 @@ final class Views {
         };
     }
 
-    private static Json.Members identifier(Name identifier) {
+    static Json.Members identifier(Name identifier) {
         var kindAndValue = identifier.toString().split(":", 2);
         return json -> {
             json.writeStringProperty("kind", kindAndValue[0]);

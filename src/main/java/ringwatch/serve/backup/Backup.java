@@ -40,7 +40,7 @@ public final class Backup {
     /** Copies a running cluster into a new or empty folder, which only its owner can then read. */
     public static Backup take(RingwatchClient cluster, Path folder)
             throws IOException, InterruptedException, ExecutionException {
-        var snapshot = fetch(cluster, "/v1/backup?with_lineage=true", Snapshot.SEALED);
+        var snapshot = fetch(cluster, "/v1/backup?with_lineage=true&id=" + UUID.randomUUID(), Snapshot.SEALED);
         var lineage = fetch(cluster, "/v1/backup/lineage", LINEAGE);
         return take(snapshot, lineage, cursor -> fetch(cluster, "/v1/backup/" + cursor.text(), Part.SEALED), folder);
     }

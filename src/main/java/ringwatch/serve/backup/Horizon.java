@@ -20,8 +20,16 @@ public record Horizon(long lastPosition, long announcedThrough, long rows, long 
     boolean includes(FactStore.Fact fact) {
         return switch (fact.table()) {
             case IDS -> Transfers.positionIn(fact) <= lastPosition;
-            case TRANSFERS, ACTIONS, OPENED_ALERTS, RULES, COUNTRIES, NUMBERINGS, STRAY_IDS, MIXED_IDS ->
-                FactKey.number(fact.key()) <= lastPosition;
+            case TRANSFERS,
+                    ACTIONS,
+                    OPENED_ALERTS,
+                    RULES,
+                    COUNTRIES,
+                    NUMBERINGS,
+                    STRAY_IDS,
+                    MIXED_IDS,
+                    CHANGES,
+                    OUTCOMES -> FactKey.number(fact.key()) <= lastPosition;
             case SELF_PAYERS -> FactKey.number(fact.key()) <= announcedThrough;
             case ROWS -> FactKey.number(fact.value()) <= rows;
             case ROW_FEED, TIMEOUTS -> FactKey.number(fact.key()) <= rows;

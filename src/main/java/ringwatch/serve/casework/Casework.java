@@ -37,6 +37,10 @@ public final class Casework {
         this.front = front;
     }
 
+    public Oversight oversight() {
+        return new Oversight(readers.archive.keys, inquiries);
+    }
+
     public CompletableFuture<Overview> overview(long nowMicros) {
         return CompletableFuture.supplyAsync(
                 () -> new Overview(
@@ -68,6 +72,15 @@ public final class Casework {
                 readers.standings.read(reads, files, checked, ReadMark.of(moment), found(done));
             }
         }));
+    }
+
+    /** A part for each cursor, which must stand still meanwhile. */
+    CompletableFuture<Read<List<DueTransfers.Part>>> due(List<Expiry.Cursor> cursors, DueTransfers.Wanted wanted) {
+        return inquiries.ofShards((_, reads, done) -> reads.<Expiry.Cursor, DueTransfers.Part>askAll(
+                cursors,
+                cursor -> cursor.shard,
+                cursor -> new DueTransfers.Scan(cursor.source, cursor.after, wanted),
+                found(done)));
     }
 
     /** The first release or rejection after a position, of one of a case's transfers, by someone other than the asker. */

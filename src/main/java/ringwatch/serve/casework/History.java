@@ -52,12 +52,16 @@ public record History(List<Entry> entries) {
 
     /** The last thing but a note that someone else did after a position. */
     public Optional<Entry> changeByColleague(String author, long seen) {
-        return last(action -> action.verb() != Action.Verb.NOTE && !action.by().equals(author))
+        return changeByOthers(List.of(author), seen);
+    }
+
+    Optional<Entry> changeByOthers(List<String> authors, long seen) {
+        return last(action -> action.verb() != Action.Verb.NOTE && !authors.contains(action.by()))
                 .filter(entry -> entry.position > seen);
     }
 
-    Optional<Entry> noteByColleague(String author, long seen) {
-        return last(action -> action.verb() == Action.Verb.NOTE && !action.by().equals(author))
+    Optional<Entry> noteByOthers(List<String> authors, long seen) {
+        return last(action -> action.verb() == Action.Verb.NOTE && !authors.contains(action.by()))
                 .filter(entry -> entry.position > seen);
     }
 

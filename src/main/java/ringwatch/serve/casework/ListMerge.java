@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.serve.query.Results;
 
 /**
  * Gathers the start of a list whose sorted parts stand on many shards. It asks every source for a little, and then only
@@ -45,7 +47,18 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
     record Source<P>(int shard, BiFunction<Rank, Integer, Question<P>> question) {}
 
     /** The first items of the list. If it gave up, some from that rank on may be missing. */
-    record Gathered<T>(List<T> items, @Nullable Rank gaveUpAt) {}
+    record Gathered<T extends Item>(List<T> items, @Nullable Rank gaveUpAt) {
+        /** For a feed whose ranks are its cursors. It leaves out what may not be the next. */
+        <R> Results.Page<R> asPage(int limit, long through, Function<T, R> content) {
+            long sureThrough = gaveUpAt == null ? through : gaveUpAt.major() - 1;
+            var sure = items.stream()
+                    .filter(item -> item.rank().major() <= sureThrough)
+                    .toList();
+            return new Results.Page<>(
+                    sure.stream().map(content).toList(),
+                    sure.size() == limit ? sure.getLast().rank().major() : sureThrough);
+        }
+    }
 
     /** Drops or changes items by what other shards than their own know of them. Their ranks stay. */
     interface Sieve<T> {

@@ -43,6 +43,8 @@ public final class Readers {
         gradings.serve(answers);
         accountAlerts.serve(answers);
         CaseStatus.serve(archive, answers);
+        Oversight.serve(archive, answers);
+        DueTransfers.serve(archive, answers);
         CaseFile.serve(archive, answers);
         TrailCountries.serve(archive, answers);
         DecidedTransfers.serve(archive, answers);

@@ -2,7 +2,11 @@ package ringwatch.serve.casework;
 
 import java.util.List;
 import java.util.Optional;
+import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Signature;
 import ringwatch.serve.casework.Ruling.Cause;
 import ringwatch.serve.casework.Standing.Objection;
 
@@ -25,6 +29,35 @@ public final class ResolutionRules {
                 .orElseGet(() -> weigh(wish, standing, standing.objections(), despite));
     }
 
+    /**
+     * Why a release that was asked for may not be approved now. Any objection from before the request was overruled or did not apply
+     * there, and none since can be overruled by the second name alone.
+     *
+     * @param seen what the approver has seen, if that is more than the request had
+     */
+    public static Optional<String> barToApproval(
+            ApprovalRequest request, Action release, String approver, ReadMark seen, Standing standing) {
+        if (standing.file().position() != release.transferPosition()
+                || !standing.file().isWaiting()) {
+            return Optional.of("the transfer waits no longer");
+        }
+        var since = standing.objections().stream()
+                .filter(objection -> objection.position() >= request.position())
+                .toList();
+        var view = new Viewpoint(
+                List.of(approver, release.by()),
+                new ReadMark(
+                        Math.max(seen.position(), request.position()),
+                        Math.max(seen.alerts(), request.alertsThrough())));
+        return since.isEmpty()
+                ? view.missedChange(standing, release.verb())
+                        .or(() -> view.missedAlert(standing))
+                        .map(
+                                missed -> missed
+                                        + ". Read the transfer's file, and answer with its read_at as seen and its alerts_through")
+                : Optional.of(new Ruling.Objected(since).text());
+    }
+
     /** For one of all the timeouts that were listed as clean. */
     public static Ruling forCleanTimeout(Action wish, Viewpoint view, Standing standing) {
         if (!standing.file().isWaiting()) {
@@ -36,6 +69,29 @@ public final class ResolutionRules {
             return new Ruling.Spared(Cause.CHANGED_SINCE);
         }
         return allow(wish, standing);
+    }
+
+    /** For a transfer whose time is up. Nobody has looked at it, so only what an analyst could release as clean, and alone, is paid. */
+    static Ruling forExpiry(Rules rules, long nowMicros, Standing standing) {
+        var transfer = standing.file().transfer();
+        var why = "Unresolved after " + RuleValues.window(rules.holdForMicros());
+        var wish = new Action(
+                Action.Target.TRANSFER,
+                transfer.id(),
+                rules.onExpiry().orElseThrow(),
+                Signature.EXPIRY,
+                nowMicros,
+                why,
+                0,
+                0);
+        if (!standing.file().isWaiting()) {
+            return new Ruling.Spared(Cause.NOT_WAITING);
+        } else if (wish.verb() == Action.Verb.REJECT) {
+            return allow(wish, standing);
+        }
+        return rules.needsApprovalToRelease(transfer.amountMinor())
+                ? new Ruling.Refused("it needs a second approval")
+                : forCleanTimeout(wish, new Viewpoint(Signature.EXPIRY, standing.read()), standing);
     }
 
     /**
@@ -97,6 +153,7 @@ public final class ResolutionRules {
     }
 
     private static Ruling allow(Action wish, Standing standing) {
-        return new Ruling.Allowed(wish.forTransferAt(standing.file().position()));
+        return new Ruling.Allowed(wish.forTransferAt(standing.file().position())
+                .ofAmount(standing.file().transfer().amountMinor()));
     }
 }

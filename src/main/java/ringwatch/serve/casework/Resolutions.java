@@ -61,16 +61,7 @@ final class Resolutions {
 
     void page(
             Reads reads, String bank, long after, long through, int limit, Consumer<Results.Page<History.Entry>> done) {
-        new ListMerge<Hit, Hits>(reads, limit, hits -> {
-                    var gaveUpAt = hits.gaveUpAt();
-                    long sureThrough = gaveUpAt == null ? through : gaveUpAt.major() - 1;
-                    var entries = hits.items().stream()
-                            .map(Hit::entry)
-                            .filter(entry -> entry.position() <= sureThrough)
-                            .toList();
-                    done.accept(new Results.Page<>(
-                            entries, entries.size() == limit ? entries.getLast().position() : sureThrough));
-                })
+        new ListMerge<Hit, Hits>(reads, limit, hits -> done.accept(hits.asPage(limit, through, Hit::entry)))
                 .gather(
                         ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(bank, through, from, wanted)),
                         Rank.of(after + 1));

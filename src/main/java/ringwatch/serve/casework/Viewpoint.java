@@ -1,5 +1,6 @@
 package ringwatch.serve.casework;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
@@ -8,9 +9,18 @@ import ringwatch.base.model.Action;
  * What the author of a release or rejection had seen. Those are final, so each is refused if something that bears on it has
  * happened since. All methods give that as the cause of a refusal.
  *
+ * @param authors with a second approval there are two
  * @param seen either part is {@link Long#MAX_VALUE} if she claims no view of it
  */
-public record Viewpoint(String author, ReadMark seen) {
+public record Viewpoint(List<String> authors, ReadMark seen) {
+    public Viewpoint(String author, ReadMark seen) {
+        this(List.of(author), seen);
+    }
+
+    String author() {
+        return authors.getFirst();
+    }
+
     /** A colleague's action or note on the transfer or on one of its cases, or a flag that speaks against the verb. */
     Optional<String> missedChange(Standing standing, Action.Verb verb) {
         return Stream.concat(
@@ -24,8 +34,8 @@ public record Viewpoint(String author, ReadMark seen) {
     }
 
     Optional<String> missedIn(History history) {
-        return history.changeByColleague(author, seen.position())
-                .or(() -> history.noteByColleague(author, seen.position()))
+        return history.changeByOthers(authors, seen.position())
+                .or(() -> history.noteByOthers(authors, seen.position()))
                 .map(History.Entry::asCause);
     }
 

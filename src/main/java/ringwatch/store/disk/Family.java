@@ -33,6 +33,7 @@ enum Family {
                     TRANSFER_ALERTS,
                     TIMEOUTS,
                     COUNTRIES,
+                    CHANGES,
                     WEAK_ALERTS,
                     TRANSFER_WEAK_ALERTS -> PACKS;
             case CASE_ALERTS,
@@ -44,6 +45,7 @@ enum Family {
                     MIXED_IDS,
                     CITATIONS,
                     OPENED_ALERTS,
+                    OUTCOMES,
                     RULES,
                     NUMBERINGS -> LOOKUPS;
         };

@@ -14,7 +14,7 @@ final class RuleOptions implements IModelTransformer {
 
     @Override
     public CommandSpec transform(CommandSpec command) {
-        for (var field : Rules.Field.ALL) {
+        for (var field : Rules.Field.OF_CHECKS) {
             var unit = field.unit();
             var values = RuleValues.expected(unit) + (RuleValues.takesNull(unit) ? ", or " + NONE : "");
             var option = OptionSpec.builder(name(field))
@@ -32,7 +32,7 @@ final class RuleOptions implements IModelTransformer {
     /** As {@code POST /v1/rules} would take it: what is not given stays as it is in force. */
     static ObjectNode change(CommandSpec command) {
         var change = JsonNodeFactory.instance.objectNode();
-        for (var field : Rules.Field.ALL) {
+        for (var field : Rules.Field.OF_CHECKS) {
             String value = command.findOption(name(field)).getValue();
             if (value != null) {
                 change.put(field.label(), value.equals(NONE) && RuleValues.takesNull(field.unit()) ? null : value);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -34,23 +33,39 @@ final class TokenCommand extends Printing {
             @Option(names = "--role", required = true, paramLabel = "ROLE", description = "bank, analyst or admin.")
                     Grant.Role role,
             @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whose token it is.")
-                    String name) {
+                    String name,
+            @Option(
+                            names = "--expires",
+                            paramLabel = "DURATION",
+                            description = "Ends it after so long, such as P90D or PT8H. Default: never.")
+                    @Nullable
+                    String expires) {
         var body = JsonMapper.shared()
-                .writeValueAsString(Map.of("name", name, "role", role.name().toLowerCase(Locale.ROOT)));
-        out().println(call(dir, client -> client.post("/v1/tokens", body))
-                .json()
-                .required("token")
-                .asString());
+                .createObjectNode()
+                .put("name", name)
+                .put("role", role.name().toLowerCase(Locale.ROOT))
+                .put("expires", expires);
+        var reply = call(dir, client -> client.post("/v1/tokens", body.toString()));
+        out().println(reply.json().required("token").asString());
+        if (reply.status() == 202) {
+            err().println("It works once another admin has approved the request "
+                    + reply.json().required("id").asString());
+        }
     }
 
-    @Command(name = "list", description = "Lists the id, role and name of each token, and marks the disabled.")
+    @Command(
+            name = "list",
+            description = "Lists the id, role and name of each token, when it expires, and whether it is disabled.")
     void list(@Mixin DirOption dir) {
         for (var token : tokens(dir)) {
             out().printf(
-                            "%s  %-7s  %s%s%n",
+                            "%s  %-7s  %s%s%s%n",
                             token.required("id").asString(),
                             token.required("role").asString(),
                             token.required("name").asString(),
+                            token.has("expires_at")
+                                    ? "  (expires " + token.get("expires_at").asString() + ")"
+                                    : "",
                             isDisabled(token) ? "  (disabled)" : "");
         }
     }

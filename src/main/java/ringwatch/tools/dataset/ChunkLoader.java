@@ -68,6 +68,7 @@ public final class ChunkLoader {
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private final LongOpenHashSet keysUnderWay = new LongOpenHashSet();
     private final ChunkWindow window = new ChunkWindow();
+    private String query = "";
     private int nextNumber;
 
     /** Equal digests, SHA-256 in hex, must mean equal sequences of events. */
@@ -78,6 +79,12 @@ public final class ChunkLoader {
     ChunkLoader(RingwatchClient client, SavedChunks saved) {
         this.client = client;
         this.saved = saved;
+    }
+
+    /** What the feed of changes is to call the file. */
+    ChunkLoader named(String fileName) {
+        query = "?name=" + Call.encode(fileName);
+        return this;
     }
 
     /** The position above which a run that starts now is to undo nothing. */
@@ -114,7 +121,11 @@ public final class ChunkLoader {
     }
 
     static Call put(SavedChunks under, int number, byte[] chunk) {
-        return Call.put(under.path() + "/" + number, "application/octet-stream", chunk);
+        return put(under, number, "", chunk);
+    }
+
+    private static Call put(SavedChunks under, int number, String query, byte[] chunk) {
+        return Call.put(under.path() + "/" + number + query, "application/octet-stream", chunk);
     }
 
     /**
@@ -183,7 +194,7 @@ public final class ChunkLoader {
     private CompletableFuture<LeftOut> put(Prepared chunk) {
         window.take();
         long sentNanos = System.nanoTime();
-        return client.call(put(saved, chunk.number(), chunk.body()))
+        return client.call(put(saved, chunk.number(), query, chunk.body()))
                 .whenComplete((_, _) -> window.onAnswered(System.nanoTime() - sentNanos))
                 .thenApply(reply -> new LeftOut(numbers(reply, "conflicts"), numbers(reply, "overtaken")));
     }
@@ -213,20 +224,7 @@ public final class ChunkLoader {
                         + HASH.hashBytesToLong(link.identifier().packed());
             case Event.Flagged flag -> HASH.hashBytesToLong(flag.subject().packed());
             case Event.HighRisk risk -> HASH.hashCharsToLong(risk.country());
-            case Event.Live _,
-                    Event.RulesChanged _,
-                    Event.TokenGranted _,
-                    Event.TokenRevoked _,
-                    Event.TokenEnabled _,
-                    Event.Acted _,
-                    Event.Condition _,
-                    Event.ImportBegan _,
-                    Event.ImportEnded _,
-                    Event.Numbered _,
-                    Event.Traced _,
-                    Event.RetentionChanged _,
-                    Event.Forgot _ ->
-                throw new IllegalArgumentException("Only history and reference data can be imported");
+            default -> throw new IllegalArgumentException("Only history and reference data can be imported");
         };
     }
 

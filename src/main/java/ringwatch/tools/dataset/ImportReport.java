@@ -31,7 +31,7 @@ final class ImportReport {
         table.notes().forEach(listener::problem);
     }
 
-    /** For {@link #onStaleAfterAll}. */
+    /** For {@link #onRefusedAfterAll}. */
     void rememberLines() {
         remembersLines = true;
     }
@@ -61,9 +61,9 @@ final class ImportReport {
     }
 
     /** For a row that has been counted, as saved {@code earlier} or now, unless it was named. */
-    void onStaleAfterAll(long line, boolean earlier) {
+    void onRefusedAfterAll(long line, String cause, boolean earlier) {
         if (!named.contains(line)) {
-            listener.problem(table.file().at(line) + STALE);
+            listener.problem(table.file().at(line) + cause);
             count(earlier ? 0 : -1, earlier ? -1 : 0, 1);
         }
     }

@@ -18,7 +18,7 @@ import ringwatch.client.RingwatchClient;
 /** Loads one file of a data set, and sets nothing back unasked. */
 final class TableImport {
     /** So many rows fit in a chunk, however long their names are. */
-    private static final int ROWS_AGAIN = 250;
+    static final int ROWS_AGAIN = 250;
 
     /**
      * @param position the last one when it started
@@ -39,6 +39,7 @@ final class TableImport {
     private final List<OtherReading> earlierReleases;
     private final ChunkLoader loader;
     private final ImportReport report;
+    private final GuardedRows guarded;
     private final boolean hasVersions;
 
     /** It is to overwrite what has been changed since an earlier run. */
@@ -55,7 +56,8 @@ final class TableImport {
         table = reading.table();
         saved = reading.saved();
         otherDialects = reading.others();
-        loader = new ChunkLoader(run.client, saved);
+        loader = new ChunkLoader(run.client, saved).named(fileName());
+        guarded = new GuardedRows(run.client, table.kind());
         report = new ImportReport(run.listener, table);
         hasVersions = table.kind() != FileKind.HISTORY;
     }
@@ -103,13 +105,19 @@ final class TableImport {
         }
         var stopped = load();
         if (savesAgain && stopped.isEmpty()) {
-            saveAgain(List.copyOf(
-                    find(StaleRows.notInForce(run.client), _ -> true).values()));
+            saveAgain(find(StaleRows.notInForce(run.client), _ -> true).values().stream()
+                    .filter(row -> !guarded.has(row.line()))
+                    .toList());
         } else if (isRemainder && stopped.isEmpty()) {
             nameRemainingRowsNotInForce();
         }
+        guarded.linesNotInForce().forEach(line -> report.onRefusedAfterAll(line, GuardedRows.CAUSE, true));
         stopped.ifPresent(run.listener::problem);
         return report.finish() && stopped.isEmpty();
+    }
+
+    private String fileName() {
+        return String.valueOf(table.file().path().getFileName());
     }
 
     private Optional<Long> earlierBeginning() {
@@ -141,7 +149,7 @@ final class TableImport {
     private ChunkLoader.Part prepare(List<TableRow> rows, UnaryOperator<Parsed> onlyMissing) {
         var all = Parsed.of(rows);
         int read = all.size();
-        var missing = onlyMissing.apply(withoutStale(all));
+        var missing = guarded.takeFrom(onlyMissing.apply(withoutStale(all)));
         table.file().requireUnchanged();
         long readBytes = table.file().readBytes();
         return new ChunkLoader.Part(missing.events(), loaded -> {
@@ -193,8 +201,9 @@ final class TableImport {
                     .noneMatch(reading -> reading.saved().numbers().contains(chunk.number()));
         });
         for (var row : found.values()) {
-            report.onStaleAfterAll(
+            report.onRefusedAfterAll(
                     row.line(),
+                    ImportReport.STALE,
                     saved.numbers()
                             .contains(chunkFromLine.floorEntry(row.line()).getValue()));
         }
@@ -207,7 +216,7 @@ final class TableImport {
         }
         table.file().requireUnchanged();
         report.onSavingAgain(rows.size());
-        var again = new ChunkLoader(run.client, "again-" + UUID.randomUUID());
+        var again = new ChunkLoader(run.client, "again-" + UUID.randomUUID()).named(fileName());
         var _ = again.begin(run.position, "");
         rows.stream().gather(Gatherers.windowFixed(ROWS_AGAIN)).forEach(some -> {
             var chunk = new Parsed();

@@ -3,6 +3,7 @@ package ringwatch.tools.oracle;
 import java.util.HashSet;
 import java.util.List;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 
 /** A saved transfer. There is one object for each, so legs compare by identity. */
 final class Leg implements Step {
@@ -19,7 +20,9 @@ final class Leg implements Step {
     /** Only a transfer's first release or rejection counts. */
     private boolean resolved;
 
-    /** The position of its rejection. */
+    private long returned;
+
+    /** The position of its rejection, or of the return that made it whole. */
     long undoneAt = Long.MAX_VALUE;
 
     Leg(Name id, long position, long forgottenThrough, Account payer, Account payee, long amount, long time) {
@@ -33,8 +36,16 @@ final class Leg implements Step {
     }
 
     void resolve(long at, boolean rejected) {
-        undoneAt = !resolved && rejected ? at : undoneAt;
+        undoneAt = !resolved && rejected ? Math.min(undoneAt, at) : undoneAt;
         resolved = true;
+    }
+
+    /** It adds the returns up itself, and does not take the event's word that it undoes the transfer. */
+    void conclude(long at, PaymentOutcome outcome) {
+        returned += outcome.amountMinor();
+        if (outcome.kind() == PaymentOutcome.Kind.REJECTED || returned >= amount) {
+            undoneAt = Math.min(undoneAt, at);
+        }
     }
 
     boolean sees(Leg other) {

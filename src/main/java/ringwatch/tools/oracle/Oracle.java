@@ -61,7 +61,14 @@ public final class Oracle {
             case Event.Identifier identifier -> customers.add(position, identifier);
             case Event.Flagged flagged -> add(position, flagged);
             case Event.Acted(var action) -> add(position, action);
+            case Event.OutcomeTold(var outcome) ->
+                entry(outcome.transferPosition()).leg.conclude(position, outcome);
             case Event.HighRisk _,
+                    Event.Requested _,
+                    Event.Answered _,
+                    Event.FileImported _,
+                    Event.BackupBegan _,
+                    Event.MemberChanged _,
                     Event.RulesChanged _,
                     Event.TokenGranted _,
                     Event.TokenRevoked _,

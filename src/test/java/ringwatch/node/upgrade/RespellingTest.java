@@ -337,7 +337,9 @@ class RespellingTest {
                 first.aging(),
                 first.announcedCutoff(),
                 first.savedBeforeFormats(),
-                first.preconditions());
+                first.preconditions(),
+                List.of(),
+                List.of());
     }
 
     /** Counts the calls that change something. The store in memory refuses a key's second value, which RocksDB takes. */

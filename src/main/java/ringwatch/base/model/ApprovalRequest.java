@@ -1,0 +1,70 @@
+package ringwatch.base.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A change that counts only once a second name has approved it.
+ *
+ * @param id that of the first copy, if it was sent again
+ * @param position where it was last asked for. Its precondition held there
+ * @param alertsThrough the number of the cluster's last alert at that time
+ */
+public record ApprovalRequest(String id, long position, long alertsThrough, Signature signature, Guarded change) {
+    private static final int ID_BYTES = 8;
+
+    /** It has the time in it, because a restored cluster gives a position to another request. */
+    public static String idAt(long position, Signature signature) {
+        var digest = Digests.sha256((position + " " + signature.atMicros()).getBytes(UTF_8));
+        return HexFormat.of().formatHex(digest, 0, ID_BYTES);
+    }
+
+    public boolean isResend() {
+        return !id.equals(idAt(position, signature));
+    }
+
+    /** The lowest that has the right to such a change. */
+    public Grant.Role role() {
+        return change instanceof Event.Acted
+                        || (change instanceof Event.Flagged flagged && flagged.flag() != Flag.EXEMPT_IDENTIFIER)
+                ? Grant.Role.ANALYST
+                : Grant.Role.ADMIN;
+    }
+
+    /** Why someone may neither approve nor decline it. */
+    public Optional<String> barTo(String name, Grant.Role hers) {
+        if (signature.isBy(name)) {
+            return Optional.of("it needs another name than " + signature.who() + ", who asked for it");
+        }
+        return hers == Grant.Role.ADMIN || hers == role()
+                ? Optional.empty()
+                : Optional.of("your role has no right to this change");
+    }
+
+    /** What an answer saves, as one batch. */
+    public List<Event> answeredBy(String name, boolean approves, long atMicros) {
+        var events = new ArrayList<Event>();
+        if (approves && change instanceof Event.Acted(var action)) {
+            events.add(new Event.Acted(action.withApproval(name, atMicros)));
+            action.flag().ifPresent(events::add);
+        } else if (approves) {
+            events.add(change.event());
+        }
+        events.add(new Event.Answered(id, approves, name, atMicros));
+        return events;
+    }
+
+    /** Whether one name asks for the same in both, as in a resend. */
+    public boolean repeats(ApprovalRequest first) {
+        return signature.who().equals(first.signature.who())
+                && ((change instanceof Event.Acted(var action) && first.change instanceof Event.Acted(var earlier))
+                        ? action.subject().equals(earlier.subject())
+                                && action.repeats(earlier)
+                                && action.overruled().equals(earlier.overruled())
+                        : change.equals(first.change));
+    }
+}

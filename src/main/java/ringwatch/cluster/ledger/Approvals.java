@@ -1,0 +1,222 @@
+package ringwatch.cluster.ledger;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Guarded;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Signature;
+import ringwatch.base.model.SignedChange;
+
+/**
+ * The changes that wait for a second name. Every batch passes here at its place in the log, under the rules in force there, so no
+ * call and no race can go round it. Owned by the front loop.
+ *
+ * <p>The bounds decide which batches are saved, so they are part of the format.
+ */
+public final class Approvals {
+    /** For each name, so that nobody can crowd out the others. */
+    public static final int MAX_WAITING = 1000;
+
+    /** So many are remembered after their end, for answers that come again or late. */
+    private static final int MAX_ENDED = 1000;
+
+    /** The order is part of the stored format. */
+    public enum Status {
+        WAITING,
+        APPROVED,
+        DECLINED,
+        /** Its transfer was released or rejected in another way. */
+        OVERTAKEN,
+        /** The token that asked for it was revoked, or has expired. */
+        REVOKED
+    }
+
+    /** A request, and unless it waits, who answered it or resolved its transfer, and at which position. */
+    public record Entry(ApprovalRequest request, Status status, String endedBy, long endedAt) {}
+
+    private final SequencedMap<String, Entry> waiting = new LinkedHashMap<>();
+    private final SequencedMap<String, Entry> ended = new LinkedHashMap<>();
+    private final Grants grants;
+
+    Approvals(List<Entry> state, Grants grants) {
+        this.grants = grants;
+        state.forEach(entry -> (entry.status == Status.WAITING ? waiting : ended).put(entry.request.id(), entry));
+    }
+
+    /** Oldest first. */
+    public Stream<ApprovalRequest> waiting() {
+        return waiting.values().stream().map(Entry::request);
+    }
+
+    public Optional<Entry> find(String id) {
+        return Optional.ofNullable(waiting.getOrDefault(id, ended.get(id)));
+    }
+
+    List<Entry> state() {
+        return Stream.concat(waiting.values().stream(), ended.values().stream()).toList();
+    }
+
+    /** Why a batch may not be saved at all. Its token must be in force. */
+    Optional<String> objectionTo(List<Event> events, boolean isChunk, @Nullable String tokenHash, Rules rules) {
+        var unsound =
+                events.stream().flatMap(event -> flawOf(event, rules).stream()).findFirst();
+        var answer = answerIn(events);
+        if (unsound.isPresent()) {
+            return unsound;
+        } else if (answer != null) {
+            return objectionTo(answer, events, grants.of(tokenHash));
+        }
+        var signature = grants.sign(tokenHash, 0);
+        long asked = events.stream()
+                .filter(event -> isGuarded(event, signature, rules))
+                .count();
+        if (asked > 0 && isChunk) {
+            return Optional.of("an import cannot save what needs a second approval");
+        }
+        return asked > 0
+                        && asked
+                                        + waiting()
+                                                .filter(it -> it.signature().isBy(signature.who()))
+                                                .count()
+                                > MAX_WAITING
+                ? Optional.of("at most " + MAX_WAITING + " changes of one name can wait for a second approval")
+                : Optional.empty();
+    }
+
+    /** What a batch saves from a position on: a request in the place of each change that needs a second name. */
+    List<Event> holdBack(List<Event> events, Signature signature, Rules rules, long firstPosition, long alerts) {
+        if (!rules.hasSecondApprovals() || answerIn(events) != null) {
+            return events;
+        }
+        var saved = new ArrayList<Event>(events.size());
+        for (var each = events.iterator(); each.hasNext(); ) {
+            var event = each.next();
+            if (event instanceof Guarded change && isGuarded(event, signature, rules)) {
+                saved.add(new Event.Requested(requestFor(change, signature, firstPosition + saved.size(), alerts)));
+                if (change instanceof Event.Acted(var action) && action.flag().isPresent() && each.hasNext()) {
+                    each.next();
+                }
+            } else {
+                saved.add(event);
+            }
+        }
+        return saved;
+    }
+
+    /** An approved change is that of the name which asked for it. */
+    List<SignedChange> sign(List<Saved> batch, Signature sender) {
+        var ofChanges = batch.getLast().event() instanceof Event.Answered answer
+                ? approved(find(answer.requestId()).orElseThrow().request.signature(), sender)
+                : sender;
+        return batch.stream()
+                .map(saved -> new SignedChange(
+                        saved.position(), saved.event() instanceof Event.Answered ? sender : ofChanges, saved.event()))
+                .toList();
+    }
+
+    void note(Saved saved) {
+        long position = saved.position();
+        switch (saved.event()) {
+            case Event.Requested(var request) ->
+                waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
+            case Event.Answered(var id, boolean approves, var by, long _) ->
+                end(find(id).orElseThrow().request, approves ? Status.APPROVED : Status.DECLINED, by, position);
+            case Event.Acted(var action)
+            when action.verb().resolvesTransfer() ->
+                endAll(request -> isFor(request, action.transferPosition()), Status.OVERTAKEN, action.by(), position);
+            case Event.TokenRevoked(var hash) ->
+                endAll(request -> Grant.idOf(hash).equals(request.signature().tokenId()), Status.REVOKED, "", position);
+            default -> {}
+        }
+    }
+
+    private ApprovalRequest requestFor(Guarded change, Signature signature, long position, long alerts) {
+        var own = new ApprovalRequest(ApprovalRequest.idAt(position, signature), position, alerts, signature, change);
+        return waiting()
+                .filter(own::repeats)
+                .findFirst()
+                .map(first -> new ApprovalRequest(first.id(), position, alerts, signature, change))
+                .orElse(own);
+    }
+
+    private boolean isGuarded(Event event, Signature sender, Rules rules) {
+        return rules.hasSecondApprovals()
+                && event instanceof Guarded change
+                && switch (change) {
+                    case Event.Flagged flagged -> flagged.loosens();
+                    case Event.RulesChanged _ -> true;
+                    case Event.Acted(var action) ->
+                        action.verb() == Action.Verb.RELEASE
+                                ? rules.needsApprovalToRelease(action.amountMinor())
+                                : action.flag().filter(Event.Flagged::loosens).isPresent();
+                    // These two exceptions see to it that nobody is locked out, not after a restore either.
+                    case Event.TokenGranted(var grant) ->
+                        grant.role() != Grant.Role.BANK && !(grant.role() == Grant.Role.ADMIN && sender.isOfFolder());
+                    case Event.TokenEnabled(var hash) ->
+                        !sender.isOfFolder()
+                                && Stream.ofNullable(grants.byHash().get(hash))
+                                        .anyMatch(grant -> grant.disabled() && grant.role() != Grant.Role.BANK);
+                };
+    }
+
+    private Optional<String> flawOf(Event event, Rules rules) {
+        if (!(event instanceof Event.RulesChanged change)) {
+            return Optional.empty();
+        }
+        var after = rules.after(change, 0);
+        if (change.fields().contains(Rules.Field.SECOND_APPROVAL_FROM)
+                && after.hasSecondApprovals()
+                && !grants.hasTwoAdmins()) {
+            return Optional.of("second_approval_from needs two admins' names. Create a token for another admin first");
+        }
+        return after.hasHalfAnExpiry() ? Optional.of("hold_for and on_expiry are set together") : Optional.empty();
+    }
+
+    private Optional<String> objectionTo(Event.Answered answer, List<Event> batch, Grant sender) {
+        var entry = waiting.get(answer.requestId());
+        if (entry == null) {
+            return Optional.of("it waits no longer");
+        }
+        return batch.equals(entry.request.answeredBy(sender.name(), answer.approves(), answer.atMicros()))
+                ? entry.request.barTo(sender.name(), sender.role())
+                : Optional.of("it is not the change that was asked for");
+    }
+
+    private void endAll(Predicate<ApprovalRequest> which, Status status, String by, long position) {
+        waiting().filter(which).toList().forEach(request -> end(request, status, by, position));
+    }
+
+    /** An approved release has ended its own request already, as any release does. */
+    private void end(ApprovalRequest request, Status status, String by, long position) {
+        waiting.remove(request.id());
+        ended.putLast(request.id(), new Entry(request, status, by, position));
+        if (ended.size() > MAX_ENDED) {
+            ended.pollFirstEntry();
+        }
+    }
+
+    private static boolean isFor(ApprovalRequest request, long transferPosition) {
+        return request.change() instanceof Event.Acted(var action)
+                && action.verb() == Action.Verb.RELEASE
+                && action.transferPosition() == transferPosition;
+    }
+
+    private static Signature approved(Signature asker, Signature approver) {
+        return new Signature(asker.who(), asker.tokenId(), approver.atMicros(), approver.who());
+    }
+
+    private static Event.@Nullable Answered answerIn(List<Event> batch) {
+        return !batch.isEmpty() && batch.getLast() instanceof Event.Answered answer ? answer : null;
+    }
+}

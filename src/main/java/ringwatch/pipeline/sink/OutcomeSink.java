@@ -1,0 +1,39 @@
+package ringwatch.pipeline.sink;
+
+import java.util.ArrayList;
+import java.util.List;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.wire.Codec;
+import ringwatch.store.FactKey;
+import ringwatch.store.FactStore;
+import ringwatch.store.Facts;
+import ringwatch.store.Table;
+
+/** Payments' outcomes, on the shard of the transfer's id. They are forgotten with its record. */
+public final class OutcomeSink {
+    private static final Codec<PaymentOutcome> OUTCOME = Codec.of(PaymentOutcome.class);
+
+    /** An outcome, and where it was saved. */
+    public record Told(long position, PaymentOutcome outcome) {}
+
+    private OutcomeSink() {}
+
+    public static FactStore.Fact factOf(Keys keys, long position, PaymentOutcome outcome) {
+        var key = FactKey.of(FactKey.of(outcome.transferPosition()), position);
+        return new FactStore.Fact(keys.shard(outcome.transfer()), Table.OUTCOMES, key, OUTCOME.encode(outcome));
+    }
+
+    /** Those of the transfer at one position, through another, oldest first. */
+    public static List<Told> of(Facts facts, int shard, long transferPosition, long through) {
+        var found = new ArrayList<Told>(0);
+        facts.scanNumbers(
+                shard,
+                Table.OUTCOMES,
+                FactKey.of(transferPosition),
+                transferPosition,
+                through,
+                (key, value) -> found.add(new Told(FactKey.number(key), OUTCOME.decode(value))));
+        return found;
+    }
+}

@@ -1,0 +1,78 @@
+package ringwatch.serve.api;
+
+import java.util.Currency;
+import java.util.concurrent.CompletionStage;
+import ringwatch.base.config.Lineage;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Conflict;
+import ringwatch.serve.ApprovalAnswer;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.Oversight;
+import ringwatch.serve.casework.ReadMark;
+
+/** The feed of changes, and second approvals. */
+final class OversightRoutes {
+    private final Service service;
+    private final ChangeViews views;
+    private final Paging positions;
+
+    OversightRoutes(Service service, Currency currency, Lineage lineage) {
+        this.service = service;
+        this.views = new ChangeViews(currency);
+        this.positions = new Paging(lineage, Lineage.Fork::positions);
+    }
+
+    void addTo(Routes routes, SameHistory sameHistory) {
+        routes.add(
+                "GET",
+                "/v1/changes",
+                Access.ADMIN,
+                positions.of((after, limit) -> oversight().changes(after, limit), views::change));
+        routes.add(
+                "GET",
+                "/v1/approvals",
+                Access.ANALYST,
+                positions.of((after, limit) -> oversight().requests(after, limit), views::request));
+        routes.add("GET", "/v1/approvals/{id}", Access.ANALYST, this::show);
+        routes.add("POST", "/v1/approvals/{id}", Access.ANALYST, sameHistory.guard(this::answer));
+    }
+
+    private Oversight oversight() {
+        return service.casework().oversight();
+    }
+
+    private CompletionStage<Reply> show(Call call) {
+        var id = call.parameter("id");
+        return call.read(oversight().request(id), found -> Reply.ok(views.entry(found.orElseThrow(() -> missing(id)))));
+    }
+
+    private CompletionStage<Reply> answer(Call call, JsonRow row) {
+        var id = call.parameter("id");
+        var approves = row.bool("approve");
+        if (approves == null) {
+            throw BadInput.missing("approve", "true or false");
+        }
+        var seen = new ReadMark(
+                CaseRoutes.number("seen", row.get("seen"), 0),
+                CaseRoutes.number("alerts_through", row.get("alerts_through"), 0));
+        return new ApprovalAnswer(service, call.caller(), call.author(), approves, seen, call.executor())
+                .give(id)
+                .thenApply(fate -> switch (fate) {
+                    case ApprovalAnswer.Fate.Counted(var entry) -> Reply.ok(views.entry(entry));
+                    case ApprovalAnswer.Fate.NoSuchRequest _ -> throw missing(id);
+                    case ApprovalAnswer.Fate.Forbidden(var cause) -> throw new Problem(403, "Authorization: " + cause);
+                    case ApprovalAnswer.Fate.Refused(var cause) ->
+                        throw new Problem(409, "approve: refused, because " + cause);
+                    case ApprovalAnswer.Fate.InConflict(Conflict(String thing, long position)) ->
+                        throw new Problem(
+                                412,
+                                "approve: refused, because it could undo a later change of %s (position %d). Decline it, or have it asked for anew"
+                                        .formatted(thing, position));
+                    case ApprovalAnswer.Fate.Failed(var receipt) -> throw OutcomeViews.failure(receipt);
+                });
+    }
+
+    private static Problem missing(String id) {
+        return CaseRoutes.missing("request", id);
+    }
+}

@@ -1,0 +1,220 @@
+package ringwatch.serve.casework;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Rules;
+import ringwatch.cluster.ledger.Aging;
+import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Stamps;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Author;
+import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.query.Read;
+
+/**
+ * Resolves the transfers that have waited for longer than {@code hold_for}. It runs on the leader, by the time that the members agree
+ * on, and saves ordinary actions under their preconditions. So a second leader, or an analyst at the same moment, does no harm.
+ *
+ * <p>It stores nothing. One sweep follows what falls due, and a slower one goes over all that is older, again and again for as long as
+ * any stays behind. Owned by the front loop.
+ */
+public final class Expiry {
+
+    private static final long STEP_PAUSE_NANOS = Nanos.millis(50);
+    private static final long FRESH_PAUSE_NANOS = Nanos.millis(400);
+    private static final long BACKLOG_PAUSE_NANOS = Nanos.seconds(2);
+    private static final long LONGEST_REST_NANOS = Nanos.seconds(60);
+
+    /** Between two passes over the backlog it rests this many times as long as the last took. */
+    private static final int REST_FACTOR = 10;
+
+    /** A new leader's sweep begins so far before what is due, to take up where the last one's ended. */
+    private static final long OVERLAP_MICROS = 30_000_000;
+
+    private static final int MAX_PER_BATCH = 1000;
+
+    /** The node's parts that it works through. */
+    public record Host(
+            Loop front, Ledger ledger, Intake intake, BooleanSupplier leads, Supplier<String> folderTokenHash) {}
+
+    /** A place in one shard's part of a list. */
+    static final class Cursor {
+        final int shard;
+        final DueTransfers.Source source;
+        long after;
+
+        /** Just before the first transfer that has stayed in this pass. */
+        private long againAfter = Long.MAX_VALUE;
+
+        Cursor(int shard, DueTransfers.Source source, long after) {
+            this.shard = shard;
+            this.source = source;
+            this.after = after;
+        }
+    }
+
+    private final Host host;
+    private final Casework casework;
+    private @Nullable Sweep fresh;
+    private @Nullable Sweep backlog;
+    private long decidedThrough;
+    private long announcedBefore;
+    private boolean isBusy;
+
+    public Expiry(Casework casework, Host host) {
+        this.casework = casework;
+        this.host = host;
+    }
+
+    public void tick() {
+        var rules = host.ledger.policy().rules();
+
+        if (rules.onExpiry().isEmpty() || !host.leads.getAsBoolean()) {
+            fresh = null;
+            return;
+        } else if (fresh == null || backlog == null || fresh.rules.version() != rules.version()) {
+            fresh = new Sweep(rules, host.ledger.aging().progressAtAge(rules.holdForMicros() + OVERLAP_MICROS), false);
+            backlog = new Sweep(rules, new Aging.Progress(0, 0, 0), true);
+        }
+        if (!host.ledger.owed().hasUndecidedThrough(announcedBefore)) {
+            decidedThrough = announcedBefore;
+            announcedBefore = host.ledger.announcedThrough();
+        }
+        var next = fresh.dueNanos - backlog.dueNanos <= 0 ? fresh : backlog;
+        var clocks = host.ledger.stamps().standing();
+        boolean isAgreed = clocks.refusal() == null || clocks.refusal() == Stamps.Refusal.AHEAD;
+        if (!isBusy && isAgreed && host.front.nowNanos() - next.dueNanos >= 0) {
+            isBusy = true;
+            var _ = next.step(clocks.timeMicros())
+                    .thenAcceptAsync(
+                            hasMore -> {
+                                isBusy = false;
+                                next.onStepped(hasMore);
+                            },
+                            host.front);
+        }
+    }
+
+    private final class Sweep {
+        private final Rules rules;
+        private final Action.Verb verb;
+        private final boolean goesBack;
+        private final List<Cursor> cursors = new ArrayList<>();
+        private long dueNanos = host.front.nowNanos();
+        private long beganNanos = dueNanos;
+
+        Sweep(Rules rules, Aging.Progress from, boolean goesBack) {
+            this.rules = rules;
+            this.verb = rules.onExpiry().orElseThrow();
+            this.goesBack = goesBack;
+            for (int shard = 0; shard < host.ledger.placement().copies().size(); shard++) {
+                cursors.add(new Cursor(shard, DueTransfers.Source.TIMEOUTS, from.rows()));
+                if (verb == Action.Verb.REJECT) {
+                    cursors.add(new Cursor(shard, DueTransfers.Source.ALERTED, from.position()));
+                }
+            }
+        }
+
+        /** Tells whether more is left. A step that fails moves no cursor. */
+        CompletableFuture<Boolean> step(long nowMicros) {
+            var wanted = new DueTransfers.Wanted(
+                    nowMicros - rules.holdForMicros(),
+                    decidedThrough,
+                    verb == Action.Verb.RELEASE,
+                    Math.max(1, MAX_PER_BATCH / cursors.size()));
+            return ifFound(casework.due(cursors, wanted), parts -> {
+                var due = parts.stream().flatMap(part -> part.items().stream()).toList();
+                return due.isEmpty()
+                        ? completedFuture(moveOn(parts, Set.of()))
+                        : ifFound(
+                                casework.standings(
+                                        due.stream().map(DueTransfers.Due::id).toList()),
+                                standings -> resolve(parts, due, standings, nowMicros));
+            });
+        }
+
+        private CompletableFuture<Boolean> resolve(
+                List<DueTransfers.Part> parts, List<DueTransfers.Due> due, List<Standing> standings, long nowMicros) {
+            var positions = due.stream().map(DueTransfers.Due::position).collect(Collectors.toSet());
+            var events = new ArrayList<Event>();
+            var preconditions =
+                    new ArrayList<>(List.of(Precondition.at(rulesReadAt(), new Precondition.Thing.AllRules())));
+            var staying = new HashSet<Long>();
+            for (var standing : standings) {
+                var file = standing.file();
+                if (!positions.contains(file.position())) {
+                    continue; // Its id has gone to a later transfer.
+                }
+                if (ResolutionRules.forExpiry(rules, nowMicros, standing) instanceof Ruling.Allowed(var action)) {
+                    events.add(new Event.Acted(action));
+                    preconditions.add(standing.precondition(verb));
+                } else if (file.isWaiting()) {
+                    staying.add(file.position());
+                }
+            }
+            if (events.isEmpty()) {
+                return completedFuture(moveOn(parts, staying));
+            }
+            var author = new Author(host.folderTokenHash.get(), host.front.nowNanos(), () -> true);
+            return host.intake
+                    .save(new Amendment(events, author, Precondition.allOf(preconditions)))
+                    .thenApplyAsync(
+                            receipt -> !(receipt instanceof Receipt.Stored) || moveOn(parts, staying), host.front);
+        }
+
+        /** The last position at which this sweep's rules are known to be in force. */
+        private long rulesReadAt() {
+            return host.ledger.policy().rules().version() == rules.version()
+                    ? host.ledger.lastPosition()
+                    : rules.version();
+        }
+
+        private boolean moveOn(List<DueTransfers.Part> parts, Set<Long> staying) {
+            for (int i = 0; i < parts.size(); i++) {
+                var cursor = cursors.get(i);
+                cursor.after = parts.get(i).through();
+                parts.get(i).items().stream()
+                        .filter(item -> staying.contains(item.position()))
+                        .forEach(item -> cursor.againAfter = Math.min(cursor.againAfter, item.key() - 1));
+            }
+            return parts.stream().anyMatch(DueTransfers.Part::hasMore);
+        }
+
+        void onStepped(boolean hasMore) {
+            long now = host.front.nowNanos();
+            if (hasMore || !goesBack) {
+                dueNanos = now + (hasMore ? STEP_PAUSE_NANOS : FRESH_PAUSE_NANOS);
+                return;
+            }
+            for (var cursor : cursors) {
+                cursor.after = Math.min(cursor.after, cursor.againAfter);
+                cursor.againAfter = Long.MAX_VALUE;
+            }
+            dueNanos = now + Math.clamp(REST_FACTOR * (now - beganNanos), BACKLOG_PAUSE_NANOS, LONGEST_REST_NANOS);
+            beganNanos = dueNanos;
+        }
+
+        private <T> CompletableFuture<Boolean> ifFound(
+                CompletableFuture<Read<T>> query, Function<T, CompletableFuture<Boolean>> next) {
+            return query.thenComposeAsync(
+                    read -> read instanceof Read.Found<T>(T value) ? next.apply(value) : completedFuture(true),
+                    host.front);
+        }
+    }
+}

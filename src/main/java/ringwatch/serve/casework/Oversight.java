@@ -1,0 +1,120 @@
+package ringwatch.serve.casework;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.SignedChange;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Approvals;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.sink.ChangeSink;
+import ringwatch.pipeline.sink.RuleVersions;
+import ringwatch.serve.query.Inquiries;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
+import ringwatch.store.FactKey;
+import ringwatch.store.Table;
+
+/** Reads who did what, what waits for a second approval, and earlier rules. Any thread may call. */
+public final class Oversight {
+    @WireId(740)
+    record Scan(long through, Rank from, int wanted) implements Question.Query<Hits> {}
+
+    record Hit(SignedChange change) implements ListMerge.Item {
+        @Override
+        public Rank rank() {
+            return Rank.of(change.position());
+        }
+    }
+
+    record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
+
+    @WireId(741)
+    record RulesOf(long version) implements Question.Query<MaybeRules> {}
+
+    record MaybeRules(@Nullable Rules rules) {}
+
+    private final Keys keys;
+    private final Inquiries inquiries;
+
+    Oversight(Keys keys, Inquiries inquiries) {
+        this.keys = keys;
+        this.inquiries = inquiries;
+    }
+
+    static void serve(Archive archive, Answers answers) {
+        answers.serve(Scan.class, Hits.class, (shard, ask) -> {
+            var scan = new BoundedScan<Hit>(ask.wanted);
+            archive.facts.scanNumbers(
+                    shard,
+                    Table.CHANGES,
+                    FactKey.NONE,
+                    ask.from.major() - 1,
+                    ask.through,
+                    (key, value) -> scan.step(
+                            Rank.of(FactKey.number(key)),
+                            () -> Optional.of(ChangeSink.changeIn(value))
+                                    .filter(change -> !FormerBanks.isNote(change.event()))
+                                    .map(Hit::new)));
+            return new Hits(scan.items(), scan.next());
+        });
+        answers.serve(
+                RulesOf.class,
+                MaybeRules.class,
+                (_, ask) -> new MaybeRules(
+                        RuleVersions.of(archive.facts, ask.version).orElse(null)));
+    }
+
+    /** The cursor is a position. */
+    public CompletableFuture<Read<Results.Page<SignedChange>>> changes(long after, int limit) {
+        return inquiries.ofShards((moment, reads, done) -> {
+            long through = moment.lastPosition();
+            if (after > through) {
+                done.accept(new Read.Missing<>());
+                return;
+            }
+            new ListMerge<Hit, Hits>(
+                            reads,
+                            limit,
+                            hits -> done.accept(new Read.Found<>(hits.asPage(limit, through, Hit::change))))
+                    .gather(
+                            ListMerge.everyShard(keys, (from, wanted) -> new Scan(through, from, wanted)),
+                            Rank.of(Math.max(0, after) + 1));
+        });
+    }
+
+    /** Those that wait, oldest first. The cursor is a position. */
+    public CompletableFuture<Read<Results.Page<ApprovalRequest>>> requests(long after, int limit) {
+        return inquiries.ofLedger(ledger -> {
+            var page = ledger.approvals()
+                    .waiting()
+                    .filter(it -> it.position() > after)
+                    .limit(limit)
+                    .toList();
+            return new Results.Page<>(
+                    page, page.size() == limit ? page.getLast().position() : ledger.lastPosition());
+        });
+    }
+
+    /** One that waits, or has lately ended. */
+    public CompletableFuture<Read<Optional<Approvals.Entry>>> request(String id) {
+        return inquiries.ofLedger(ledger -> ledger.approvals().find(id));
+    }
+
+    /** Takes those in force, as just read. A first version that is not on record is that of a cluster from before format 4. */
+    public CompletableFuture<Read<Rules>> rules(long version, Rules inForce) {
+        if (version == inForce.version()) {
+            return CompletableFuture.completedFuture(new Read.Found<>(inForce));
+        }
+        return inquiries.ofShards((_, reads, done) -> reads.ask(
+                RuleVersions.SHARD,
+                new RulesOf(version),
+                found -> done.accept(Read.of(Optional.ofNullable(found.rules)
+                        .or(() -> Optional.of(Rules.DEFAULT).filter(_ -> version == 0))))));
+    }
+}
