@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.store.Direction;
+import ringwatch.store.Edge;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.Edges;
 import ringwatch.store.Memory;
 import ringwatch.store.Ref;
+import ringwatch.store.Selection;
 
 /**
  * A copy of one list in memory alone, laid out as a shard's is: runs under a recent part. The writer adds the edges that are
@@ -28,6 +30,11 @@ public final class CachedList {
         /** As {@link Edges#slice}. */
         public Edges.Slice slice(Edges.Band band, int limit, long position) {
             return parts.slice(band, limit, Shard.lastRefOf(position));
+        }
+
+        /** As {@link Edges#select}. */
+        public List<Edge> select(Selection selection, long position) {
+            return Selector.select(parts, selection, Shard.lastRefOf(position));
         }
     }
 

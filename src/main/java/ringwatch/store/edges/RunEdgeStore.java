@@ -49,8 +49,7 @@ public final class RunEdgeStore implements EdgeStore {
     @Override
     public List<Edge> select(Selection selection, long position) {
         long maxRef = lastRefOf(position);
-        shardOf(selection.band().account()).find(selection.band(), maxRef, new Selector(selection, maxRef));
-        return selection.edges();
+        return Selector.select(shardOf(selection.band().account()), selection, maxRef);
     }
 
     @Override

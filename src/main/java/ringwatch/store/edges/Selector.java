@@ -2,36 +2,78 @@ package ringwatch.store.edges;
 
 import static ringwatch.store.edges.SortedEdges.ZONE_EDGES;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import ringwatch.store.Edge;
 import ringwatch.store.Selection;
 
-/** Offers a selection each amount bucket's edges in order of time, for as long as it has room for them. */
-record Selector(Selection selection, long maxRef) implements Source.Parts {
+/**
+ * Offers a selection each amount bucket's edges in order of time, for as long as it has room for them. It takes the parts of a list in
+ * that order too, so that a full selection leaves the others unread.
+ */
+final class Selector implements Source.Parts {
+    private static final Comparator<Part> EARLIEST_FIRST = Comparator.comparingLong(part -> part.edges.minTime());
+    private static final Comparator<Part> LATEST_FIRST = Comparator.comparingLong(part -> -part.edges.maxTime());
+
+    private record Part(SortedEdges edges, int from, int to) {}
+
+    private final Selection selection;
+    private final long maxRef;
+    private final boolean rising;
+    private final List<Part> longParts = new ArrayList<>(0);
+
+    private Selector(Selection selection, long maxRef) {
+        this.selection = selection;
+        this.maxRef = maxRef;
+        rising = selection.readsEarliestFirst();
+    }
+
+    static List<Edge> select(Shard shard, Selection selection, long maxRef) {
+        var selector = new Selector(selection, maxRef);
+        shard.find(selection.band(), maxRef, selector);
+        selector.longParts.sort(selector.rising ? EARLIEST_FIRST : LATEST_FIRST);
+        selector.longParts.forEach(selector::readBuckets);
+        return selection.edges();
+    }
+
     @Override
     public void accept(SortedEdges edges, int from, int to) {
         var band = selection.band();
         if (edges.minTime() > band.maxTime() || edges.maxTime() < band.minTime()) {
             return;
-        } else if (to - from <= SortedEdges.SHORT_EDGES) {
-            for (int index = from; index < to; index++) {
-                offer(edges, index);
-            }
+        } else if (to - from > SortedEdges.SHORT_EDGES) {
+            longParts.add(new Part(edges, from, to));
             return;
         }
-        int last = Slicer.lastBucket(band);
-        for (int bucket = Slicer.firstBucket(band), high = from; bucket <= last && !selection.isComplete(); ) {
-            int low = edges.seek(high, to, Slicer.firstKey(band, bucket));
-            long endKey = Slicer.endKey(band, bucket);
-            high = low == to || edges.sortKey(low) >= endKey ? low : edges.seek(low, to, endKey);
-            read(edges, low, high);
-            bucket = high == to ? Integer.MAX_VALUE : Math.max(bucket + 1, SortKey.bucketOf(edges.sortKey(high)));
+        for (int index = from; index < to; index++) {
+            offer(edges, index);
         }
     }
 
-    private void read(SortedEdges edges, int low, int high) {
+    private void readBuckets(Part part) {
         var band = selection.band();
-        boolean rising = selection.readsEarliestFirst();
-        int index = rising ? low : high - 1;
-        while (index >= low && index < high && selection.hasRoomAt(edges.time(index))) {
+        var edges = part.edges;
+        long nearTime = rising ? edges.minTime() : edges.maxTime();
+        int last = Slicer.lastBucket(band);
+        for (int bucket = Slicer.firstBucket(band), near = part.from;
+                bucket <= last && selection.hasRoomAt(nearTime); ) {
+            long firstKey = Slicer.firstKey(band, bucket);
+            long endKey = Slicer.endKey(band, bucket);
+            near = edges.seek(near, part.to, rising ? firstKey : endKey);
+            read(part, rising ? near : near - 1, firstKey, endKey);
+            bucket = near == part.to ? Integer.MAX_VALUE : Math.max(bucket + 1, SortKey.bucketOf(edges.sortKey(near)));
+        }
+    }
+
+    private void read(Part part, int first, long firstKey, long endKey) {
+        var band = selection.band();
+        var edges = part.edges;
+        for (int index = first; index >= part.from && index < part.to; ) {
+            long key = edges.sortKey(index);
+            if (key < firstKey || key >= endKey || !selection.hasRoomAt(SortKey.timeOf(key))) {
+                return;
+            }
             boolean skipsZone = index % ZONE_EDGES == (rising ? 0 : ZONE_EDGES - 1)
                     && !edges.zoneOverlaps(index, band.minAmount(), band.maxAmount());
             if (!skipsZone) {

@@ -13,7 +13,7 @@ final class ListChoice {
     static final int BYTES_PER_EDGE = 23;
 
     /** A list is worth its copying once searches have lately read this part of its size. */
-    private static final double LEAST_USE = 1.0 / 16;
+    private static final double LEAST_USE = 0.25;
 
     /** Without use, both lists of an account must be this many times as long as the least that is ever cached. */
     private static final int UNUSED_TIMES = 4;
