@@ -28,13 +28,6 @@ import ringwatch.serve.iso.Messages;
  */
 final class ApiBench {
     private static final int SECONDS = 8;
-    private static final String PARTY = """
-            <%1$s><Nm>Example Trading GmbH</Nm><PstlAdr><StrtNm>Hauptstrasse</StrtNm><BldgNb>12</BldgNb>
-            <PstCd>10115</PstCd><TwnNm>Berlin</TwnNm><Ctry>DE</Ctry></PstlAdr></%1$s>
-            <%1$sAgt><FinInstnId><BICFI>COBADEFFXXX</BICFI></FinInstnId></%1$sAgt>
-            <%1$sAcct><Id><IBAN>%2$s</IBAN></Id></%1$sAcct>
-            """;
-
     /** Sends the bodies in a file, which are separated by NUL, round and round. */
     private static final String SCRIPT = """
             local requests, at = {}, 0
@@ -46,7 +39,7 @@ final class ApiBench {
             function request() at = at % #requests + 1; return requests[at] end
             """;
 
-    private final Random random = new Random();
+    private final SampleBodies samples = new SampleBodies();
     private final LongAdder decided = new LongAdder();
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
     private final List<String> launcher;
@@ -87,15 +80,11 @@ final class ApiBench {
     }
 
     private void run() throws Exception {
-        wrk("JSON", Reply.JSON, "*/*", this::json);
-        wrk("pacs.008", Reply.XML, "*/*", this::pacs008);
-        wrk("pacs.008 to pacs.002", Reply.XML, Reply.XML, this::pacs008);
-        wrk(
-                "NDJSON of 100",
-                Reply.NDJSON,
-                "*/*",
-                () -> Stream.generate(this::json).limit(100).collect(Collectors.joining("\n")));
-        var body = Files.writeString(dir.resolve("bodies"), json()).toString();
+        wrk("JSON", Reply.JSON, "*/*", () -> samples.json(1));
+        wrk("pacs.008", Reply.XML, "*/*", () -> samples.pacs008(1));
+        wrk("pacs.008 to pacs.002", Reply.XML, Reply.XML, () -> samples.pacs008(1));
+        wrk("NDJSON of 100", Reply.NDJSON, "*/*", () -> samples.json(100));
+        var body = Files.writeString(dir.resolve("bodies"), samples.json(1)).toString();
         measure(
                 "JSON, HTTP/2",
                 "h2load",
@@ -150,28 +139,6 @@ final class ApiBench {
                 waiting.remove().run();
             }
         }
-    }
-
-    private String json() {
-        return Caller.transfer(UUID.randomUUID().toString(), iban(), iban(), amount())
-                .replace("}", ",\"time\":\"2027-01-05T10:00:00.%06dZ\"}".formatted(random.nextInt(1_000_000)));
-    }
-
-    private String pacs008() {
-        return Messages.document("M" + random.nextInt(), """
-                <CdtTrfTxInf><PmtId><InstrId>I1</InstrId><EndToEndId>E1</EndToEndId><UETR>%s</UETR></PmtId>
-                <PmtTpInf><SvcLvl><Cd>SEPA</Cd></SvcLvl><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>
-                <IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt><IntrBkSttlmDt>2027-01-05</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr>
-                %s%s<RmtInf><Ustrd>Invoice 2027-0001 of 5 January</Ustrd></RmtInf></CdtTrfTxInf>""".formatted(
-                        UUID.randomUUID(), amount(), PARTY.formatted("Dbtr", iban()), PARTY.formatted("Cdtr", iban())));
-    }
-
-    private String iban() {
-        return "DE%020d".formatted(random.nextLong(Long.MAX_VALUE));
-    }
-
-    private String amount() {
-        return "%d.%02d".formatted(1 + (long) (80 * Math.exp(1.4 * random.nextGaussian())), random.nextInt(100));
     }
 
     private String url() {
