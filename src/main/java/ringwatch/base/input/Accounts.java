@@ -8,6 +8,7 @@ import ringwatch.base.model.Name;
 /** The one spelling of an account that banks write in several ways. Ids come here in upper case and without spaces. */
 public final class Accounts {
     static final int SHORTEST_IBAN = 15;
+    private static final int IBAN_HEAD_CHARS = 4;
     private static final int UUID_CHARS = 36;
     private static final int BIC_CHARS = 8;
     private static final int BRANCH_BIC_CHARS = 11;
@@ -55,6 +56,23 @@ public final class Accounts {
     private static boolean startsWithBank(String id) {
         var bank = id.substring(0, id.indexOf(':'));
         return !countryOfBic(bank).isEmpty() || bank.chars().allMatch(c -> Character.isDigit(c) || c == '-');
+    }
+
+    /**
+     * Whether it looks like an IBAN in its normal form, and has nothing that any rule looks for: every mask in letters has an X or
+     * a D, a filler has zeros for check digits, and a hash is longer. One pass then does for most accounts what all rules would.
+     */
+    static boolean isBeyondDoubt(String text) {
+        if (!Iban.hasItsCountrysLength(text) || text.length() >= Fillers.MD5_HEX_CHARS || text.startsWith("00", 2)) {
+            return false;
+        }
+        for (int i = IBAN_HEAD_CHARS; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if ((c < '0' || c > '9') && (c < 'A' || c > 'Z' || c == 'X' || c == 'D')) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether {@link #spelling} would leave the text as it is. It spares nearly every id that work. */

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Recognises what has the form of a value, and is what people and programs enter when they have none. */
 final class Fillers {
-    private static final int MD5_HEX_CHARS = 32;
+    static final int MD5_HEX_CHARS = 32;
     private static final int MD5_BASE64_CHARS = 22;
     private static final int SHORTEST_RUN = 5;
     private static final String RUNS = "012345678901234567890 09876543210";

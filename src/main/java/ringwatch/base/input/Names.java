@@ -64,6 +64,10 @@ public final class Names {
 
     /** In upper case, without spaces, and in the {@linkplain Accounts one spelling} of an IBAN or a BIC. */
     public static String account(String field, String text) {
+        return Accounts.isBeyondDoubt(text) ? text : accountByAllRules(field, text);
+    }
+
+    static String accountByAllRules(String field, String text) {
         var normal = anyAccount(field, text);
         if (!Accounts.isNamed(normal)) {
             throw unnamed(field, text);
@@ -139,7 +143,7 @@ public final class Names {
     static String withPlus(String identifier) {
         var plus =
                 identifier.startsWith("phone:00") ? "phone:+" + identifier.substring("phone:00".length()) : identifier;
-        return TRUNK_ZERO.matcher(plus).replaceFirst("$1");
+        return plus.startsWith("phone:+") ? TRUNK_ZERO.matcher(plus).replaceFirst("$1") : plus;
     }
 
     /**
@@ -193,11 +197,21 @@ public final class Names {
 
     /** Free text, on one line and without surplus spaces. */
     static String text(String field, String text) {
-        var normal = SPACES.matcher(text).replaceAll(" ").strip();
+        var normal = (hasOnlySingleSpaces(text) ? text : SPACES.matcher(text).replaceAll(" ")).strip();
         if (!isPrintable(normal, MAX_TEXT_CHARS)) {
             throw new BadInput(field, text, A_VALUE);
         }
         return normal;
+    }
+
+    /** It denies this of any text beyond printable ASCII. */
+    private static boolean hasOnlySingleSpaces(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+                return false;
+            }
+        }
+        return !text.contains("  ");
     }
 
     private static boolean isKind(String text) {

@@ -111,8 +111,7 @@ public final class NonValues {
 
     /** Where a value is often missing, more words mean that, such as R's bare {@code NA}. Elsewhere it is Namibia. */
     public static boolean isNoDetail(String text) {
-        return isOneWordForNoDetail(text)
-                || (!text.isEmpty() && text.chars().noneMatch(Character::isDigit) && isJoinedFromNothing(text, JOINTS));
+        return isOneWordForNoDetail(text) || (!text.isEmpty() && !hasDigit(text) && isJoinedFromNothing(text, JOINTS));
     }
 
     /** For text that has lost its capitals, so that {@code nat} may have been {@code NaT}. */
@@ -122,7 +121,7 @@ public final class NonValues {
 
     /** Whether the text is only words for no detail that have lost what parted or marked them, as {@code nannan} or {@code ka}. */
     static boolean isRunTogether(String text) {
-        if (text.chars().anyMatch(Character::isDigit)) {
+        if (hasDigit(text)) {
             return false;
         }
         return isMadeOf(bare(SPREADSHEET_ERROR.matcher(text).replaceAll("")), BARE_WORDS::contains);
@@ -143,12 +142,40 @@ public final class NonValues {
     }
 
     static String bare(String text) {
-        return Names.upperCaseWithoutSpaces(PUNCTUATION.matcher(text).replaceAll(""));
+        var bare = new StringBuilder(text.length());
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c < ' ' || c > '~') {
+                return Names.upperCaseWithoutSpaces(PUNCTUATION.matcher(text).replaceAll(""));
+            } else if (Character.isLetterOrDigit(c)) {
+                bare.append(Character.toUpperCase(c));
+            }
+        }
+        return bare.toString();
     }
 
-    /** Such as {@code nan, nan} or {@code (not set)}. */
+    private static boolean hasDigit(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isDigit(text.charAt(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isOnlyLetters(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (!Character.isLetter(text.charAt(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Such as {@code nan, nan} or {@code (not set)}. The text as a whole must be no such word. */
     private static boolean isJoinedFromNothing(String text, List<Pattern> joints) {
         return !joints.isEmpty()
+                && !isOnlyLetters(text)
                 && joints.getFirst()
                         .splitAsStream(text)
                         .allMatch(part -> part.isEmpty()
@@ -161,7 +188,7 @@ public final class NonValues {
         return isNone(text)
                 || isAmong(NO_DETAILS, text)
                 || NO_DETAILS_AS_WRITTEN.contains(unpadded(text))
-                || FILLER.matcher(text).matches();
+                || (!text.isEmpty() && !Character.isLetterOrDigit(text.charAt(0)) && FILLER.matcher(text).matches());
     }
 
     /** Such as {@code 1.23457E+17}. A hexadecimal id such as {@code 8000E12} has neither the point nor the sign. */

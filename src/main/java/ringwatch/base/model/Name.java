@@ -22,6 +22,16 @@ public record Name(byte[] packed) implements Comparable<Name> {
     private static final int MIN_DIGIT_PAIRS = 3;
     private static final int MAX_DIGIT_PAIRS = Byte.MAX_VALUE;
     private static final int SERIAL_BYTES = 5;
+    private static final String HEX = "0123456789abcdef";
+
+    /** Of each code of ASCII as a small hexadecimal digit, or -1. A table, since a test for "digit or letter" is guessed wrongly half the time. */
+    private static final byte[] NIBBLES = new byte[Byte.MAX_VALUE + 1];
+
+    static {
+        for (int code = 0; code < NIBBLES.length; code++) {
+            NIBBLES[code] = (byte) HEX.indexOf(code);
+        }
+    }
 
     /**
      * The packed bytes that tell a name from others of its sort: a run of them, and perhaps one more that stands apart,
@@ -90,7 +100,7 @@ public record Name(byte[] packed) implements Comparable<Name> {
     private static void packPairs(String text, int start, byte[] packed, int at) {
         for (int i = start; i < text.length(); i += 2) {
             i += text.charAt(i) == '-' ? 1 : 0;
-            packed[at++] = (byte) HexFormat.fromHexDigits(text, i, i + 2);
+            packed[at++] = (byte) (nibble(text.charAt(i)) << 4 | nibble(text.charAt(i + 1)));
         }
     }
 
@@ -171,11 +181,15 @@ public record Name(byte[] packed) implements Comparable<Name> {
         for (int i = 0; start >= 0 && i < UUID_CHARS; i++) {
             char c = text.charAt(start + i);
             boolean dash = i == 8 || i == 13 || i == 18 || i == 23;
-            if (dash ? c != '-' : !(isDigit(c) || (c >= 'a' && c <= 'f'))) {
+            if (dash ? c != '-' : nibble(c) < 0) {
                 return false;
             }
         }
         return start >= 0;
+    }
+
+    private static int nibble(char c) {
+        return c < NIBBLES.length ? NIBBLES[c] : -1;
     }
 
     private static int trailingDigits(String text) {

@@ -11,6 +11,7 @@ public enum Reason {
     TIMEOUT(Decision.REVIEW);
 
     private final Decision leadsTo;
+    private final String label = name().toLowerCase(Locale.ROOT);
 
     Reason(Decision leadsTo) {
         this.leadsTo = leadsTo;
@@ -21,6 +22,6 @@ public enum Reason {
     }
 
     public String label() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 }

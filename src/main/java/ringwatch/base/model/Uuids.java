@@ -27,6 +27,9 @@ public final class Uuids {
 
     /** The id as a UETR is saved, if after any bank's prefix it is a UUID with some capital. */
     public static Optional<Name> inSmallLettersIfNot(Name id) {
+        if (!Name.hasRoomForOddUuid(id.packed(), 0, id.packed().length)) {
+            return Optional.empty();
+        }
         return respelt(id, uuid -> uuid.toLowerCase(Locale.ROOT));
     }
 
