@@ -1,5 +1,7 @@
 package ringwatch.serve.iso;
 
+import java.util.ArrayList;
+import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,19 +16,19 @@ import ringwatch.base.model.Transfer;
 
 /** Works out a transaction's {@link Fingerprint} and {@link Reading}. The texts that are digested are part of the stored format. */
 final class Identity {
+    private static final Pattern MIDNIGHT = Pattern.compile(".{11}00:00:00(\\.0+)?([Z+-].*)?");
+
     private Identity() {}
 
     static Transfer of(Transaction transaction, Transfer parsed, EventParser parser, String idPrefix) {
-        var numberings = Stream.of(
-                        new Numbering(parsed.payer(), Party.PAYER.qualifiers(transaction.parts())),
-                        new Numbering(parsed.payee(), Party.PAYEE.qualifiers(transaction.parts())))
-                .filter(it -> !it.qualifiers().isEmpty())
-                .toList();
+        var numberings = new ArrayList<Numbering>(0);
+        addNumbering(parsed.payer(), Party.PAYER.qualifiers(transaction.parts()), numberings);
+        addNumbering(parsed.payee(), Party.PAYEE.qualifiers(transaction.parts()), numberings);
         var print = new Fingerprint(
                 transaction.uetr() == null ? Fingerprint.Kind.OWN_ID : Fingerprint.Kind.UETR,
                 Fingerprint.digest(key(transaction)),
                 Fingerprint.digest(message(transaction)),
-                Fingerprint.digest(text(numberings)),
+                numberings.isEmpty() ? 0 : Fingerprint.digest(text(numberings)),
                 parsed.print().offsetMicros());
         var misread = transaction
                 .asMisread()
@@ -42,6 +44,12 @@ final class Identity {
                         numberings));
     }
 
+    private static void addNumbering(Name account, List<Numbering.Qualifier> qualifiers, List<Numbering> to) {
+        if (!qualifiers.isEmpty()) {
+            to.add(new Numbering(account, qualifiers));
+        }
+    }
+
     /** No resend changes the end-to-end id or drops its own time. No value begins with a space, so a marked key is no other's. */
     static String key(Transaction transaction) {
         var endToEnd = Objects.requireNonNullElse(transaction.parts().firstValue(Part.END_TO_END_ID), "NOTPROVIDED");
@@ -53,7 +61,7 @@ final class Identity {
     /** Empty for a payment that its UETR, or the moment of its acceptance, identifies in any message. Midnight is only a date. */
     private static String message(Transaction transaction) {
         boolean hasMoment = transaction.ownTime() != null
-                && !String.valueOf(transaction.get("time")).matches(".{11}00:00:00(\\.0+)?([Z+-].*)?");
+                && !MIDNIGHT.matcher(String.valueOf(transaction.get("time"))).matches();
         return transaction.uetr() != null || hasMoment
                 ? ""
                 : "MsgId " + transaction.header().first(Part.MESSAGE_ID);

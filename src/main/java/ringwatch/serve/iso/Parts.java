@@ -1,5 +1,6 @@
 package ringwatch.serve.iso;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ final class Parts {
 
     private final Map<Part, String> texts = new EnumMap<>(Part.class);
     private final Map<Part, String> faults = new EnumMap<>(Part.class);
+    private final Map<Part, Optional<String>> references = new EnumMap<>(Part.class);
 
     /** Reads from the start tag that {@code xml} stands on to its end tag. */
     static Parts read(XmlEvents xml) throws XMLStreamException {
@@ -39,6 +41,14 @@ final class Parts {
             throw new BadInput(String.join(" or ", part.paths()) + ": " + faults.get(part));
         }
         return firstValue(part);
+    }
+
+    /** As {@link #get}, but also null for a filler. Telling one is dear and is asked for often, so the answer is kept. */
+    @Nullable
+    String reference(Part part) {
+        return references
+                .computeIfAbsent(part, _ -> Optional.ofNullable(References.unlessFiller(get(part))))
+                .orElse(null);
     }
 
     /** As {@link #get}, but it refuses nothing. */

@@ -96,12 +96,12 @@ public final class Transaction implements Item {
 
     @Nullable
     String uetr() {
-        return References.unlessFiller(parts.get(Part.UETR));
+        return parts.reference(Part.UETR);
     }
 
     @Nullable
     String txId() {
-        return References.unlessFiller(parts.get(Part.TRANSACTION_ID));
+        return parts.reference(Part.TRANSACTION_ID);
     }
 
     /** Never the end-to-end id: the payer chooses that, and it is often the same for all of their payments. */
