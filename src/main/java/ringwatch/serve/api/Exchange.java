@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.Objects;
 import static ringwatch.client.Call.POSITION_HEADER;
 
 import io.netty.channel.Channel;
@@ -65,7 +66,7 @@ final class Exchange {
             if (route.access() == Access.ANYONE) {
                 handleForAnyone(route);
             } else {
-                identify(route, Authenticator.tokenHash(request.getHeader(HttpHeaders.AUTHORIZATION)));
+                identify(route, request.getHeader(HttpHeaders.AUTHORIZATION));
             }
         });
     }
@@ -100,12 +101,14 @@ final class Exchange {
         }
     }
 
-    private void identify(Routes.Route route, String tokenHash) {
+    private void identify(Routes.Route route, @Nullable String authorization) {
+        var tokenHash = listener.tokenHashes.of(authorization);
         var known = shared.authenticator().known(tokenHash);
         if (known instanceof Read.Unavailable<Grant> && route.access() == Access.ANALYST_OR_UNKNOWN) {
             handleForAnyone(route);
             return;
         } else if (known instanceof Read.Found<Grant>(Grant grant)) {
+            listener.tokenHashes.onGood(Objects.requireNonNull(authorization), grant);
             admit(route, grant);
             return;
         }

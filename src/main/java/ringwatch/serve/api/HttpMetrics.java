@@ -1,5 +1,8 @@
 package ringwatch.serve.api;
 
+import org.jspecify.annotations.Nullable;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -8,8 +11,13 @@ import io.prometheus.metrics.model.snapshots.Unit;
 
 /** What the server tells Prometheus of itself. Labels are route templates, so no client can add a series. */
 final class HttpMetrics {
+    private record Series(String route, int status, CounterDataPoint replies, DistributionDataPoint seconds) {}
+
     private final Counter replies;
     private final Histogram seconds;
+
+    /** Nearly every reply is like the one before, and finding a series by its labels costs more than counting. */
+    private volatile @Nullable Series last;
 
     HttpMetrics(PrometheusRegistry registry, Budget budget) {
         replies = Counter.builder()
@@ -34,9 +42,20 @@ final class HttpMetrics {
     }
 
     void onReply(String route, int status, boolean handled, long arrivedNanos) {
-        replies.labelValues(route, Integer.toString(status)).inc();
-        if (handled) {
-            seconds.labelValues(route).observe(Unit.nanosToSeconds(System.nanoTime() - arrivedNanos));
+        if (!handled) {
+            repliesOf(route, status).inc();
+            return;
         }
+        var series = last;
+        if (series == null || series.status != status || !series.route.equals(route)) {
+            series = new Series(route, status, repliesOf(route, status), seconds.labelValues(route));
+            last = series;
+        }
+        series.replies.inc();
+        series.seconds.observe(Unit.nanosToSeconds(System.nanoTime() - arrivedNanos));
+    }
+
+    private CounterDataPoint repliesOf(String route, int status) {
+        return replies.labelValues(route, Integer.toString(status));
     }
 }

@@ -46,6 +46,7 @@ final class Listener extends VerticleBase implements Executor {
             LongSupplier lastPosition) {}
 
     final Overflow overflow;
+    final TokenHashes tokenHashes = new TokenHashes();
 
     private final Shared shared;
     private final HttpServerOptions options;

@@ -30,7 +30,7 @@ final class Overflow {
     }
 
     void release(Exchange exchange) {
-        var bytes = held.remove(exchange);
+        var bytes = held.isEmpty() ? null : held.remove(exchange);
         if (bytes != null) {
             memory.resize(memory.bytes() - bytes);
         }

@@ -16,6 +16,9 @@ import ringwatch.base.net.Doorway;
 final class ReplyWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ReplyWriter.class);
 
+    /** In the form that Netty hashes and compares fastest. */
+    private static final CharSequence JSON = HttpHeaders.createOptimized(Reply.JSON);
+
     private final HttpServerRequest request;
     private final Strangers strangers;
     private final Doorway doorway;
@@ -80,7 +83,7 @@ final class ReplyWriter {
 
     private void write(Reply reply, boolean hangUp) {
         var response = request.response().setStatusCode(reply.status());
-        response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType());
+        response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType().equals(Reply.JSON) ? JSON : reply.contentType());
         reply.headers().forEach(response::putHeader);
         if (hangUp) {
             response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
