@@ -116,11 +116,19 @@ public final class AlertSink {
     /** What the names in an alert take. */
     public static int bytesOf(Alert alert) {
         var evidence = alert.evidence();
-        return Stream.of(List.of(alert.transfer()), evidence.transfers(), evidence.accounts())
-                        .flatMap(List::stream)
-                        .mapToInt(name -> name.packed().length)
-                        .sum()
-                + evidence.links().stream().mapToInt(String::length).sum();
+        int bytes = alert.transfer().packed().length + bytesOf(evidence.transfers()) + bytesOf(evidence.accounts());
+        for (var link : evidence.links()) {
+            bytes += link.length();
+        }
+        return bytes;
+    }
+
+    private static int bytesOf(List<Name> names) {
+        int bytes = 0;
+        for (var name : names) {
+            bytes += name.packed().length;
+        }
+        return bytes;
     }
 
     public void serve(Answers answers) {

@@ -28,7 +28,10 @@ import ringwatch.serve.query.Results.Page;
 /** The ledger numbers rows and alerts without gaps, so a page of a feed is a range of numbers, and the same on every node. */
 final class Feeds {
     /** An alert can name some kilobytes, so their page is gathered in steps, between which it is weighed. */
-    private static final int ALERTS_PER_STEP = 1024;
+    private static final int ALERTS_IN_FIRST_STEP = 1024;
+
+    /** Each step asks every shard. So a later one takes as many items as should still fit, up to so many times those of the first. */
+    private static final int MOST_GROWTH = 4;
 
     /** How many items a feed has had, how many of them are forgotten, and whether others exist that have no number yet. */
     private record Extent(long length, long forgotten, boolean hasUnnumbered) {
@@ -49,7 +52,7 @@ final class Feeds {
     /** A feed whose items are numbered: how to ask a shard for a range of them, and how to put the answers in order. */
     private record Numbered<T, A>(
             Function<Moment, Extent> extent,
-            int step,
+            int firstStep,
             BiFunction<Long, Long, Question<A>> stretch,
             Function<List<A>, List<T>> merge,
             ToIntFunction<T> bytes) {}
@@ -67,7 +70,7 @@ final class Feeds {
 
     private static final Numbered<Alert, AlertSink.Alerts> ALERTS = new Numbered<>(
             Extent::ofAlerts,
-            ALERTS_PER_STEP,
+            ALERTS_IN_FIRST_STEP,
             AlertSink.Stretch::new,
             shards -> shards.stream()
                     .flatMap(shard -> shard.alerts().stream())
@@ -135,6 +138,7 @@ final class Feeds {
                     feed,
                     reads,
                     new Page<>(new ArrayList<>(), from),
+                    0,
                     through,
                     timeToWrapUp,
                     page -> page.ifPresentOrElse(whole -> done.accept(new Read.Found<>(whole)), () -> {
@@ -148,21 +152,24 @@ final class Feeds {
             Numbered<T, A> feed,
             Reads reads,
             Page<T> soFar,
+            long bytes,
             long through,
             BooleanSupplier timeToWrapUp,
             Consumer<Optional<Page<T>>> done) {
         if (soFar.next() == through
                 || (!soFar.items().isEmpty() && timeToWrapUp.getAsBoolean())
-                || soFar.items().stream().mapToLong(feed.bytes::applyAsInt).sum() >= Results.FULL_PAGE_BYTES) {
+                || bytes >= Results.FULL_PAGE_BYTES) {
             done.accept(Optional.of(soFar));
             return;
         }
-        long end = Math.min(through, soFar.next() + feed.step);
+        long shouldFit = (Results.FULL_PAGE_BYTES - bytes) * soFar.items().size() / Math.max(1, bytes);
+        long end = Math.min(through, soFar.next() + Math.clamp(shouldFit, feed.firstStep, MOST_GROWTH * feed.firstStep));
         reads.askEveryShard(keys.shards(), feed.stretch.apply(soFar.next(), end), shards -> {
             var items = feed.merge.apply(shards);
             if (items.size() == end - soFar.next()) {
                 soFar.items().addAll(items);
-                gather(feed, reads, new Page<>(soFar.items(), end), through, timeToWrapUp, done);
+                long more = items.stream().mapToLong(feed.bytes::applyAsInt).sum();
+                gather(feed, reads, new Page<>(soFar.items(), end), bytes + more, through, timeToWrapUp, done);
             } else {
                 done.accept(Optional.empty());
             }

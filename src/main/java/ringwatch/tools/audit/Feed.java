@@ -1,5 +1,7 @@
 package ringwatch.tools.audit;
 
+import ringwatch.client.Reply;
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ public final class Feed {
     private final RingwatchClient client;
     private final String name;
     private @Nullable String cursor;
+    private @Nullable CompletableFuture<Reply> ahead;
 
     /** Starts at the first item of {@code decisions}, {@code alerts} or {@code cases}. */
     public Feed(RingwatchClient client, String name) {
@@ -24,12 +27,17 @@ public final class Feed {
     /** Leaves out the first items without reading them: a cursor is the number of items before it. */
     public Feed skip(long items) {
         cursor = Long.toString(items);
+        ahead = null;
         return this;
     }
 
-    /** The next items, or none if there is none newer yet. */
+    /** The next items, or none if there is none newer yet. After a full page, the next is fetched while the caller reads this one. */
     public List<JsonNode> next() {
-        return next(PAGE);
+        var items = ahead == null ? List.<JsonNode>of() : take(ahead);
+        // An empty page that was fetched ahead says nothing of now.
+        items = items.isEmpty() ? next(PAGE) : items;
+        ahead = items.size() == PAGE ? client.plainPage(name, cursor, PAGE) : null;
+        return items;
     }
 
     /** Reads until there is none newer, or the limit is reached, and says how many that were. */
@@ -47,7 +55,12 @@ public final class Feed {
     }
 
     private List<JsonNode> next(int limit) {
-        var page = client.plainPage(name, cursor, limit).join().orThrow().json();
+        return take(client.plainPage(name, cursor, limit));
+    }
+
+    private List<JsonNode> take(CompletableFuture<Reply> reply) {
+        ahead = null;
+        var page = reply.join().orThrow().json();
         cursor = page.required("next").asString();
         return page.required("items").valueStream().toList();
     }

@@ -25,7 +25,9 @@ final class AlertFollower {
     /** Each has a sample of its own, since strong alerts and those of plants would be lost among the accidents. */
     private record Stratum(Reason kind, boolean weak, boolean planted) {}
 
-    private static final Duration POLL = Duration.ofMillis(100);
+    /** From one page's start to the next's. Each asks every shard, however few alerts it finds. */
+    private static final Duration POLL = Duration.ofMillis(250);
+
     private static final int SAMPLE_OF_EACH_KIND = 250;
 
     private final Feed feed;
@@ -52,13 +54,14 @@ final class AlertFollower {
         boolean ended = false;
         while (!ended) {
             long through = readThrough;
+            long askedNanos = System.nanoTime();
             var items = nextPage(through != Long.MAX_VALUE);
             long nowNanos = System.nanoTime();
-            items.forEach(item -> onAlert(ShownAlert.of(item), nowNanos));
+            items.forEach(item -> onAlert(item, nowNanos));
             read += items.size();
             ended = through != Long.MAX_VALUE && (read >= through || items.isEmpty());
             if (!ended && items.size() < Feed.PAGE) {
-                LockSupport.parkNanos(POLL.toNanos());
+                Sender.parkUntil(askedNanos + POLL.toNanos());
             }
         }
     }
@@ -89,10 +92,11 @@ final class AlertFollower {
         return sample;
     }
 
-    private void onAlert(ShownAlert alert, long nowNanos) {
-        var index = answers.meridian.liveIndexOf(Banks.idAsSent(alert.transfer()));
+    private void onAlert(JsonNode item, long nowNanos) {
+        var index = answers.meridian.liveIndexOf(Banks.idAsSent(item.required("transfer").asString()));
         int turn = index.isPresent() ? answers.schedule.turn(index.getAsLong()) : -1;
         if (turn >= 0) {
+            var alert = ShownAlert.of(item);
             wrong.unless(
                     answers.onAlert(turn, alert.kind(), alert.weak()),
                     () -> "alert " + alert.id() + " was raised twice");

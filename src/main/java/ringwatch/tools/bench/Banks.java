@@ -30,8 +30,11 @@ public record Banks(RingwatchClient client, List<JsonNode> tokens) implements Au
 
     /** The id as it was sent, whoever sent it. */
     static Name idAsSent(Name idAtHub) {
-        var text = idAtHub.toString();
-        return Name.of(text.substring(text.indexOf(':') + 1));
+        return idAsSent(idAtHub.toString());
+    }
+
+    static Name idAsSent(String idAtHub) {
+        return Name.of(idAtHub.substring(idAtHub.indexOf(':') + 1));
     }
 
     Call sign(Call call, Meridian meridian, long liveIndex) {
