@@ -72,7 +72,7 @@ final class DerivedCodecs {
         if (plain != null) {
             return plain;
         } else if (type.isRecord()) {
-            return new RecordCodec(type, Declared.components(type, format), this);
+            return RecordCodec.of(type, Declared.components(type, format), this);
         } else if (type.isEnum()) {
             return constantOf(type);
         } else if (type.isSealed()) {
@@ -117,11 +117,15 @@ final class DerivedCodecs {
                 (out, value) -> {
                     var list = (List<?>) value;
                     sized(out, list.size());
-                    list.forEach(item -> items.write(out, item));
+                    for (var item : list) {
+                        items.write(out, item);
+                    }
                 },
                 in -> {
                     var list = new Object[size(in)];
-                    Arrays.setAll(list, _ -> items.read(in));
+                    for (int i = 0; i < list.length; i++) {
+                        list[i] = items.read(in);
+                    }
                     return List.of(list);
                 });
     }

@@ -13,19 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A record as its components, one after another. Writing and reading are each one composed method handle, which the
- * JIT compiles like hand-written code.
+ * JIT compiles like hand-written code. It trusts a record's fields not to change, and so compiles nested codecs in place.
+ *
+ * @param writer takes (Output, Object)
+ * @param reader takes (Input) and gives Object
  */
-final class RecordCodec implements Codec<Object> {
+record RecordCodec(MethodHandle writer, MethodHandle reader) implements Codec<Object> {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
-    /** Takes (Output, Object). */
-    private final MethodHandle writer;
-
-    /** Takes (Input) and gives Object. */
-    private final MethodHandle reader;
-
     /** The components that are not among the {@code stored} read as blank. */
-    RecordCodec(Class<?> type, List<RecordComponent> stored, DerivedCodecs codecs) {
+    static RecordCodec of(Class<?> type, List<RecordComponent> stored, DerivedCodecs codecs) {
         var names = stored.stream().map(RecordComponent::getName).toList();
         RecordComponent[] components = Objects.requireNonNull(type.getRecordComponents());
         try {
@@ -48,8 +45,7 @@ final class RecordCodec implements Codec<Object> {
                 write = MethodHandles.foldArguments(write, MethodHandles.filterArguments(put, 1, getter));
                 read = MethodHandles.foldArguments(read, i, get.asType(MethodType.methodType(types[i], Input.class)));
             }
-            writer = write;
-            reader = read.asType(MethodType.methodType(Object.class, Input.class));
+            return new RecordCodec(write, read.asType(MethodType.methodType(Object.class, Input.class)));
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("No codec can be derived for " + type, e);
         }

@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * all copies agree whichever release wrote them, and a component costs nothing while it is blank.
  *
  * @param layouts of each format, from {@link Formats#LAST_UNTAGGED} on
+ * @param untagged the first of them, which nearly all values have. Here the JIT finds it without a look-up
  * @param need null if the type has never grown
  * @param limit the newest format that it writes
  */
 record TaggedCodec<T>(
-        String what, List<Codec<T>> layouts, @Nullable Need need, int limit) implements Codec<T> {
+        String what, List<Codec<T>> layouts, Codec<T> untagged, @Nullable Need need, int limit) implements Codec<T> {
     private static final ClassValue<Codec<?>> KNOWN = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
@@ -33,24 +34,31 @@ record TaggedCodec<T>(
                 .mapToObj(format -> DerivedCodecs.in(format).<T>of(type))
                 .toList();
         return new TaggedCodec<>(
-                "A record of the kind " + type.getSimpleName(), layouts, Need.of(type), Formats.NEWEST);
+                "A record of the kind " + type.getSimpleName(), layouts, layouts.getFirst(), Need.of(type), Formats.NEWEST);
     }
 
     @Override
     public Codec<T> upTo(int format) {
-        return format == limit ? this : new TaggedCodec<>(what, layouts, need, format);
+        return format == limit ? this : new TaggedCodec<>(what, layouts, untagged, need, format);
     }
 
     @Override
     public void write(Output out, T value) {
         int format = need == null ? Formats.LAST_UNTAGGED : Math.min(need.formatOf(value), limit);
-        FormatTag.write(out, format);
-        layout(format).write(out, value);
+        if (format == Formats.LAST_UNTAGGED) {
+            untagged.write(out, value);
+        } else {
+            FormatTag.write(out, format);
+            layout(format).write(out, value);
+        }
     }
 
     @Override
     public T read(Input in) {
-        return layout(Formats.requireKnown(FormatTag.pass(in), what)).read(in);
+        int format = FormatTag.pass(in);
+        return format == Formats.LAST_UNTAGGED
+                ? untagged.read(in)
+                : layout(Formats.requireKnown(format, what)).read(in);
     }
 
     private Codec<T> layout(int format) {
