@@ -188,7 +188,9 @@ public final class NonValues {
         return isNone(text)
                 || isAmong(NO_DETAILS, text)
                 || NO_DETAILS_AS_WRITTEN.contains(unpadded(text))
-                || (!text.isEmpty() && !Character.isLetterOrDigit(text.charAt(0)) && FILLER.matcher(text).matches());
+                || (!text.isEmpty()
+                        && !Character.isLetterOrDigit(text.charAt(0))
+                        && FILLER.matcher(text).matches());
     }
 
     /** Such as {@code 1.23457E+17}. A hexadecimal id such as {@code 8000E12} has neither the point nor the sign. */

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param limit the newest format that it writes
  */
 record TaggedCodec<T>(
-        String what, List<Codec<T>> layouts, Codec<T> untagged, @Nullable Need need, int limit) implements Codec<T> {
+        String what,
+        List<Codec<T>> layouts,
+        Codec<T> untagged,
+        @Nullable Need need,
+        int limit) implements Codec<T> {
     private static final ClassValue<Codec<?>> KNOWN = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
@@ -34,7 +38,11 @@ record TaggedCodec<T>(
                 .mapToObj(format -> DerivedCodecs.in(format).<T>of(type))
                 .toList();
         return new TaggedCodec<>(
-                "A record of the kind " + type.getSimpleName(), layouts, layouts.getFirst(), Need.of(type), Formats.NEWEST);
+                "A record of the kind " + type.getSimpleName(),
+                layouts,
+                layouts.getFirst(),
+                Need.of(type),
+                Formats.NEWEST);
     }
 
     @Override

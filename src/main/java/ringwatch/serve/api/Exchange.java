@@ -1,12 +1,12 @@
 package ringwatch.serve.api;
 
-import java.util.Objects;
 import static ringwatch.client.Call.POSITION_HEADER;
 
 import io.netty.channel.Channel;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;

@@ -83,7 +83,8 @@ final class ReplyWriter {
 
     private void write(Reply reply, boolean hangUp) {
         var response = request.response().setStatusCode(reply.status());
-        response.putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType().equals(Reply.JSON) ? JSON : reply.contentType());
+        response.putHeader(
+                HttpHeaders.CONTENT_TYPE, reply.contentType().equals(Reply.JSON) ? JSON : reply.contentType());
         reply.headers().forEach(response::putHeader);
         if (hangUp) {
             response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);

@@ -10,7 +10,6 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Rows;
-import ringwatch.cluster.ledger.SavedEvents;
 
 /**
  * Counts the whole cluster's decisions second by second, from the log that every node follows. Times are those at which
@@ -21,21 +20,17 @@ public final class Pulse {
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long MAX_LATENCY_MICROS = 60 * MICROS_PER_SECOND;
 
-    /** A power of two. A transfer that is decided more than this many positions late has no latency. */
-    private static final int POSITIONS_KEPT = 1 << 16;
-
     /** The latencies run from the entry that saved a transfer to the one that decided it. Timeouts are among the reviews. */
     public record Second(
             long epochSecond, long approve, long review, long hold, long timeouts, long p50Micros, long p99Micros) {}
 
     private final @Nullable Second[] seconds = new Second[SECONDS_KEPT];
-    private final long[] savedAtMicros = new long[POSITIONS_KEPT];
+    private final SaveTimes saveTimes = new SaveTimes();
     private final long[] decisions = new long[Decision.values().length];
     private final Histogram latencies = new Histogram(MAX_LATENCY_MICROS, 2);
     private long firstSecond = Long.MAX_VALUE;
     private long second;
     private long timeouts;
-    private long lastPosition;
 
     public void onApplied(long wallMicros, List<Change> changes) {
         if (wallMicros / MICROS_PER_SECOND != second) {
@@ -48,11 +43,10 @@ public final class Pulse {
         firstSecond = Math.min(firstSecond, second);
         for (var change : changes) {
             if (change instanceof Rows rows) {
-                for (int i = 0; i < rows.size(); i++) {
-                    count(rows.position(i), rows.reasons(i), rows.decidedAtMicros(i));
-                }
-            } else if (change instanceof Change.Accepted accepted) {
-                note(accepted.events(), wallMicros);
+                count(rows);
+            } else if (change instanceof Change.Accepted accepted
+                    && !accepted.events().isEmpty()) {
+                saveTimes.add(accepted.events().firstPosition(), wallMicros);
             }
         }
     }
@@ -77,19 +71,37 @@ public final class Pulse {
         return nowMicros / MICROS_PER_SECOND - 1;
     }
 
-    private void note(SavedEvents events, long wallMicros) {
-        for (int i = 0; i < events.size() && !events.isBulk(); i++) {
-            lastPosition = events.firstPosition() + i;
-            savedAtMicros[slotOf(lastPosition)] = wallMicros;
+    /** Rows come in runs with the same latency, and each run is recorded at once. */
+    private void count(Rows rows) {
+        long runMicros = SaveTimes.UNKNOWN;
+        int runStart = 0;
+        for (int i = 0; i < rows.size(); i++) {
+            count(rows.reasons(i));
+            long savedAt = saveTimes.microsOf(rows.position(i));
+            long micros = savedAt == SaveTimes.UNKNOWN
+                    ? savedAt
+                    : Math.clamp(rows.decidedAtMicros(i) - savedAt, 0, MAX_LATENCY_MICROS);
+            if (micros != runMicros) {
+                record(runMicros, i - runStart);
+                runMicros = micros;
+                runStart = i;
+            }
+        }
+        record(runMicros, rows.size() - runStart);
+    }
+
+    private void count(List<Reason> reasons) {
+        if (reasons.isEmpty()) {
+            decisions[Decision.APPROVE.ordinal()]++;
+        } else {
+            decisions[Row.decisionFor(reasons).ordinal()]++;
+            timeouts += reasons.contains(Reason.TIMEOUT) ? 1 : 0;
         }
     }
 
-    private void count(long position, List<Reason> reasons, long decidedAtMicros) {
-        decisions[Row.decisionFor(reasons).ordinal()]++;
-        timeouts += reasons.contains(Reason.TIMEOUT) ? 1 : 0;
-        long savedAt = savedAtMicros[slotOf(position)];
-        if (savedAt != 0 && lastPosition - position < POSITIONS_KEPT) {
-            latencies.recordValue(Math.clamp(decidedAtMicros - savedAt, 0, MAX_LATENCY_MICROS));
+    private void record(long micros, int rows) {
+        if (micros != SaveTimes.UNKNOWN) {
+            latencies.recordValueWithCount(micros, rows);
         }
     }
 
@@ -102,9 +114,5 @@ public final class Pulse {
                 timeouts,
                 latencies.getValueAtPercentile(50),
                 latencies.getValueAtPercentile(99));
-    }
-
-    private static int slotOf(long position) {
-        return (int) position & (POSITIONS_KEPT - 1);
     }
 }

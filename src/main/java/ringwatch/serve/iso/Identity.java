@@ -1,10 +1,10 @@
 package ringwatch.serve.iso;
 
 import java.util.ArrayList;
-import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.input.EventParser;

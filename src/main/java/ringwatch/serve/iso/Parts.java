@@ -1,11 +1,11 @@
 package ringwatch.serve.iso;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;

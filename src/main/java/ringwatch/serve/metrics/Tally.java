@@ -36,8 +36,12 @@ final class Tally<E extends Enum<E>> {
         return counts.get(kind.ordinal());
     }
 
-    @SuppressWarnings("EnumOrdinal") // It never leaves the process.
     void add(E kind) {
-        counts.incrementAndGet(kind.ordinal());
+        add(kind, 1);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It never leaves the process.
+    void add(E kind, int times) {
+        counts.addAndGet(kind.ordinal(), times);
     }
 }

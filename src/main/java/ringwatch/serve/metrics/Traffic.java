@@ -1,8 +1,11 @@
 package ringwatch.serve.metrics;
 
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
@@ -37,6 +40,8 @@ public final class Traffic {
     private final Tally<Answer> answers;
     private final Counter refusals;
     private final Counter alerts;
+    private final Map<Reason, CounterDataPoint> weakAlerts = new EnumMap<>(Reason.class);
+    private final Map<Reason, CounterDataPoint> strongAlerts = new EnumMap<>(Reason.class);
 
     public Traffic(PrometheusRegistry registry, Loop loop, Stages stages) {
         this.loop = loop;
@@ -68,7 +73,10 @@ public final class Traffic {
         switch (change) {
             case Rows rows -> count(rows);
             case Alerted alerted ->
-                alerts.labelValues(alerted.kind().label(), Evidence.strength(alerted.isWeak()))
+                (alerted.isWeak() ? weakAlerts : strongAlerts)
+                        .computeIfAbsent(
+                                alerted.kind(),
+                                kind -> alerts.labelValues(kind.label(), Evidence.strength(alerted.isWeak())))
                         .inc();
             default -> {}
         }
@@ -106,12 +114,17 @@ public final class Traffic {
     }
 
     private void count(Rows rows) {
+        int approved = 0;
         for (int i = 0; i < rows.size(); i++) {
-            decisions.add(Row.decisionFor(rows.reasons(i)));
-            if (!rows.reasons(i).isEmpty()) {
-                rows.reasons(i).forEach(reasons::add);
+            var found = rows.reasons(i);
+            if (found.isEmpty()) {
+                approved++;
+            } else {
+                decisions.add(Row.decisionFor(found));
+                found.forEach(reasons::add);
             }
         }
+        decisions.add(Decision.APPROVE, approved);
     }
 
     /** On any thread. A paced request waits its turn on purpose, and a refused one does no work, so neither is timed. */

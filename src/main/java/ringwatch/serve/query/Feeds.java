@@ -163,7 +163,8 @@ final class Feeds {
             return;
         }
         long shouldFit = (Results.FULL_PAGE_BYTES - bytes) * soFar.items().size() / Math.max(1, bytes);
-        long end = Math.min(through, soFar.next() + Math.clamp(shouldFit, feed.firstStep, MOST_GROWTH * feed.firstStep));
+        long end =
+                Math.min(through, soFar.next() + Math.clamp(shouldFit, feed.firstStep, MOST_GROWTH * feed.firstStep));
         reads.askEveryShard(keys.shards(), feed.stretch.apply(soFar.next(), end), shards -> {
             var items = feed.merge.apply(shards);
             if (items.size() == end - soFar.next()) {

@@ -1,10 +1,10 @@
 package ringwatch.tools.audit;
 
-import ringwatch.client.Reply;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.serve.query.Results;
 import tools.jackson.databind.JsonNode;

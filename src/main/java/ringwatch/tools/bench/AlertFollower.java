@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import ringwatch.base.model.Reason;
 import ringwatch.client.CallFailed;
@@ -93,7 +92,8 @@ final class AlertFollower {
     }
 
     private void onAlert(JsonNode item, long nowNanos) {
-        var index = answers.meridian.liveIndexOf(Banks.idAsSent(item.required("transfer").asString()));
+        var index = answers.meridian.liveIndexOf(
+                Banks.idAsSent(item.required("transfer").asString()));
         int turn = index.isPresent() ? answers.schedule.turn(index.getAsLong()) : -1;
         if (turn >= 0) {
             var alert = ShownAlert.of(item);

@@ -1,6 +1,7 @@
 package ringwatch.base.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
@@ -9,10 +10,29 @@ import ringwatch.base.model.Iban;
 
 /** The short ways past the rules for names must give what the rules give. */
 class ShortcutsTest {
-    private static final List<String> HEADS = List.of("DE89", "DE00", "NO93", "NL91", "MT84", "LC55", "RU02", "AD12", "XK05");
+    private static final List<String> HEADS =
+            List.of("DE89", "DE00", "NO93", "NL91", "MT84", "LC55", "RU02", "AD12", "XK05");
     private static final List<String> PIECES = List.of(
-            "0", "0000000", "9", "999999999", "4417", "1", "X", "XXXX", "E", "D", "ABNA", "REDACTED", "ANONYMISED",
-            "ENDINGIN", "NULL", "NONREF", "*", ":", "-", "a");
+            "0",
+            "0000000",
+            "9",
+            "999999999",
+            "4417",
+            "1",
+            "X",
+            "XXXX",
+            "E",
+            "D",
+            "ABNA",
+            "REDACTED",
+            "ANONYMISED",
+            "ENDINGIN",
+            "NULL",
+            "NONREF",
+            "*",
+            ":",
+            "-",
+            "a");
 
     @Test
     void anAccountThatIsBeyondDoubtPassesEveryRuleUnchanged() {
@@ -43,7 +63,8 @@ class ShortcutsTest {
             var text = "a" + c + "1";
 
             assertThat(NonValues.bare(text))
-                    .isEqualTo(Names.upperCaseWithoutSpaces(punctuation.matcher(text).replaceAll("")));
+                    .isEqualTo(Names.upperCaseWithoutSpaces(
+                            punctuation.matcher(text).replaceAll("")));
         }
     }
 }

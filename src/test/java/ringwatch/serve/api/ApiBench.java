@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,7 +17,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
-import ringwatch.serve.iso.Messages;
 
 /**
  * Measures the HTTP layer alone: {@code wrk} and {@code h2load} drive a real server whose node approves all that came,

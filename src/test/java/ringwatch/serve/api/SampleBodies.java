@@ -28,7 +28,10 @@ final class SampleBodies {
     }
 
     String accounts(int lines) {
-        return joined(lines, () -> "{\"account\":\"%s\",\"customer\":\"%s\",\"bank\":\"Example Bank\",\"country\":\"DE\"}".formatted(iban(), customer()));
+        return joined(
+                lines,
+                () -> "{\"account\":\"%s\",\"customer\":\"%s\",\"bank\":\"Example Bank\",\"country\":\"DE\"}"
+                        .formatted(iban(), customer()));
     }
 
     String identifiers(int lines) {
@@ -40,7 +43,8 @@ final class SampleBodies {
                 case 2 -> List.of("address", "Hauptstrasse " + number % 500 + ", 10115 Berlin");
                 default -> List.of("device", UUID.randomUUID().toString());
             };
-            return "{\"customer\":\"%s\",\"kind\":\"%s\",\"value\":\"%s\"}".formatted(customer(), kindAndValue.getFirst(), kindAndValue.getLast());
+            return "{\"customer\":\"%s\",\"kind\":\"%s\",\"value\":\"%s\"}"
+                    .formatted(customer(), kindAndValue.getFirst(), kindAndValue.getLast());
         });
     }
 

@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -60,7 +61,10 @@ final class WaysInBenchmark {
         for (int round = 0; round < ROUNDS; round++) {
             long beganNanos = THREADS.getCurrentThreadCpuTime();
             long beganBytes = THREADS.getCurrentThreadAllocatedBytes();
-            replyBytes = all.stream().map(handler).mapToLong(reply -> reply.body().length).sum();
+            replyBytes = all.stream()
+                    .map(handler)
+                    .mapToLong(reply -> reply.body().length)
+                    .sum();
             leastNanos = Math.min(leastNanos, THREADS.getCurrentThreadCpuTime() - beganNanos);
             garbage = THREADS.getCurrentThreadAllocatedBytes() - beganBytes;
         }

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * A set of keys that may say yes wrongly, for one in sixteen at most. It stays in the processor's cache where an index does
+ * A set of keys that may say yes wrongly, for one in a hundred at most. It stays in the processor's cache where an index does
  * not, which counts when every account of every transfer is put to it. Used under the lock; without it, a new key may be missed.
  */
 final class KeySieve {
@@ -27,12 +27,16 @@ final class KeySieve {
     boolean mayHave(long key) {
         var all = words;
         long hash = HashCommon.mix(key);
-        return (all[wordOf(all, hash)] & 1L << hash) != 0;
+        return (bitsOf(hash) & ~all[wordOf(all, hash)]) == 0;
     }
 
     private static void set(long[] words, long key) {
         long hash = HashCommon.mix(key);
-        words[wordOf(words, hash)] |= 1L << hash;
+        words[wordOf(words, hash)] |= bitsOf(hash);
+    }
+
+    private static long bitsOf(long hash) {
+        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12);
     }
 
     private static int wordOf(long[] words, long hash) {
