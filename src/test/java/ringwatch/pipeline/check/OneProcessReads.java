@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import ringwatch.base.wire.Codec;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -32,6 +33,17 @@ public final class OneProcessReads implements Reads {
                             (Codec<Object>) Codec.of(answerKind),
                             (Handler<Object, Object>) (Handler<?, ?>) handler));
         }
+
+        /** Both pass through their codecs, and {@code sent} hears how many bytes they took. */
+        @SuppressWarnings("unchecked") // The question's kind was served with this kind of answer.
+        public <A> A answer(int shard, Question<A> question, IntConsumer sent) {
+            var served = kinds.get(question.getClass());
+            var asked = served.questions().encode(question);
+            var answer = served.answers()
+                    .encode(served.handler().answer(shard, served.questions().decode(asked)));
+            sent.accept(asked.length + answer.length);
+            return (A) served.answers().decode(answer);
+        }
     }
 
     private final List<Node> nodes;
@@ -50,17 +62,12 @@ public final class OneProcessReads implements Reads {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // The question's kind was served with this kind of answer.
     public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
         questions++;
         quickQuestions += question.lane() == Question.Lane.QUICK ? 1 : 0;
         waiting.add(() -> {
-            var served = nodes.get(random.nextInt(nodes.size())).kinds.get(question.getClass());
-            var asked = served.questions().encode(question);
-            var answer = served.answers()
-                    .encode(served.handler().answer(shard, served.questions().decode(asked)));
-            bytes += asked.length + answer.length;
-            Runnable arrival = () -> then.accept((A) served.answers().decode(answer));
+            var answer = nodes.get(random.nextInt(nodes.size())).answer(shard, question, sent -> bytes += sent);
+            Runnable arrival = () -> then.accept(answer);
             if (question.getClass().getSimpleName().equals(kindToHold)) {
                 kindToHold = "";
                 held.add(arrival);

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import ringwatch.store.LargeLists;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +31,7 @@ import ringwatch.tools.generate.Part;
  * The {@code meridian} history in real edge stores, kept in a folder between runs. Transfers are worked out from their
  * position instead of being stored, and there is no reference data.
  */
-final class MeridianGraph implements Edges, Facts {
+final class MeridianGraph implements Edges, Facts, LargeLists {
     private static final int STORES = Integer.getInteger("stores", Meter.NODES);
     private static final int BATCH = 1 << 22;
     private static final int BATCHES_IN_A_RUN = 8;
@@ -114,6 +115,16 @@ final class MeridianGraph implements Edges, Facts {
     @Override
     public long degree(long account, Direction direction) {
         return storeOf(account).degree(account, direction);
+    }
+
+    @Override
+    public long[] largestAccounts(int shard) {
+        return stores.get(shard % STORES).largestAccounts(shard);
+    }
+
+    @Override
+    public EdgeStore.Page pageOfList(long account, Direction direction, long position, byte[] from, int maxEdges) {
+        return storeOf(account).pageOfList(account, direction, position, from, maxEdges);
     }
 
     @Override

@@ -3,8 +3,6 @@ package ringwatch.pipeline.check.trail;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
-import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -13,93 +11,114 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.store.Edges;
 
-/** One thread's way to the shards, as if they lay on the ten nodes of a zone. It counts what passes. */
-final class Meter implements Reads {
+/** Runs one check of one transfer, or some background work, in modelled time, and counts what it takes. */
+final class Meter {
     static final int NODES = 10;
-    static final int GROUPS = Integer.getInteger("groups", NODES);
+    static final int GROUPS = Integer.getInteger("groups", 11);
 
-    /** What one piece of work took. */
-    static final class Cost {
-        final int[] probesByNode = new int[NODES];
-        final int[] edgesByNode = new int[NODES];
-        int questions;
-        int rounds;
-        int transfersRead;
-        long wireBytes;
-        long allocatedBytes;
-        long cpuNanos;
-        boolean found;
-        boolean isStrong;
-        double verdictMillis;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    /** A question that is just called {@code Wanted} goes by the name of what it wants. */
+    private static final ClassValue<String> KINDS = new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> type) {
+            return (type.getSimpleName().equals("Wanted") ? type.getEnclosingClass() : type).getSimpleName();
+        }
+    };
+
+    int probes;
+    int edges;
+    int questions;
+    int urgentQuestions;
+    int transfersRead;
+    long wireBytes;
+    long allocatedBytes;
+    long cpuNanos;
+
+    /** So many waits, one after another, led to the step that runs now. Each trip through the log is one. */
+    int rounds;
+
+    /** What that step waited for last. */
+    String cause = "";
+
+    private final ModelledTime time;
+    private final ModelledTime.Luck luck;
+    private final OneProcessReads.Node node;
+
+    /** Its steps take time, which delays nothing else. */
+    private double busyUntil;
+
+    Meter(ModelledTime time, ModelledTime.Luck luck, OneProcessReads.Node node) {
+        this.time = time;
+        this.luck = luck;
+        this.node = node;
     }
 
-    private final OneProcessReads reads;
-    private Cost cost = new Cost();
-    private ModelledTime time = new ModelledTime(0);
-    private String payeeCountry;
-
-    Meter(OneProcessReads.Node node) {
-        reads = new OneProcessReads(List.of(node), new SplittableRandom(1));
+    double now() {
+        return Math.max(time.now(), busyUntil);
     }
 
-    /** Stands in for the account's row, which the graph lacks. */
-    void setPayeeCountry(String country) {
-        payeeCountry = country;
+    /** The reads of a job that began at this time. */
+    Reads job(double beganAt) {
+        return new Job(beganAt);
     }
 
-    @Override
-    @SuppressWarnings("unchecked") // One description takes the place of another.
-    public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
-        int node = shard % NODES;
-        cost.questions++;
-        var asked = question instanceof Listing.Onward(var listing, var _) ? listing : question;
-        int probes = asked instanceof Listing listing ? listing.size() : 0;
-        cost.probesByNode[node] += probes;
-        cost.transfersRead += asked instanceof ShardQuestions.TransferAt ? 1 : 0;
-        // The dead ends have heard of every transfer here, where a real node's do so only after the notice.
-        var answerable = time.now() < time.announcedAt ? (Question<A>) asked : question;
-        Consumer<A> absorb = answer -> {
-            int before = cost.edgesByNode[node];
-            if (answer instanceof Listed listed) {
-                listed.forEach((_, slice) -> cost.edgesByNode[node] += slice.edges().length / Edges.Slice.STRIDE);
-            }
-            time.absorb(probes, cost.edgesByNode[node] - before);
-            then.accept(
-                    answer instanceof ShardQuestions.Description
-                            ? (A) new ShardQuestions.Description(false, payeeCountry)
-                            : answer);
-        };
-        time.afterRoundTrip(probes, () -> {
-            reads.ask(shard, answerable, absorb);
-            reads.runRound();
+    void at(double at, int roundsBefore, String what, Runnable step) {
+        time.at(at, () -> {
+            rounds = roundsBefore;
+            cause = what;
+            allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
+            cpuNanos -= THREADS.getCurrentThreadCpuTime();
+            step.run();
+            cpuNanos += THREADS.getCurrentThreadCpuTime();
+            allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
         });
     }
 
-    @Override
-    public <A> void askGroups(int[] shards, Function<int[], Question<A>> question, BiConsumer<int[], A> then) {
-        var groups = new int[shards.length];
-        Arrays.setAll(groups, item -> shards[item] % GROUPS);
-        Reads.super.askGroups(groups, question, then);
-    }
+    private final class Job implements Reads {
+        private final double beganAt;
 
-    @Override
-    public void slowly(Consumer<Reads> rest) {
-        time.at(time.now(), () -> rest.accept(this));
-    }
+        Job(double beganAt) {
+            this.beganAt = beganAt;
+        }
 
-    /** Runs work to its end. */
-    Cost measure(ModelledTime clock, Consumer<Cost> start) {
-        time = clock;
-        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        cost = new Cost();
-        cost.wireBytes = -reads.bytes();
-        cost.allocatedBytes = -threads.getCurrentThreadAllocatedBytes();
-        long began = threads.getCurrentThreadCpuTime();
-        start.accept(cost);
-        time.runAll();
-        cost.cpuNanos = threads.getCurrentThreadCpuTime() - began;
-        cost.wireBytes += reads.bytes();
-        cost.allocatedBytes += threads.getCurrentThreadAllocatedBytes();
-        return cost;
+        @Override
+        public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
+            var asked = question instanceof Listing.Onward(var listing, var _) ? listing : question;
+            int size = asked instanceof Listing listing ? listing.size() : 0;
+            var kind = KINDS.get(asked.getClass());
+            questions++;
+            probes += size;
+            transfersRead += kind.equals("TransferAt") || kind.equals("LegAt") || kind.equals("Standing") ? 1 : 0;
+            double age = now() - beganAt;
+            urgentQuestions += ModelledTime.isUrgent(age) ? 1 : 0;
+            double due = now() + question.delayNanos() / 1e6 + luck.roundTrip(age, size);
+            at(due, rounds + 1, kind, () -> {
+                var answer = node.answer(shard, question, bytes -> wireBytes += bytes);
+                int before = edges;
+                if (answer instanceof Listed listed) {
+                    listed.forEach((_, slice) -> edges += slice.edges().length / Edges.Slice.STRIDE);
+                }
+                busyUntil = now() + luck.absorbing(size, edges - before);
+                then.accept(answer);
+            });
+        }
+
+        @Override
+        public <A> void askGroups(int[] shards, Function<int[], Question<A>> question, BiConsumer<int[], A> then) {
+            var groups = new int[shards.length];
+            Arrays.setAll(groups, item -> shards[item] % GROUPS);
+            Reads.super.askGroups(groups, question, then);
+        }
+
+        @Override
+        public void after(long delayNanos, Consumer<Reads> rest) {
+            at(now() + delayNanos / 1e6, rounds, delayNanos == 0 ? cause : "pause", () -> rest.accept(this));
+        }
+
+        @Override
+        public void slowly(Consumer<Reads> rest) {
+            at(now(), rounds, cause, () -> rest.accept(this));
+        }
     }
 }

@@ -1,22 +1,14 @@
 package ringwatch.pipeline.check.trail;
 
+import ringwatch.store.disk.NativeMemory;
+import ringwatch.pipeline.check.lists.CacheLimits;
+import ringwatch.pipeline.check.lists.CachingNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
@@ -25,115 +17,128 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.Graded;
+import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.check.RecentLegs;
-import ringwatch.pipeline.check.trail.Meter.Cost;
+import ringwatch.pipeline.check.Turns;
+import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.mule.filter.FilterFiles;
+import ringwatch.pipeline.check.mule.filter.Thresholds;
+import ringwatch.pipeline.check.suite.Checks;
+import ringwatch.pipeline.check.trail.CheckReport.Outcome;
+import ringwatch.pipeline.check.trail.ModelledTime.Luck;
+import ringwatch.store.disk.FolderDisk;
 import ringwatch.tools.generate.Meridian;
+import ringwatch.tools.generate.Part;
 
 /**
- * Measures the ring and flow checks in one process, as one node of many sees {@code meridian}: it inserts every live
- * transfer, and judges its share of them. CPU time covers the search, the stores and the codecs. docs/search.md gives
- * the command and the properties.
+ * Measures all checks in one thread and in {@link ModelledTime}, as one node of many sees {@code meridian}: it follows every live
+ * transfer, and judges its share of them. CPU time covers the searches, the stores and the codecs. docs/search.md gives the command
+ * and the properties.
  */
 public final class SearchBenchmark {
-    private static final int CHECKS_PER_NOTICE = 100;
-    private static final int THREADS = Integer.getInteger("threads", 8);
-    private static final int NODES = Integer.getInteger("nodes", 32);
-    private static final long MOST_CPU_NANOS = 15_000_000;
-
+    private static final int NODES = Integer.getInteger("nodes", 8);
+    private static final int PER_MILLI = Integer.getInteger("rate", 60_000) / 1000;
     private static final boolean HEAD_START = !Boolean.getBoolean("noHeadStart");
+    private static final int ENTRY_MILLIS = 4;
 
-    /** At 30,000 a second, so many transfers share an entry of the log, and so many lie between a base and a transfer. */
-    private static final int ENTRY = 120;
+    /** About what the nine hubs' lists take. A larger cache would hold more of a small graph than a node can of a full one. */
+    private static final long CACHE_BYTES = Long.getLong("cacheMegabytes", 400) << 20;
 
-    private static final int RECENT = 1700;
+    /** Between a base and its transfer lie the base's age and two trips through the log. */
+    private static final int RECENT = 57 * PER_MILLI;
 
-    private record Costs(Cost ring, Cost flow) {}
+    /** The log is made so far ahead, since a transfer arrives before it is saved. */
+    private static final int LEAD_MILLIS = 100;
+
+    private static final int LONGEST_CHECK_MILLIS = 2000;
+
+    /** Stands in the place of a resend. */
+    private static final Event FILLER =
+            new Event.Live(new Transfer(Name.of("A"), Name.of("A"), Name.of("A"), 1, 1, false, null));
 
     private final MeridianGraph graph;
-    private final List<Meter> meters;
-    private final long window = Long.getLong("windowMicros", Rules.NO_WINDOW);
-    private final Rules rules = Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS;
-    private final Policy policy = new Policy(
-            rules.with(Rules.Field.RING_WINDOW, window).with(Rules.Field.FLOW_WINDOW, window), List.of(Bank.RISKY));
-    private final Check rings;
-    private final Check flows;
+    private final ModelledTime time = new ModelledTime();
+    private final OneProcessReads.Node node = new OneProcessReads.Node();
+    private final Policy policy;
+    private final Checks checks;
     private final LogTail tail;
-    private final List<Saved> entry = new ArrayList<>();
-    private final Set<Name> riskyIds = new HashSet<>();
-    private long lastSaved;
+    private final CachingNode lists;
+    private int notices;
+    private double savedAt;
+    private double announcedAt;
+    private RecentLegs recent;
+    private CheckReport stage = new CheckReport();
 
-    private SearchBenchmark(MeridianGraph graph) {
+    private SearchBenchmark(MeridianGraph graph, MeridianFacts facts, Path filterFolder) {
+        long window = Long.getLong("windowMicros", Rules.NO_WINDOW);
+        var rules = Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS;
+        var countries = graph.meridian.events(Part.HIGH_RISK).map(event -> ((Event.HighRisk) event).country());
+        var files = Optional.of(new FilterFiles(new FolderDisk(filterFolder), "benchmark"));
+        var mules = new MuleCheck(graph.keys, graph, facts, () -> graph, Thresholds.DEFAULT, files, Turns.UNCOUNTED);
         this.graph = graph;
-        var hard = Bank.neverHard(graph.keys);
-        this.rings = new RingCheck(graph.keys, graph, graph, hard);
-        this.flows = new FlowCheck(
-                graph.keys,
-                graph,
-                graph,
-                hard,
-                one -> riskyIds.contains(one.transfer().id()));
+        this.lists = new CachingNode(graph.keys, CacheLimits.DEFAULT, new NativeMemory(2 * CACHE_BYTES));
+        lists.roomBytes = CACHE_BYTES;
+        this.policy = new Policy(
+                rules.with(Rules.Field.RING_WINDOW, window).with(Rules.Field.FLOW_WINDOW, window), countries.toList());
+        this.checks = new Checks(graph.keys, graph, facts, Bank.neverHard(graph.keys), lists.cache, mules);
+        lists.fillFrom(graph, checks.rings().thinner());
         this.tail = new LogTail(graph.keys);
-        var node = new OneProcessReads.Node();
-        rings.serve(node);
-        this.meters = Stream.generate(() -> new Meter(node)).limit(THREADS).toList();
+        checks.all().forEach(check -> check.serve(node));
+        for (int notice = 0; notice < 2; notice++) {
+            announce(graph.announced(), List.of());
+            time.runUntil(Double.MAX_VALUE);
+        }
+        mules.save();
+        lists.settle();
+        savedAt = time.now() + LEAD_MILLIS;
     }
 
-    /** Takes a folder for the graph, a seed, a scale, and then the number of checks in each stage to report. */
+    /** Takes a folder for the graph, a seed, a scale, and then the number of transfers to judge in each stage. */
     public static void main(String[] args) {
         var meridian = new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2]));
-        var benchmark = new SearchBenchmark(new MeridianGraph(meridian, Path.of(args[0])));
-        for (int stage = 3; stage < args.length; stage++) {
-            var costs = benchmark.run(Integer.parseInt(args[stage]));
-            System.out.printf("%d checks. Cells are mean / p50 / p99 / p99.9 / p99.99 / max.%n", costs.size());
-            report("ring", costs.stream().map(Costs::ring).toList());
-            report(
-                    "no ring",
-                    costs.stream().map(Costs::ring).filter(cost -> !cost.found).toList());
-            report(
-                    "strong ring",
-                    costs.stream()
-                            .map(Costs::ring)
-                            .filter(cost -> cost.isStrong)
-                            .toList());
-            report(
-                    "strong flow",
-                    costs.stream()
-                            .map(Costs::flow)
-                            .filter(cost -> cost.isStrong)
-                            .toList());
-            report("flow", costs.stream().map(Costs::flow).toList());
+        var graph = new MeridianGraph(meridian, Path.of(args[0]));
+        var own = Path.of(args[0], meridian.seed() + "-" + meridian.scale());
+        var factFolder = Path.of(System.getProperty("facts", own.resolve("facts").toString()));
+        try (var facts = new MeridianFacts(graph, factFolder)) {
+            var benchmark = new SearchBenchmark(graph, facts, own.resolve("mules"));
+            for (int stage = 3; stage < args.length; stage++) {
+                benchmark.run(Integer.parseInt(args[stage])).print();
+            }
         }
     }
 
-    private List<Costs> run(int checks) {
-        var costs = new ArrayList<Costs>();
-        while (costs.size() < checks) {
-            var notice = graph.saveLive(CHECKS_PER_NOTICE * NODES);
-            var upkeep = meters.getFirst();
-            var time = new ModelledTime(0);
-            upkeep.measure(
-                    time,
-                    _ -> time.at(time.announcedAt, () -> rings.onAnnounced(graph.announced(), notice, upkeep::slowly)));
-            var recent = recentLegsOfOurs(notice);
-            riskyIds.clear();
-            notice.stream()
-                    .filter(saved -> isOurs(saved) && graph.paysIntoHighRisk(saved))
-                    .forEach(saved ->
-                            riskyIds.add(((Event.Live) saved.event()).transfer().id()));
-            var waiting = new ConcurrentLinkedQueue<>(
-                    notice.stream().filter(SearchBenchmark::isOurs).toList());
-            costs.addAll(meters.parallelStream()
-                    .flatMap(meter -> Stream.generate(waiting::poll)
-                            .takeWhile(Objects::nonNull)
-                            .map(saved ->
-                                    new Costs(judge(rings, meter, saved, recent), judge(flows, meter, saved, recent))))
-                    .toList());
+    private CheckReport run(int transfers) {
+        var report = new CheckReport();
+        stage = report;
+        while (report.size() < transfers) {
+            planEntry(report);
         }
-        return costs;
+        for (int entry = 0; entry < LONGEST_CHECK_MILLIS / ENTRY_MILLIS; entry++) {
+            planEntry(null);
+        }
+        return report;
+    }
+
+    /** Without a report, nothing of the entry is judged. */
+    private void planEntry(CheckReport report) {
+        long first = graph.announced() + 1;
+        var events = graph.saveLive(ENTRY_MILLIS * PER_MILLI);
+        long through = graph.announced();
+        savedAt += ENTRY_MILLIS;
+        announcedAt = Math.max(announcedAt, savedAt + new Luck(-first).tripThroughLog());
+        time.at(savedAt, () -> save(first, through, events));
+        time.at(announcedAt, () -> announce(through, events));
+        for (var saved : events) {
+            if (report != null && isOurs(saved)) {
+                planChecks(saved, first - RECENT, report);
+            }
+        }
+        time.runUntil(savedAt - LEAD_MILLIS);
     }
 
     /** By a hash, because plants have fixed places in the traffic. */
@@ -141,100 +146,68 @@ public final class SearchBenchmark {
         return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(saved.position()), NODES) == 0;
     }
 
-    /** By position. It saves the events as the log's entries would, with a self-payment in the place of each resend. */
-    private Map<Long, RecentLegs> recentLegsOfOurs(List<Saved> notice) {
-        var recent = new HashMap<Long, RecentLegs>();
-        var filler = new Event.Live(new Transfer(Name.of("A"), Name.of("A"), Name.of("A"), 1, 1, false, null));
-        for (var saved : notice) {
-            for (long position = Math.max(lastSaved + 1, saved.position() - ENTRY); position <= saved.position(); ) {
-                entry.add(new Saved(position, position++ == saved.position() ? saved.event() : filler));
-            }
-            lastSaved = saved.position();
-            if (entry.size() >= ENTRY || saved.equals(notice.getLast())) {
-                tail.onSaved(List.copyOf(entry));
-                entry.stream()
-                        .filter(one -> isOurs(one) && tail.reaches(one.position() - RECENT))
-                        .forEach(one -> recent.put(one.position(), tail.above(one.position() - RECENT)));
-                entry.clear();
-            }
+    private void save(long first, long last, List<Saved> events) {
+        var entry = new ArrayList<Saved>();
+        for (long position = first; position <= last; position++) {
+            entry.add(new Saved(position, FILLER));
         }
-        return recent;
+        events.forEach(saved -> entry.set((int) (saved.position() - first), saved));
+        tail.onSaved(entry);
+        recent = tail.reaches(first - RECENT) ? tail.above(first - RECENT) : null;
+        checks.all().forEach(check -> check.onSaved(events));
     }
 
-    private Cost judge(Check check, Meter meter, Saved saved, Map<Long, RecentLegs> recent) {
+    private void announce(long through, List<Saved> events) {
+        Consumer<Consumer<Reads>> background = work -> {
+            var meter = new Meter(time, new Luck(Double.doubleToLongBits(time.now())), node);
+            stage.addBackground(meter);
+            time.at(time.now(), () -> work.accept(meter.job(time.now())));
+        };
+        checks.all().forEach(check -> check.onNotice(through, events, background));
+        checks.all().forEach(check -> check.onAnnounced(through, events, background));
+        lists.onAnnounced(through, events);
+        if (++notices % (1000 / ENTRY_MILLIS) == 0) {
+            lists.step(Integer.MAX_VALUE);
+        }
+    }
+
+    private void planChecks(Saved saved, long base, CheckReport report) {
         var subject = new Subject(saved.position(), ((Event.Live) saved.event()).transfer(), policy);
-        meter.setPayeeCountry(graph.paysIntoHighRisk(saved) ? Bank.RISKY : null);
-        var time = new ModelledTime(saved.position());
-        var legs = recent.get(saved.position());
-        return meter.measure(time, cost -> {
-            Consumer<Optional<Evidence>> done = verdict -> {
-                cost.found = verdict.isPresent();
-                cost.isStrong = cost.found && !verdict.orElseThrow().weak();
-                cost.rounds = time.rounds();
-                cost.verdictMillis = time.now();
-            };
-            var start = HEAD_START && legs != null
-                    ? check.headStart(new Subject(saved.position() - RECENT, subject.transfer(), policy), meter)
-                    : null;
-            if (start == null) {
-                time.beginJobAt(time.announcedAt, () -> check.judge(subject, meter, done));
-            } else {
-                time.beginJobAt(time.savedAt, () -> start.onSaved(saved.position(), legs, meter));
-                time.at(time.announcedAt, () -> start.judge(subject, meter, done));
-            }
+        var luck = new Luck(saved.position());
+        double arrivedAt = savedAt - 1 - luck.tripThroughLog();
+        var outcomes = new ArrayList<Outcome>();
+        checks.byReason().forEach((reason, check) -> {
+            var meter = new Meter(time, luck, node);
+            plan(check, subject, base, arrivedAt, meter, found -> {
+                outcomes.add(Outcome.of(reason, found, meter, arrivedAt));
+                if (outcomes.size() == checks.byReason().size()) {
+                    report.add(outcomes);
+                }
+            });
         });
     }
 
-    private static void report(String check, List<Cost> costs) {
-        if (costs.isEmpty()) {
-            return;
+    private void plan(
+            Check check, Subject subject, long base, double arrivedAt, Meter meter, Consumer<Optional<Evidence>> done) {
+        var atBase = new Subject(base, subject.transfer(), policy);
+        var unsaved = meter.job(arrivedAt);
+        var early = meter.job(savedAt);
+        var announced = meter.job(announcedAt);
+        var start = new HeadStart[1];
+        if (HEAD_START && tail.reaches(base)) {
+            meter.at(arrivedAt, 0, "arrival", () -> start[0] = check.headStart(atBase, unsaved));
         }
-        System.out.printf(
-                "%s: %.2f%% found, %.3f%% strong, %.3f%% over six rounds, %.3f%% over seven, %.3f%% over %d ms; busiest node %.2f of mean work%n",
-                check,
-                percent(costs, cost -> cost.found),
-                percent(costs, cost -> cost.isStrong),
-                percent(costs, cost -> cost.rounds > 6),
-                percent(costs, cost -> cost.rounds > 7),
-                percent(costs, cost -> cost.cpuNanos > MOST_CPU_NANOS),
-                MOST_CPU_NANOS / 1_000_000,
-                imbalance(costs));
-        System.out.printf(
-                "  modelled: %.3f%% over 90 ms, %.3f%% over 110, %.3f%% over the deadline of 130%n",
-                percent(costs, cost -> cost.verdictMillis > 90),
-                percent(costs, cost -> cost.verdictMillis > 110),
-                percent(costs, cost -> cost.verdictMillis > 130));
-        row("edges", costs, cost -> IntStream.of(cost.edgesByNode).sum());
-        row("probes", costs, cost -> IntStream.of(cost.probesByNode).sum());
-        row("questions", costs, cost -> cost.questions);
-        row("modelled ms", costs, cost -> cost.verdictMillis);
-        row("rounds", costs, cost -> cost.rounds);
-        row("transfers read", costs, cost -> cost.transfersRead);
-        row("wire bytes", costs, cost -> cost.wireBytes);
-        row("allocated KB", costs, cost -> cost.allocatedBytes / 1e3);
-        row("CPU us", costs, cost -> cost.cpuNanos / 1e3);
-    }
-
-    private static double percent(List<Cost> costs, Predicate<Cost> test) {
-        return 100.0 * costs.stream().filter(test).count() / costs.size();
-    }
-
-    /** In the search's own measure of work, and of answering alone. */
-    private static double imbalance(List<Cost> costs) {
-        var work = IntStream.range(0, Meter.NODES)
-                .mapToLong(node -> costs.stream()
-                        .mapToLong(cost -> (long) Probe.LOOKUP_WORK * cost.probesByNode[node] + cost.edgesByNode[node])
-                        .sum())
-                .summaryStatistics();
-        return work.getMax() / work.getAverage();
-    }
-
-    private static void row(String name, List<Cost> costs, ToDoubleFunction<Cost> measure) {
-        double[] sorted = costs.stream().mapToDouble(measure).sorted().toArray();
-        System.out.printf("  %s %.2f", name, Arrays.stream(sorted).average().orElseThrow());
-        for (double share : new double[] {0.5, 0.99, 0.999, 0.9999, 1}) {
-            System.out.printf(" / %.0f", sorted[(int) (share * (sorted.length - 1))]);
-        }
-        System.out.println();
+        meter.at(savedAt, 1, "saving", () -> {
+            if (start[0] != null) {
+                start[0].onSaved(subject.position(), recent, early);
+            }
+        });
+        meter.at(announcedAt, 2, "notice", () -> {
+            if (start[0] != null) {
+                start[0].judge(subject, announced, done);
+            } else {
+                check.judge(subject, announced, done);
+            }
+        });
     }
 }
