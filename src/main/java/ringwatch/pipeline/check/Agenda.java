@@ -35,7 +35,11 @@ public final class Agenda {
     /** A move costs about this many times less than a question. */
     private static final int MOVES_FOR_A_QUESTION = 16;
 
-    private static final long SHORTEST_PAUSE_NANOS = Nanos.millis(2);
+    private static final long SHORTEST_PAUSE_NANOS = Nanos.millis(3);
+
+    /** The first so many pauses are the shortest, since the wait for a few reads ends within them. */
+    private static final int SHORT_PAUSES = 12;
+
     private static final long LONGEST_PAUSE_NANOS = Nanos.millis(50);
 
     /** A task may do this many times the work that is free for any search, unless its sender has a crowd of costly ones. */
@@ -98,7 +102,7 @@ public final class Agenda {
         deferred.add(move);
     }
 
-    /** The same, after a pause that grows with each. It sends no message, so many searches can wait at once. */
+    /** The same, after a pause that grows once there have been many. It sends no message, so many searches can wait at once. */
     public void pause(Runnable move) {
         mustPause = true;
         defer(move);
@@ -107,6 +111,11 @@ public final class Agenda {
     /** For a move that took as long as this many more. */
     public void charge(int moreMoves) {
         moves += moreMoves;
+    }
+
+    /** For one that the search has answered itself. */
+    public void chargeQuestion() {
+        questions++;
     }
 
     public void widen() {
@@ -199,7 +208,8 @@ public final class Agenda {
         deferred.clear();
         if (mustPause) {
             mustPause = false;
-            reads.after(Math.min(SHORTEST_PAUSE_NANOS * ++pauses, LONGEST_PAUSE_NANOS), this::run);
+            long pauseNanos = SHORTEST_PAUSE_NANOS * Math.max(1, ++pauses - SHORT_PAUSES + 1);
+            reads.after(Math.min(pauseNanos, LONGEST_PAUSE_NANOS), this::run);
         } else {
             run(reads);
         }

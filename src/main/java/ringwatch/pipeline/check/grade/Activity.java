@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.grade;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -39,12 +40,17 @@ public record Activity(
     }
 
     public List<Edge> in(Edges edges) {
+        return by(selection -> edges.select(selection, position));
+    }
+
+    /** {@code selector} fills a selection from the account's edges at this position. */
+    public List<Edge> by(Function<Selection, List<Edge>> selector) {
         var found = new ArrayList<Edge>();
         for (var direction : Direction.values()) {
             int wanted = order == Selection.Order.ANY ? most - found.size() : most;
             if (wanted > 0) {
                 var band = new Edges.Band(account, direction, minAmount, Transfer.MAX_AMOUNT_MINOR, minTime, maxTime);
-                found.addAll(edges.select(new Selection(band, order, wanted, forgottenThrough), position));
+                found.addAll(selector.apply(new Selection(band, order, wanted, forgottenThrough)));
             }
         }
         return found;

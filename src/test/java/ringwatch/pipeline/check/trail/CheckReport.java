@@ -51,7 +51,9 @@ final class CheckReport {
         for (var check : List.of(Reason.RING, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW)) {
             print(check.toString(), only(one -> one.check == check));
         }
-        print("ring, none in one round", only(one -> one.check == Reason.RING && one.meter.probes <= 3 && one.finding.equals("none")));
+        print(
+                "ring, none in one round",
+                only(one -> one.check == Reason.RING && one.meter.probes <= 3 && one.finding.equals("none")));
         for (double share : new double[] {0.01, 0.001, 0.0001}) {
             printTail("slowest", share, Outcome::millis);
             printTail("most rounds", share, Outcome::rounds);
@@ -59,7 +61,11 @@ final class CheckReport {
     }
 
     private List<List<Outcome>> only(Predicate<Outcome> test) {
-        return transfers.stream().flatMap(List::stream).filter(test).map(List::of).toList();
+        return transfers.stream()
+                .flatMap(List::stream)
+                .filter(test)
+                .map(List::of)
+                .toList();
     }
 
     private static void print(String name, List<List<Outcome>> some) {

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.store.LargeLists;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +17,7 @@ import ringwatch.store.EdgeStore;
 import ringwatch.store.Edges;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
+import ringwatch.store.LargeLists;
 import ringwatch.store.Ref;
 import ringwatch.store.Selection;
 import ringwatch.store.Table;

@@ -1,8 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.store.disk.NativeMemory;
-import ringwatch.pipeline.check.lists.CacheLimits;
-import ringwatch.pipeline.check.lists.CachingNode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +22,8 @@ import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.check.RecentLegs;
 import ringwatch.pipeline.check.Turns;
+import ringwatch.pipeline.check.lists.CacheLimits;
+import ringwatch.pipeline.check.lists.CachingNode;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
@@ -32,6 +31,7 @@ import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.CheckReport.Outcome;
 import ringwatch.pipeline.check.trail.ModelledTime.Luck;
 import ringwatch.store.disk.FolderDisk;
+import ringwatch.store.disk.NativeMemory;
 import ringwatch.tools.generate.Meridian;
 import ringwatch.tools.generate.Part;
 
@@ -103,7 +103,8 @@ public final class SearchBenchmark {
         var meridian = new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2]));
         var graph = new MeridianGraph(meridian, Path.of(args[0]));
         var own = Path.of(args[0], meridian.seed() + "-" + meridian.scale());
-        var factFolder = Path.of(System.getProperty("facts", own.resolve("facts").toString()));
+        var factFolder =
+                Path.of(System.getProperty("facts", own.resolve("facts").toString()));
         try (var facts = new MeridianFacts(graph, factFolder)) {
             var benchmark = new SearchBenchmark(graph, facts, own.resolve("mules"));
             for (int stage = 3; stage < args.length; stage++) {

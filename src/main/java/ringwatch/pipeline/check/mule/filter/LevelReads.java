@@ -17,8 +17,13 @@ import ringwatch.cluster.reads.Reads;
  * next level is complete as far as this one was when it began.
  */
 final class LevelReads {
-    /** A question, which is made when it is sent, for the lane that it is given. */
-    record Read<A>(int shard, Function<Question.Lane, Question<A>> question, Consumer<A> then) {}
+    /** Gets an answer, and passes it on under the lock. */
+    private interface Fetch<A> {
+        void start(Reads via, Consumer<A> then);
+    }
+
+    /** Its question is made when it is sent, for the lane that it is given. */
+    private record Read<A>(Function<Question.Lane, Fetch<A>> fetch, Consumer<A> then) {}
 
     /** A pass with more reads than this is long, and keeps out of the quick lane. */
     private static final int QUICK_READS = 64;
@@ -90,8 +95,17 @@ final class LevelReads {
 
     /** The read joins the pass that is under way. */
     <A> void add(int shard, Function<Question.Lane, Question<A>> question, Consumer<A> then) {
-        ready.add(new Read<>(shard, question, then));
-        isLong |= ++reads > QUICK_READS;
+        add(new Read<A>(
+                lane -> {
+                    var made = question.apply(lane);
+                    return (via, taker) -> via.ask(shard, made, answer -> notices.change(() -> taker.accept(answer)));
+                },
+                then));
+    }
+
+    /** The same for an answer that is on its way already. {@code source} is used under the lock, and gives it there. */
+    <A> void await(Consumer<Consumer<A>> source, Consumer<A> then) {
+        add(new Read<A>(_ -> (_, taker) -> notices.change(() -> source.accept(taker)), then));
     }
 
     /** Says that the rest of the pass is long work. */
@@ -125,6 +139,11 @@ final class LevelReads {
         sendWave(isAwaited);
     }
 
+    private void add(Read<?> read) {
+        ready.add(read);
+        isLong |= ++reads > QUICK_READS;
+    }
+
     /** Returns false if the pass has ended instead. */
     private boolean sendWave(boolean isAwaited) {
         int most =
@@ -152,18 +171,14 @@ final class LevelReads {
     }
 
     private <A> Consumer<Reads> sender(Read<A> read, Question.Lane lane) {
-        var question = read.question.apply(lane);
-        return via -> via.ask(
-                read.shard,
-                question,
-                answer -> notices.change(() -> {
-                    if (isHandedOver) {
-                        return;
-                    }
-                    read.then.accept(answer);
-                    if (--unanswered == 0) {
-                        onWaveEnded.run();
-                    }
-                }));
+        var fetch = read.fetch.apply(lane);
+        return via -> fetch.start(via, answer -> {
+            if (!isHandedOver) {
+                read.then.accept(answer);
+                if (--unanswered == 0) {
+                    onWaveEnded.run();
+                }
+            }
+        });
     }
 }

@@ -325,13 +325,16 @@ public final class LinkGraph {
             return;
         }
         var stage = stages[level.ordinal()];
-        var known = from == null ? context.prefetch.find(level.kind(), name, span(stage)) : null;
-        if (known == null) {
+        var ahead = from == null ? context.prefetch.find(level.kind(), name, span(stage)) : null;
+        var known = ahead == null ? null : ahead.answer();
+        if (ahead == null) {
             via.at(level)
                     .add(
                             keys.shard(name),
                             lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage), lane, true),
                             found -> take(via, level, name, found));
+        } else if (known == null) {
+            via.at(level).await(ahead::whenAnswered, found -> take(via, level, name, found));
         } else {
             take(via, level, name, known);
         }

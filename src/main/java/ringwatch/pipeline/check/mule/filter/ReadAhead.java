@@ -1,7 +1,10 @@
 package ringwatch.pipeline.check.mule.filter;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -23,12 +26,27 @@ final class ReadAhead {
 
     private record Topic(Level.Kind kind, Name name) {}
 
-    private static final class Slot {
-        final long readAt;
-        LoadQuestions.@Nullable Relatives answer;
+    /** One read, whose answer may be still to come. */
+    static final class Slot {
+        private final long readAt;
+        private final List<Consumer<LoadQuestions.Relatives>> waiting = new ArrayList<>(1);
+        private LoadQuestions.@Nullable Relatives answer;
 
-        Slot(long readAt) {
+        private Slot(long readAt) {
             this.readAt = readAt;
+        }
+
+        LoadQuestions.@Nullable Relatives answer() {
+            return answer;
+        }
+
+        /** At once if the answer is here. */
+        void whenAnswered(Consumer<LoadQuestions.Relatives> then) {
+            if (answer == null) {
+                waiting.add(then);
+            } else {
+                then.accept(answer);
+            }
         }
     }
 
@@ -51,10 +69,11 @@ final class ReadAhead {
         }
     }
 
-    /** The first page of a name's relatives over a span that ends now, if it is here. */
-    LoadQuestions.@Nullable Relatives find(Level.Kind kind, Name name, Span span) {
+    /** The read of the first page of a name's relatives over a span that ends now, if there is one. */
+    @Nullable
+    Slot find(Level.Kind kind, Name name, Span span) {
         var slot = slots.isEmpty() ? null : slots.get(new Topic(kind, name));
-        return slot != null && slot.readAt <= span.from() ? slot.answer : null;
+        return slot != null && slot.readAt <= span.from() ? slot : null;
     }
 
     void follow(Event event) {
@@ -78,6 +97,8 @@ final class ReadAhead {
             if (found.page().names().size() <= MAX_RELATIVES) {
                 found.page().names().forEach(relative -> readOn(graph, level.outer(), relative));
             }
+            slot.waiting.forEach(then -> then.accept(found));
+            slot.waiting.clear();
         });
     }
 
