@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import ringwatch.base.loop.Nanos;
 import ringwatch.store.MemoryDisk;
-import ringwatch.store.MemoryFacts;
+import ringwatch.store.MemoryFactFolder;
 
 /** What a machine keeps of the graph from one process to the next, and how well its disk works. */
 final class Drive {
@@ -16,7 +16,7 @@ final class Drive {
     static final long USUAL_FREE_BYTES = 1L << 40;
 
     MemoryDisk disk = new MemoryDisk();
-    MemoryFacts facts = new MemoryFacts();
+    MemoryFactFolder facts = new MemoryFactFolder();
     long syncNanos = USUAL_SYNC_NANOS;
 
     /** What it costs to read or write one fact. This is what gives a node a capacity. */
@@ -64,17 +64,17 @@ final class Drive {
 
     void crash(RandomGenerator random) {
         disk.crash(random);
-        facts.crash(random);
+        facts = facts.afterCrash(random);
     }
 
-    void replaceWith(MemoryDisk disk, MemoryFacts facts) {
+    void replaceWith(MemoryDisk disk, MemoryFactFolder facts) {
         this.disk = disk;
         this.facts = facts;
         factsAreRotten = false;
     }
 
     void wipe() {
-        replaceWith(new MemoryDisk(), new MemoryFacts());
+        replaceWith(new MemoryDisk(), new MemoryFactFolder());
     }
 
     boolean isImpaired() {

@@ -15,7 +15,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
-import ringwatch.store.MemoryFacts;
+import ringwatch.store.MemoryFactFolder;
 
 /** All that can go wrong. Each lasting fault gives back what ends it. */
 final class Faults {
@@ -29,7 +29,7 @@ final class Faults {
     }
 
     /** A host's data folder, as a crash at some moment would have left it. */
-    record Backup(MemoryDisk disk, MemoryFacts facts, LogMember.Stored log) {}
+    record Backup(MemoryDisk disk, MemoryFactFolder facts, LogMember.Stored log) {}
 
     private final Scheduler scheduler;
     private final List<Host> hosts;

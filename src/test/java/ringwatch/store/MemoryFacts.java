@@ -1,5 +1,6 @@
 package ringwatch.store;
 
+import ringwatch.store.sequences.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Facts in memory that a crash takes back to some batch at or after the last flush. Safe to share between threads. */
-public final class MemoryFacts implements FactStore {
+public final class MemoryFacts implements KeyedStore {
     private final TreeMap<Integer, NavigableMap<byte[], byte[]>> tables = new TreeMap<>();
 
     /** How to take back each write or drop since the last flush, oldest first. */
@@ -20,6 +21,7 @@ public final class MemoryFacts implements FactStore {
     /** The facts since the last flush that a crash may lose though their batch stays. */
     private final List<Fact> staged = new ArrayList<>();
 
+    private final TreeMap<Integer, Optional<byte[]>> notes = new TreeMap<>();
     private Optional<byte[]> label = Optional.empty();
 
     @Override
@@ -70,6 +72,18 @@ public final class MemoryFacts implements FactStore {
     }
 
     @Override
+    public synchronized Optional<byte[]> readNote(int shard) {
+        return notes.getOrDefault(shard, Optional.empty());
+    }
+
+    @Override
+    public synchronized void note(int shard, byte[] note) {
+        var before = readNote(shard);
+        notes.put(shard, Optional.of(note));
+        undo.add(() -> notes.put(shard, before));
+    }
+
+    @Override
     public synchronized void drop(int shard) {
         staged.removeIf(fact -> fact.shard() == shard);
         var held = tables.subMap(firstTableOf(shard), firstTableOf(shard + 1));
@@ -111,6 +125,7 @@ public final class MemoryFacts implements FactStore {
     public synchronized MemoryFacts copy() {
         var copy = new MemoryFacts();
         tables.forEach((number, facts) -> copy.tables.put(number, new TreeMap<>(facts)));
+        copy.notes.putAll(notes);
         copy.label = label;
         return copy;
     }

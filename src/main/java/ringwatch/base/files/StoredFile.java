@@ -56,11 +56,12 @@ public final class StoredFile implements AutoCloseable {
         return size;
     }
 
-    /** Reads at least {@code length} bytes into an empty buffer. */
+    /** Reads at least {@code length} bytes into an empty buffer. The file may have grown since its opening. */
     public void read(long offset, int length, ByteBuffer into) throws IOException {
         try {
             while (into.position() < length) {
-                if (offset + length > size || channel.read(into, offset + into.position()) < 0) {
+                boolean isShort = offset + length > size && offset + length > channel.size();
+                if (isShort || channel.read(into, offset + into.position()) < 0) {
                     throw new EOFException("it is cut short");
                 }
             }

@@ -1,5 +1,9 @@
 package ringwatch.store.disk;
 
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import ringwatch.store.WouldWait;
+import ringwatch.store.DiskWaits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -36,6 +40,7 @@ final class Database implements AutoCloseable {
     final RocksDB db;
     final WriteOptions unlogged;
 
+    private final ReadOptions inMemory;
     private final Path folder;
     private final RocksSettings settings;
     private final FlushMark mark;
@@ -56,6 +61,7 @@ final class Database implements AutoCloseable {
             throw failure(folder, e);
         }
         unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
+        inMemory = settings.own(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
         if (db.getLatestSequenceNumber() < mark.sequence()) {
             close();
             throw new Damaged("The facts in " + folder + " lack writes that were flushed");
@@ -67,7 +73,7 @@ final class Database implements AutoCloseable {
     }
 
     Column column(Family family) {
-        return new Column(db, handle(family), unlogged, RocksSettings.filteredPrefixBytes(family));
+        return new Column(db, handle(family), unlogged, inMemory);
     }
 
     void flush() throws RocksDBException {
@@ -135,8 +141,11 @@ final class Database implements AutoCloseable {
 
     static RuntimeException failure(Path folder, RocksDBException e) {
         var cause = String.valueOf(e.getMessage());
-        boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
-        if (corrupt || MISSING_OR_UNREADABLE.matcher(cause).find()) {
+        var code = e.getStatus() == null ? Status.Code.Undefined : e.getStatus().getCode();
+        if (code == Status.Code.Incomplete && DiskWaits.areRefused()) {
+            return new WouldWait();
+        }
+        if (code == Status.Code.Corruption || MISSING_OR_UNREADABLE.matcher(cause).find()) {
             return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
         }
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));

@@ -25,7 +25,7 @@ final class Deletions {
 
     void drop(int shard) throws RocksDBException {
         try (var deletes = new WriteBatch()) {
-            for (var family : Family.values()) {
+            for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
                 deletes.deleteRange(database.handle(family), firstOf(shard), lastOf(shard));
             }
             database.db.write(database.unlogged, deletes);
@@ -41,15 +41,15 @@ final class Deletions {
     }
 
     void reclaim(int shard) throws RocksDBException {
-        for (var family : Family.values()) {
+        for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
             compact(database.handle(family), firstOf(shard), lastOf(shard));
         }
     }
 
-    /** Erases from the first key to below the end. The space will be given back through the last, which may lie beyond. */
-    void erase(Column column, byte[] first, byte[] end, byte[] last) throws RocksDBException {
+    /** Erases from the first key to below the end. */
+    void erase(Column column, byte[] first, byte[] end) throws RocksDBException {
         database.db.deleteRange(column.family(), database.unlogged, first, end);
-        unreclaimed.add(() -> compact(column.family(), first, last));
+        unreclaimed.add(() -> compact(column.family(), first, end));
     }
 
     /** Returns whether there was an erased range left. */

@@ -29,15 +29,15 @@ import ringwatch.store.FileBytes;
 /** A real folder. Safe to share between threads. Failures other than {@link Damaged} are {@link UncheckedIOException}s. */
 public final class FolderDisk implements Disk {
     /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
-    private static final int FORCE_EVERY_BYTES = 8 << 20;
+    static final int FORCE_EVERY_BYTES = 8 << 20;
 
     private static final String DRAFT_SUFFIX = ".draft";
 
-    private interface Io<T> {
+    interface Io<T> {
         T run() throws IOException;
     }
 
-    private interface Step {
+    interface Step {
         void run() throws IOException;
     }
 
@@ -176,7 +176,7 @@ public final class FolderDisk implements Disk {
         return Volume.of(folder).freeBytes();
     }
 
-    private StoredFile open(String name, OpenOption... options) throws IOException {
+    StoredFile open(String name, OpenOption... options) throws IOException {
         try {
             return new StoredFile(folder.resolve(name), options);
         } catch (NoSuchFileException e) {
@@ -191,14 +191,14 @@ public final class FolderDisk implements Disk {
         }
     }
 
-    private void step(Step step) {
+    void step(Step step) {
         io(() -> {
             step.run();
             return true;
         });
     }
 
-    private <T> T io(Io<T> work) {
+    <T> T io(Io<T> work) {
         try {
             return work.run();
         } catch (IOException e) {

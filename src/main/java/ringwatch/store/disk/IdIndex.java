@@ -119,7 +119,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
             addBuffered(draining(), generation, place, positions);
             added = missed.added();
         }
-        var stored = column.db().get(column.family(), storedKey(generation, place));
+        var stored = column.get(storedKey(generation, place));
         if (stored != null || !positions.isEmpty()) {
             visit(stem, stored == null ? FactKey.NONE : stored, positions, visitor);
         } else {

@@ -1,5 +1,7 @@
 package ringwatch.store.disk;
 
+import org.rocksdb.ReadTier;
+import ringwatch.store.DiskWaits;
 import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
 import static ringwatch.store.disk.StoredKeys.afterAllWith;
 
@@ -26,7 +28,8 @@ final class RangeReader implements AutoCloseable {
                 .setIterateUpperBound(end)
                 // A walk through a whole table would push out all that the checks read.
                 .setFillCache(storedPrefix.length > HEADER_BYTES)
-                .setTotalOrderSeek(storedPrefix.length < column.filteredPrefixBytes());
+                .setTotalOrderSeek(storedPrefix.length < RocksSettings.FILTERED_PREFIX_BYTES)
+                .setReadTier(DiskWaits.areRefused() ? ReadTier.BLOCK_CACHE_TIER : ReadTier.READ_ALL_TIER);
         iterator = column.db().newIterator(column.family(), options);
         start = storedStart;
     }

@@ -1,5 +1,7 @@
 package ringwatch.store.disk;
 
+import ringwatch.store.sequences.KeyedStore;
+import ringwatch.store.legacy.EarlierSequences;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -21,16 +23,13 @@ import ringwatch.store.Scrub;
 import ringwatch.store.Table;
 
 /** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
-public final class RocksFactStore implements FactStore, AutoCloseable {
-    /** The only key of RocksDB's default family, which is flushed as one with the others. */
+public final class RocksFactStore implements KeyedStore, AutoCloseable {
+    /** In RocksDB's default family, which is flushed as one with the others. A note's key there is its shard's byte. */
     private static final byte[] LABEL = "label".getBytes(StandardCharsets.UTF_8);
 
     private final Database database;
     private final StoredTables tables;
     private final Deletions deletions;
-
-    /** Erasing writes back what it spares of a pack, which must not undo a drop or another erasure. */
-    private final Object erasing = new Object();
 
     private final ExecutorService sorter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("sort").daemon().factory());
@@ -112,11 +111,31 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     }
 
     @Override
+    public Optional<byte[]> readNote(int shard) {
+        return database.call(() -> Optional.ofNullable(database.db.get(StoredKeys.firstOf(shard))));
+    }
+
+    @Override
+    public void note(int shard, byte[] note) {
+        database.step(() -> database.db.put(database.unlogged, StoredKeys.firstOf(shard), note));
+    }
+
+    /** The single facts are the older ones. */
+    void moveEarlierSequencesInto(FactStore facts, long stepBytes) {
+        var earlier = new EarlierSequences(database.db, database.unlogged, facts, stepBytes);
+        database.step(() -> {
+            earlier.move(database.handle(Family.SEQUENCES), EarlierSequences.Layout.SINGLE_FACTS);
+            earlier.move(database.handle(Family.PACKS), EarlierSequences.Layout.PACKS);
+            unmergedBytes = database.unmergedBytes();
+        });
+    }
+
+    @Override
     public void drop(int shard) {
         // A range deletion slows every read until it is compacted away, so none is written in vain.
         // Looking also drains the write buffers, so nothing of the shard is written after the deletion.
         if (!isEmpty(shard)) {
-            erase(() -> deletions.drop(shard));
+            database.step(() -> deletions.drop(shard));
         }
     }
 
@@ -124,18 +143,12 @@ public final class RocksFactStore implements FactStore, AutoCloseable {
     public void erase(List<Fact> gone) {
         gone.stream()
                 .collect(Collectors.groupingBy(Fact::table))
-                .forEach((table, facts) -> erase(() -> tables.of(table).erase(facts)));
+                .forEach((table, facts) -> database.step(() -> tables.of(table).erase(facts)));
     }
 
     @Override
     public void eraseBelow(int shard, Table table, byte[] end) {
-        erase(() -> tables.of(table).eraseBelow(shard, end));
-    }
-
-    private void erase(Database.Step step) {
-        synchronized (erasing) {
-            database.step(step);
-        }
+        database.step(() -> tables.of(table).eraseBelow(shard, end));
     }
 
     @Override

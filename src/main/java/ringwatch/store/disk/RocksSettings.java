@@ -38,17 +38,7 @@ final class RocksSettings implements AutoCloseable {
     /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
     private static final int FILES_TO_MERGE = 16;
 
-    /**
-     * The filters of rising keys know only which stretches of 65,536 numbers a file has. That takes next to no
-     * memory, and lets a read pass over the files of level 0, each of which spans all shards.
-     */
-    private static final int STRETCH_PREFIX_BYTES = HEADER_BYTES + 6;
-
-    /** Files that never overlap need no level between the first and the last, and each move costs milliseconds. */
-    private static final int SEQUENCES_FANOUT = 1000;
-
     private static final double MEMTABLE_FILTER_SHARE = 0.02;
-    private static final double STRETCH_FILTER_SHARE = 0.0002;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final long memoryBytes;
@@ -60,10 +50,6 @@ final class RocksSettings implements AutoCloseable {
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         this.memoryBytes = memoryBytes;
         cache = own(new LRUCache(memoryBytes));
-    }
-
-    static int filteredPrefixBytes(Family family) {
-        return family == Family.PACKS ? STRETCH_PREFIX_BYTES : FILTERED_PREFIX_BYTES;
     }
 
     <T extends AbstractNativeReference> T own(T object) {
@@ -95,8 +81,7 @@ final class RocksSettings implements AutoCloseable {
         for (var family : Family.values()) {
             var options = switch (family) {
                 case IDS -> ids();
-                case PACKS -> packs();
-                case SEQUENCES -> sequences();
+                case PACKS, SEQUENCES -> earlier();
                 case LOOKUPS -> lookups();
             };
             families.add(new ColumnFamilyDescriptor(family.storedName(), options));
@@ -120,32 +105,12 @@ final class RocksSettings implements AutoCloseable {
                 .setTableFormatConfig(blocks(4 << 10, 64).setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_ID))));
     }
 
-    private ColumnFamilyOptions packs() {
-        return forRisingKeys(4 << 10, 16);
-    }
-
-    private ColumnFamilyOptions sequences() {
-        return forRisingKeys(16 << 10, 64);
-    }
-
-    /** Files are cut between tables and shards, so that they never overlap and sink through the levels unread. */
-    private ColumnFamilyOptions forRisingKeys(int blockBytes, int restartKeys) {
-        return common(new ColumnFamilyOptions())
+    /** Nothing is written to them, and what is left during the move must not swell. */
+    private ColumnFamilyOptions earlier() {
+        return own(new ColumnFamilyOptions())
+                .setDisableAutoCompactions(true)
                 .setCompressionType(CompressionType.ZSTD_COMPRESSION)
-                // Level 0 is soon rewritten.
-                .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
-                .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)))
-                // Each file grows in the first level. With less room they would leave it by the thousand, and tiny.
-                .setMaxBytesForLevelBase(256 * MIB)
-                .setMaxBytesForLevelMultiplier(SEQUENCES_FANOUT)
-                // RocksDB's estimate of its debt takes every move for a rewrite of the last level.
-                .setSoftPendingCompactionBytesLimit(0)
-                .setHardPendingCompactionBytesLimit(0)
-                .useCappedPrefixExtractor(STRETCH_PREFIX_BYTES)
-                .setMemtablePrefixBloomSizeRatio(STRETCH_FILTER_SHARE)
-                .setTableFormatConfig(blocks(blockBytes, restartKeys)
-                        .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
-                        .setWholeKeyFiltering(false));
+                .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(HEADER_BYTES)));
     }
 
     private ColumnFamilyOptions lookups() {

@@ -19,11 +19,6 @@ final class StoredTables {
     /** Of any other look-up table. More would gain little, and lengthen the collector's pauses and the wait of a scan. */
     private static final int MOST_FACTS = 2048;
 
-    /** Enough for full packs in every shard. */
-    private static final int MOST_PACKED_BYTES = 512 << 10;
-
-    private static final int MEMORY_PER_PACKED_BYTE = 256;
-
     /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
     private static final int SEEN_IDS_DIVISOR = 4;
 
@@ -34,28 +29,16 @@ final class StoredTables {
                 database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0;
         var seen = hasNoIds ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
         int references = (int) (memoryBytes / MEMORY_PER_REFERENCE);
-        int packedBytes = (int) Math.min(memoryBytes / MEMORY_PER_PACKED_BYTE, MOST_PACKED_BYTES);
         for (var table : Table.values()) {
-            var column = database.column(Family.of(table));
-            tables.put(
-                    table,
-                    switch (Family.of(table)) {
-                        case IDS ->
-                            new IdTable(
-                                    new IdIndex(column, seen, (int) (memoryBytes / MEMORY_PER_ID), background),
-                                    new SingleFacts(column, table, deletions));
-                        case PACKS, SEQUENCES ->
-                            new PackedTable(
-                                    new PackWriteBuffer(column, table, packedBytes, background),
-                                    column,
-                                    new SingleFacts(database.column(Family.SEQUENCES), table, deletions));
-                        case LOOKUPS -> {
-                            int limit = table == Table.REFERENCE ? references : Math.min(references, MOST_FACTS);
-                            yield new LookupTable(
-                                    new TableWriteBuffer(column, limit, background),
-                                    new SingleFacts(column, table, deletions));
-                        }
-                    });
+            var column = database.column(table == Table.IDS ? Family.IDS : Family.LOOKUPS);
+            var stored = new SingleFacts(column, table, deletions);
+            if (table == Table.IDS) {
+                var buffer = new IdIndex(column, seen, (int) (memoryBytes / MEMORY_PER_ID), background);
+                tables.put(table, new IdTable(buffer, stored));
+            } else {
+                int limit = table == Table.REFERENCE ? references : Math.min(references, MOST_FACTS);
+                tables.put(table, new LookupTable(new TableWriteBuffer(column, limit, background), stored));
+            }
         }
     }
 

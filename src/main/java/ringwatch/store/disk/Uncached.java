@@ -15,7 +15,7 @@ import ringwatch.base.files.StoredFile;
 /** Reads that go to the device, and push nothing out of the page cache. */
 final class Uncached {
     /** A multiple of any file system's block. */
-    private static final int ALIGNMENT = 64 << 10;
+    static final int ALIGNMENT = 64 << 10;
 
     private static final OpenOption DIRECT = direct();
 

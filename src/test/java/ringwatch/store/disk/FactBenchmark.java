@@ -38,7 +38,7 @@ public final class FactBenchmark {
         var folder = Path.of(args[0]);
         long transfers = Long.parseLong(args[1]) * 1_000_000;
         long accounts = transfers / 7;
-        try (var facts = RocksFactStore.open(folder, MEMORY_BYTES)) {
+        try (var facts = FactFolder.open(folder, MEMORY_BYTES)) {
             importAccounts(facts, accounts);
             long before = bytesIn(folder);
             importTransfers(facts, transfers);
@@ -49,7 +49,7 @@ public final class FactBenchmark {
                     Files.readAllLines(Path.of("/proc/self/io")).get(1));
         }
         long start = System.nanoTime();
-        try (var facts = RocksFactStore.open(folder, MEMORY_BYTES)) {
+        try (var facts = FactFolder.open(folder, MEMORY_BYTES)) {
             System.out.printf("open: %d ms%n", (System.nanoTime() - start) / 1_000_000);
             time("new id", transfers, number -> !isKnown(facts, id(~number)));
             time("old id", transfers, number -> isKnown(facts, id(number)));
@@ -65,7 +65,7 @@ public final class FactBenchmark {
         }
     }
 
-    private static void importAccounts(RocksFactStore facts, long accounts) {
+    private static void importAccounts(FactFolder facts, long accounts) {
         var batch = new ArrayList<Fact>();
         var random = new SplittableRandom(1);
         for (long number = 0; number < accounts; number++) {
@@ -82,7 +82,7 @@ public final class FactBenchmark {
         facts.flush();
     }
 
-    private static void importTransfers(RocksFactStore facts, long transfers) {
+    private static void importTransfers(FactFolder facts, long transfers) {
         var batchNanos = new Histogram(3);
         var flush = CompletableFuture.<Void>completedFuture(null);
         long start = System.nanoTime();
@@ -123,11 +123,11 @@ public final class FactBenchmark {
         System.out.printf("read %s: %.1f us%n", name, (System.nanoTime() - start) / 1e3 / READS);
     }
 
-    private static boolean isKnown(RocksFactStore facts, Name id) {
+    private static boolean isKnown(FactFolder facts, Name id) {
         return Transfers.positionOf(facts, KEYS.shard(id), id).isPresent();
     }
 
-    private static int factsOf(RocksFactStore facts, long account) {
+    private static int factsOf(FactFolder facts, long account) {
         var keys = new ArrayList<byte[]>();
         facts.scan(0, Table.REFERENCE, owner(account), FactKey.NONE, (key, _) -> keys.add(key));
         return keys.size();

@@ -1,5 +1,7 @@
 package ringwatch.store.disk;
 
+import ringwatch.store.sequences.SplitFactStore;
+import ringwatch.store.MemoryFactFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
@@ -36,13 +38,20 @@ import ringwatch.store.Transfers;
 
 /** What holds for the real store holds for the simulator's. */
 @ParameterizedClass
-@ValueSource(booleans = {true, false})
+@EnumSource(FactStoreContractTest.Kind.class)
 class FactStoreContractTest {
     private static final long MEMORY_BYTES = 2 << 20;
     private static final HexFormat HEX = HexFormat.of();
 
+    enum Kind {
+        REAL,
+        REAL_WITH_TINY_FILES,
+        SIMULATED,
+        IN_MAPS
+    }
+
     @Parameter
-    boolean real;
+    Kind kind;
 
     @TempDir
     Path folder;
@@ -52,13 +61,18 @@ class FactStoreContractTest {
 
     @BeforeEach
     void open() {
-        facts = real ? RocksFactStore.open(folder, MEMORY_BYTES) : new MemoryFacts();
+        facts = switch (kind) {
+            case REAL -> FactFolder.open(folder, MEMORY_BYTES);
+            case REAL_WITH_TINY_FILES -> FactFolder.open(folder, MEMORY_BYTES, new SplitFactStore.Sizes(100, 1_000, 200_000));
+            case SIMULATED -> new MemoryFactFolder();
+            case IN_MAPS -> new MemoryFacts();
+        };
     }
 
     @AfterEach
     void close() {
-        if (facts instanceof RocksFactStore rocks) {
-            rocks.close();
+        if (facts instanceof FactFolder real) {
+            real.close();
         }
     }
 
@@ -279,6 +293,8 @@ class FactStoreContractTest {
     private void crash() {
         if (facts instanceof MemoryFacts fake) {
             fake.crash(random);
+        } else if (facts instanceof MemoryFactFolder simulated) {
+            facts = simulated.afterCrash(random);
         } else {
             close();
             open();

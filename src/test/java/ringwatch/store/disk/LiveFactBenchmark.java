@@ -25,7 +25,7 @@ import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 
 /**
- * What RocksDB's own threads spend on live transfers, with their rows and alerts, on top of a history. Arguments: a folder,
+ * What the store's threads spend on live transfers, with their rows and alerts, on top of a history. Arguments: a folder,
  * shards, millions of past transfers, transfers between flushes, and flushes. A folder that exists has its history. Linux only.
  */
 public final class LiveFactBenchmark {
@@ -35,12 +35,12 @@ public final class LiveFactBenchmark {
     private static final int CASES = 200_000;
 
     private final Keys keys;
-    private final RocksFactStore facts;
+    private final FactFolder facts;
     private final AlertSink alerts;
     private final List<Fact> batch = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
 
-    private LiveFactBenchmark(Keys keys, RocksFactStore facts) {
+    private LiveFactBenchmark(Keys keys, FactFolder facts) {
         this.keys = keys;
         this.facts = facts;
         this.alerts = new AlertSink(facts);
@@ -52,7 +52,7 @@ public final class LiveFactBenchmark {
         long past = Long.parseLong(args[2]) * 1_000_000;
         int perFlush = Integer.parseInt(args[3]);
         long live = perFlush * Long.parseLong(args[4]);
-        try (var facts = RocksFactStore.open(folder, MEMORY_BYTES)) {
+        try (var facts = FactFolder.open(folder, MEMORY_BYTES)) {
             var benchmark = new LiveFactBenchmark(new Keys(1, Integer.parseInt(args[1])), facts);
             benchmark.measure("history", 0, isNew ? past : 0, 700_000, false, folder);
             benchmark.measure("live", past, past + live, perFlush, true, folder);
@@ -64,7 +64,7 @@ public final class LiveFactBenchmark {
 
     private void measure(String name, long from, long to, int perFlush, boolean live, Path folder)
             throws IOException, InterruptedException {
-        var threads = List.of("java", "sort", "rocksdb:high", "rocksdb:low");
+        var threads = List.of("java", "append", "sort", "rocksdb:high", "rocksdb:low");
         var before = new ArrayList<Long>();
         for (var thread : threads) {
             before.add(cpuNanos(thread));

@@ -37,7 +37,7 @@ class RocksFactStoreTest {
         var random = new SplittableRandom(1);
         try (var facts = open()) {
             for (int number = 0; number < FACTS; number++) {
-                facts.write(List.of(new Fact(3, Table.ROWS, FactKey.of(number), FactKey.of(random.nextLong()))));
+                facts.write(List.of(new Fact(3, Table.ACTIONS, FactKey.of(number), FactKey.of(random.nextLong()))));
             }
             facts.flush();
         }
@@ -86,7 +86,7 @@ class RocksFactStoreTest {
             bytes[bytes.length / 2] ^= 1;
             Files.write(file, bytes, StandardOpenOption.WRITE);
             var scrub = facts.scrub();
-            facts.eraseBelow(3, Table.ROWS, FactKey.of(FACTS));
+            facts.eraseBelow(3, Table.ACTIONS, FactKey.of(FACTS));
             assertThat(facts.reclaim()).isTrue();
             assertThatNoException().isThrownBy(scrub::step);
             assertThat(facts.scrub().step()).as("erased facts leave no file").isEmpty();
@@ -117,54 +117,7 @@ class RocksFactStoreTest {
         facts.close();
         facts.close();
 
-        assertThatThrownBy(() -> facts.get(3, Table.ROWS, FactKey.of(1))).isInstanceOf(IllegalStateException.class);
-    }
-
-    @Test
-    void singleFactsOfAnEarlierReleaseAreReadAndErasedTogetherWithPacks() {
-        try (var database = new Database(folder, 8 << 20)) {
-            var singles = database.column(Family.SEQUENCES);
-            for (long number = 0; number < 30_000; number += 2) {
-                var key = FactKey.of(number);
-                database.step(() -> singles.db().put(singles.family(), StoredKeys.stored(4, Table.ALERTS, key), key));
-            }
-            database.step(database::flush);
-        }
-        var expected = new TreeSet<Long>();
-        LongStream.range(0, 15_000).forEach(half -> expected.add(2 * half));
-        try (var facts = open()) {
-            for (long number = 20_001; number < 40_000; number += 3) {
-                facts.write(List.of(new Fact(4, Table.ALERTS, FactKey.of(number), FactKey.of(number))));
-                expected.add(number);
-            }
-            assertHolds(facts, expected);
-
-            facts.erase(List.of(new Fact(4, Table.ALERTS, FactKey.of(26_004), FactKey.NONE)));
-            expected.remove(26_004L);
-            for (long end : new long[] {9_000, 25_000, 35_000}) {
-                facts.eraseBelow(4, Table.ALERTS, FactKey.of(end));
-                expected.headSet(end).clear();
-                assertHolds(facts, expected);
-            }
-        }
-    }
-
-    private static void assertHolds(RocksFactStore facts, NavigableSet<Long> expected) {
-        for (long after : new long[] {-1, 25_500, 29_997, 29_998}) {
-            var numbers = new ArrayList<Long>();
-            facts.scanNumbers(
-                    4,
-                    Table.ALERTS,
-                    FactKey.NONE,
-                    after,
-                    Long.MAX_VALUE,
-                    (_, value) -> numbers.add(FactKey.number(value)));
-            assertThat(numbers).isEqualTo(List.copyOf(expected.tailSet(after, false)));
-        }
-        for (long number = 0; number < 41_000; number += 11) {
-            assertThat(facts.get(4, Table.ALERTS, FactKey.of(number)))
-                    .isEqualTo(expected.contains(number) ? FactKey.of(number) : null);
-        }
+        assertThatThrownBy(() -> facts.get(3, Table.ACTIONS, FactKey.of(1))).isInstanceOf(IllegalStateException.class);
     }
 
     private RocksFactStore open() {
@@ -174,7 +127,7 @@ class RocksFactStoreTest {
     private int countAll() {
         var values = new ArrayList<byte[]>();
         try (var facts = open()) {
-            facts.scan(3, Table.ROWS, FactKey.NONE, FactKey.NONE, (_, value) -> values.add(value));
+            facts.scan(3, Table.ACTIONS, FactKey.NONE, FactKey.NONE, (_, value) -> values.add(value));
         }
         return values.size();
     }
