@@ -9,7 +9,7 @@ import ringwatch.pipeline.write.CheckpointFile;
 import ringwatch.store.Damaged;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
-import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.SetAside;
 
 /** What becomes of a node's stores between its starts. The same cause may have struck every copy, so nothing is deleted here. */
@@ -26,14 +26,14 @@ final class GraphFiles {
     }
 
     /** A look that fails is no damage, and stops the node with its cause. */
-    static RocksFactStore openFacts(GraphFolder graph, long memoryBytes) {
+    static FactFolder openFacts(GraphFolder graph, long memoryBytes) {
         var edges = new FolderDisk(graph.edges());
         if (hasFacts(graph.facts())) {
-            new CheckpointFile(edges).verify(RocksFactStore.labelIn(graph.facts()));
+            new CheckpointFile(edges).verify(FactFolder.labelIn(graph.facts()));
         } else if (edges.read(Checkpoint.FILE).isPresent()) {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + graph.facts());
         }
-        return RocksFactStore.open(graph.facts(), memoryBytes);
+        return FactFolder.open(graph.facts(), memoryBytes);
     }
 
     /** If one store was away at an earlier start, as on a volume that was not mounted, it now finds the other again. */
@@ -62,7 +62,7 @@ final class GraphFiles {
 
     private static boolean belongTogether(Path edges, Path facts) {
         try {
-            return hasFacts(facts) && new CheckpointFile(new FolderDisk(edges)).goesWith(RocksFactStore.labelIn(facts));
+            return hasFacts(facts) && new CheckpointFile(new FolderDisk(edges)).goesWith(FactFolder.labelIn(facts));
         } catch (Damaged _) {
             return false;
         }

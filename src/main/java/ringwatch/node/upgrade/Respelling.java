@@ -118,6 +118,9 @@ public final class Respelling {
         new Checkpoint(checkpoint.cluster(), respelt, edges.freeze().get(), checkpoint.wholeShards())
                 .writeTo(disk, facts);
         edges.onCheckpointed();
+        while (facts.reclaim()) {
+            // Each call gives back some of the room of the transfers that were rewritten.
+        }
         findings.reach(Stage.DONE);
         LOG.info("Respelt the names in {} events that an earlier release stored", events);
     }

@@ -14,7 +14,7 @@ import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
-import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.edges.RunEdgeStore;
 
 /** Makes a new cluster from a backup, by writing each node the checkpoint that it would have had. No node runs yet. */
@@ -62,7 +62,7 @@ public final class Restore {
         JobPool.run(config.members().size(), NODES_AT_ONCE, node -> {
             var graph = new GraphFolder(folder.dataFolder(node).resolve(GraphFolder.NAME));
             var disk = new FolderDisk(graph.edges(), EDGE_MEMORY_BYTES);
-            try (var facts = RocksFactStore.open(graph.facts(), FACT_MEMORY_BYTES)) {
+            try (var facts = FactFolder.open(graph.facts(), FACT_MEMORY_BYTES)) {
                 return restore.layOut(node, disk, facts);
             }
         });

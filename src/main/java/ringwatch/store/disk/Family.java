@@ -8,9 +8,9 @@ import ringwatch.store.Table;
 enum Family {
     /** Small, random keys. Nearly every read is for one that is not there. */
     IDS("ids-v2"),
-    /** Keys that rise within each shard and table, in {@linkplain Pack packs}. Most of the bytes, and seldom read. */
+    /** Where formats 2 and 3 kept what is now in files. The first start empties it. */
     PACKS("packs-v1"),
-    /** The same tables as release 0.1.0 stored them, with a key for each fact. They are only read and erased. */
+    /** Likewise for format 1. */
     SEQUENCES("sequences-v2"),
     /** Random keys that are read by short scans of a prefix. */
     LOOKUPS("lookups-v1");
@@ -20,35 +20,6 @@ enum Family {
 
     Family(String storedName) {
         this.storedName = storedName;
-    }
-
-    static Family of(Table table) {
-        return switch (table) {
-            case IDS -> IDS;
-            case TRANSFERS,
-                    ROWS,
-                    ROW_FEED,
-                    ALERTS,
-                    CASE_FEED,
-                    TRANSFER_ALERTS,
-                    TIMEOUTS,
-                    COUNTRIES,
-                    CHANGES,
-                    WEAK_ALERTS,
-                    TRANSFER_WEAK_ALERTS -> PACKS;
-            case CASE_ALERTS,
-                    REFERENCE,
-                    ACTIONS,
-                    WORKLISTS,
-                    SELF_PAYERS,
-                    STRAY_IDS,
-                    MIXED_IDS,
-                    CITATIONS,
-                    OPENED_ALERTS,
-                    OUTCOMES,
-                    RULES,
-                    NUMBERINGS -> LOOKUPS;
-        };
     }
 
     byte[] storedName() {

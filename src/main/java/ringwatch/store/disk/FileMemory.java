@@ -27,9 +27,9 @@ import ringwatch.base.files.StoredFile;
 @SuppressWarnings("restricted") // Java's own allocation can neither ask for huge pages nor exceed the heap's size.
 final class FileMemory {
     private static final MethodHandle MMAP =
-            libc("mmap", ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
-    private static final MethodHandle MADVISE = libc("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
-    private static final MethodHandle MUNMAP = libc("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
+            Libc.function("mmap", ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+    private static final MethodHandle MADVISE = Libc.function("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle MUNMAP = Libc.function("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
     private static final int READ_WRITE = 0x3;
     private static final int PRIVATE_ANONYMOUS = 0x22;
     private static final int HUGE_PAGES = 14;
@@ -102,30 +102,16 @@ final class FileMemory {
     }
 
     private MemorySegment allocate(long size) throws IOException {
-        var memory = (MemorySegment) call(MMAP, 0L, size, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
+        var memory = (MemorySegment) Libc.call(MMAP, 0L, size, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
         if (memory.address() == -1) {
             heldBytes.addAndGet(-size);
             throw new IOException("The kernel has no " + size + " bytes of memory to give");
         }
-        call(MADVISE, memory, size, HUGE_PAGES);
+        Libc.call(MADVISE, memory, size, HUGE_PAGES);
         var held = heldBytes;
         return memory.reinterpret(size, Arena.ofAuto(), freed -> {
-            call(MUNMAP, freed, size);
+            Libc.call(MUNMAP, freed, size);
             held.addAndGet(-size);
         });
-    }
-
-    private static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
-        var linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
-    }
-
-    private static Object call(MethodHandle function, Object... arguments) {
-        try {
-            return function.invokeWithArguments(arguments);
-        } catch (Throwable impossible) {
-            throw new LinkageError("A call of the C library failed", impossible);
-        }
     }
 }

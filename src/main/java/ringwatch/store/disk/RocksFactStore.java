@@ -23,7 +23,7 @@ import ringwatch.store.Scrub;
 import ringwatch.store.Table;
 
 /** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
-public final class RocksFactStore implements KeyedStore, AutoCloseable {
+final class RocksFactStore implements KeyedStore, AutoCloseable {
     /** In RocksDB's default family, which is flushed as one with the others. A note's key there is its shard's byte. */
     private static final byte[] LABEL = "label".getBytes(StandardCharsets.UTF_8);
 
@@ -50,12 +50,12 @@ public final class RocksFactStore implements KeyedStore, AutoCloseable {
      *
      * @param memoryBytes for unflushed facts and cached blocks. Filters and indexes take about 2 bytes a transfer more
      */
-    public static RocksFactStore open(Path folder, long memoryBytes) {
+    static RocksFactStore open(Path folder, long memoryBytes) {
         return new RocksFactStore(new Database(folder, memoryBytes), memoryBytes);
     }
 
     /** Changes no file, whereas {@link #open} deletes every table that an old or torn manifest does not name. */
-    public static Optional<byte[]> labelIn(Path folder) {
+    static Optional<byte[]> labelIn(Path folder) {
         RocksLibrary.load();
         try (var options = new Options();
                 var db = RocksDB.openReadOnly(options, folder.toString())) {
@@ -96,7 +96,7 @@ public final class RocksFactStore implements KeyedStore, AutoCloseable {
     }
 
     /** About how much more room the facts that it has already taken will need, for their flush and their first compaction. */
-    public long owedBytes() {
+    long owedBytes() {
         return database.call(database::unflushedBytes) + unmergedBytes;
     }
 

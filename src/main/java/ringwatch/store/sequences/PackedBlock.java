@@ -15,7 +15,7 @@ import ringwatch.store.Table;
  * says of the block, so a sound block in the wrong place is damage too.
  */
 record PackedBlock(Table table, long lowest, long highest, byte[] bytes) {
-    private static final int LEVEL = Integer.getInteger("lvl", 3);
+    private static final int LEVEL = 3;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     /** They take long to make, and have native memory that only closing frees. There are as many as were ever in use at once. */

@@ -32,7 +32,7 @@ public class SplitFactStore implements FactStore {
      * @param segmentBytes a file is sealed at this size
      */
     public record Sizes(int blockBytes, int stepBytes, int segmentBytes) {
-        public static final Sizes USUAL = new Sizes(Integer.getInteger("blk", 6) << 10, 1 << 20, 32 << 20);
+        public static final Sizes USUAL = new Sizes(6 << 10, 1 << 20, 32 << 20);
     }
 
     private final KeyedStore keyed;

@@ -12,7 +12,7 @@ import ringwatch.base.files.Volume;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Table;
-import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.FactFolder;
 
 class FactsVolumeTest {
     private static final long SIZE_BYTES = 1L << 30;
@@ -25,12 +25,12 @@ class FactsVolumeTest {
     void factsThatAreStillInMemoryHaveTakenTheirRoom() {
         Volume volume = () -> SIZE_BYTES - usedBytes();
         var random = new SplittableRandom(1);
-        try (var facts = RocksFactStore.open(folder, 1L << 30)) {
+        try (var facts = FactFolder.open(folder, 1L << 30)) {
             var watched = RealMachine.lessWhatIsOwed(volume, volume, facts);
             for (int number = 0; number < 150_000; number++) {
                 var value = new byte[1000];
                 random.nextBytes(value);
-                facts.write(List.of(new Fact(3, Table.ROWS, FactKey.of(number), value)));
+                facts.write(List.of(new Fact(3, Table.REFERENCE, FactKey.of(number), value)));
             }
             long seenBefore = watched.freeBytes();
 

@@ -44,7 +44,7 @@ import ringwatch.pipeline.write.Rebuilder;
 import ringwatch.pipeline.write.WriteQueue;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
-import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.edges.RunEdgeStore;
 import ringwatch.tools.generate.Meridian;
 import ringwatch.tools.generate.Part;
@@ -73,7 +73,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
     private final Semaphore room = new Semaphore(ENTRIES_AHEAD);
     private final Histogram entryNanos = new Histogram(3);
     private final GraphFolder folder;
-    private final RocksFactStore facts;
+    private final FactFolder facts;
     private final Ledger ledger;
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
@@ -91,7 +91,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         var disk = new FolderDisk(folder.edges());
         var first = Checkpoint.readOrFirst(disk, config, NODE);
         var keys = new Keys(config.keySeed(), SHARDS);
-        facts = RocksFactStore.open(folder.facts(), 1L << 30);
+        facts = FactFolder.open(folder.facts(), 1L << 30);
         var stores =
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
         var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, () -> false);

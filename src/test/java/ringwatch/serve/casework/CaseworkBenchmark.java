@@ -12,7 +12,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.store.FactStore;
-import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.FactFolder;
 
 /**
  * Times the queues on millions of alerts in RocksDB, with one thread doing the work of all 60 shards, and what their
@@ -28,7 +28,7 @@ final class CaseworkBenchmark {
     public static void main(String[] args) {
         int alerts = Integer.parseInt(args[1]);
         for (boolean indexed : List.of(false, true)) {
-            try (var facts = RocksFactStore.open(Path.of(args[0], "indexed-" + indexed), 512L << 20)) {
+            try (var facts = FactFolder.open(Path.of(args[0], "indexed-" + indexed), 512L << 20)) {
                 var office = new Office(1, SHARDS, facts);
                 var huge = fill(office, facts, alerts, indexed);
                 facts.flush();

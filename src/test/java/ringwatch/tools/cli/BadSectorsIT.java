@@ -1,5 +1,8 @@
 package ringwatch.tools.cli;
 
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -54,16 +57,18 @@ class BadSectorsIT {
             log/{*.seen,*.stopped,*/*/raft-meta*}   | keeping the log
             """)
     void aNodeThatMeetsOneAtItsStartHealsWithoutHalting(String files, String cure) throws Exception {
-        var node = startWithBadSectors(files, 0);
+        var node = startWithBadSectors(files, 0, "");
 
         assertHealed(node, cure);
     }
 
-    @Test
-    void aNodeThatMeetsOneInAReadHealsWithoutHalting() throws Exception {
-        sendTransfers(5_000);
-        // Opening reads only the small table of the label, and the ends of the others. A replay or a look-up reads on.
-        var node = startWithBadSectors("graph/facts/*.sst", 10_000);
+    /** Opening reads RocksDB's default family, and only the ends of all other files. A replay or a look-up reads on. */
+    @ParameterizedTest
+    @CsvSource({"graph/facts/*.sst, ids-v2", "graph/facts/*.facts, ''"})
+    void aNodeThatMeetsOneInAReadHealsWithoutHalting(String files, String family) throws Exception {
+        sendTransfers(10_000);
+        sendTransfers(10_000);
+        var node = startWithBadSectors(files, 4_000, family);
 
         var client = cluster.clientOf(NODE);
         var _ = IntStream.range(0, sent)
@@ -75,11 +80,11 @@ class BadSectorsIT {
         assertHealed(node, "copies are set aside");
     }
 
-    private static LocalCluster.Running startWithBadSectors(String files, long leastBytes) throws Exception {
+    private static LocalCluster.Running startWithBadSectors(String files, long leastBytes, String text) throws Exception {
         cluster.restart();
         sendTransfers(100);
         stopNode();
-        spoil(files, leastBytes);
+        spoil(files, leastBytes, text);
         var line = NodeJvm.command(cluster.folder(), NODE);
         line.addAll(0, List.of("env", "LD_PRELOAD=" + library));
         var node = cluster.start(NODE, line);
@@ -116,14 +121,19 @@ class BadSectorsIT {
         cluster.await("its end", () -> cluster.status().get(NODE).pid() == null);
     }
 
-    private static void spoil(String glob, long leastBytes) throws IOException {
+    private static void spoil(String glob, long leastBytes, String text) throws IOException {
         var data = Path.of(cluster.status().get(NODE).data());
         var matcher = data.getFileSystem().getPathMatcher("glob:" + glob);
         List<Path> files;
         try (var all = Files.walk(data)) {
             files = all.filter(file -> matcher.matches(data.relativize(file))
                             && file.toFile().length() >= leastBytes)
-                    .toList();
+                    .collect(Collectors.toCollection(ArrayList::new));
+        }
+        for (var file : List.copyOf(files)) {
+            if (!Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+                files.remove(file);
+            }
         }
         assertThat(files).isNotEmpty();
         for (var file : files) {

@@ -28,7 +28,7 @@ import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.disk.FolderDisk;
-import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.edges.RunEdgeStore;
 import ringwatch.tools.generate.Meridian;
 import ringwatch.tools.generate.Part;
@@ -88,7 +88,7 @@ public final class MuleBenchmark {
         var folder = Path.of(args[0]);
         var meridian = new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2]));
         var keys = new Keys(meridian.seed(), 24);
-        try (var facts = RocksFactStore.open(folder.resolve("facts"), 1L << 30)) {
+        try (var facts = FactFolder.open(folder.resolve("facts"), 1L << 30)) {
             var edges = RunEdgeStore.open(new FolderDisk(folder.resolve("edges")), keys, new byte[0]);
             var graph = new OneProcessGraph(keys, edges, new ImportedFacts(facts, meridian), 1);
             new MuleBenchmark(meridian, graph, args.length > 3 ? new Oracle() : null).run();
