@@ -1,6 +1,5 @@
 package ringwatch.store;
 
-import ringwatch.store.sequences.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import ringwatch.store.sequences.KeyedStore;
 
 /** Facts in memory that a crash takes back to some batch at or after the last flush. Safe to share between threads. */
 public final class MemoryFacts implements KeyedStore {

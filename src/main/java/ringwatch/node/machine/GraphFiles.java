@@ -7,9 +7,9 @@ import org.slf4j.LoggerFactory;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.CheckpointFile;
 import ringwatch.store.Damaged;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
-import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.SetAside;
 
 /** What becomes of a node's stores between its starts. The same cause may have struck every copy, so nothing is deleted here. */

@@ -24,10 +24,10 @@ import ringwatch.node.Pace;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
 import ringwatch.store.Memory;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
 import ringwatch.store.disk.NativeMemory;
-import ringwatch.store.disk.RocksFactStore;
 
 /** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
 public final class RealMachine implements Machine, AutoCloseable {
@@ -60,7 +60,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     private final ReplicatedLog log;
 
     private final FolderDisk disk;
-    private final RocksFactStore facts;
+    private final FactFolder facts;
     private final Path factsFolder;
     private final Volume edgesVolume;
     private final List<Volume> otherVolumes;
@@ -90,11 +90,11 @@ public final class RealMachine implements Machine, AutoCloseable {
     }
 
     /** The facts take their room long after they were let in, and then more at once than the reserve holds. */
-    static Volume lessWhatIsOwed(Volume volume, Volume ofFacts, RocksFactStore facts) {
+    static Volume lessWhatIsOwed(Volume volume, Volume ofFacts, FactFolder facts) {
         return volume.equals(ofFacts) ? new WithFacts(volume, facts) : volume;
     }
 
-    private record WithFacts(Volume volume, RocksFactStore facts) implements Volume {
+    private record WithFacts(Volume volume, FactFolder facts) implements Volume {
         @Override
         public long freeBytes() {
             return Math.max(0, volume.freeBytes() - Math.max(0, facts.owedBytes() - RESERVED_FOR_FACTS_BYTES));

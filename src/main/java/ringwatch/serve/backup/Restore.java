@@ -12,9 +12,9 @@ import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.store.Disk;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
-import ringwatch.store.disk.FactFolder;
 import ringwatch.store.edges.RunEdgeStore;
 
 /** Makes a new cluster from a backup, by writing each node the checkpoint that it would have had. No node runs yet. */

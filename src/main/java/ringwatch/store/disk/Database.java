@@ -1,9 +1,5 @@
 package ringwatch.store.disk;
 
-import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
-import ringwatch.store.WouldWait;
-import ringwatch.store.DiskWaits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 import ringwatch.base.model.Invariant;
 import ringwatch.store.Damaged;
+import ringwatch.store.DiskWaits;
+import ringwatch.store.WouldWait;
 
 /** An open RocksDB. It is used only inside {@link #call} and {@link #step}, which guard it and translate its failures. */
 final class Database implements AutoCloseable {
@@ -145,7 +145,8 @@ final class Database implements AutoCloseable {
         if (code == Status.Code.Incomplete && DiskWaits.areRefused()) {
             return new WouldWait();
         }
-        if (code == Status.Code.Corruption || MISSING_OR_UNREADABLE.matcher(cause).find()) {
+        if (code == Status.Code.Corruption
+                || MISSING_OR_UNREADABLE.matcher(cause).find()) {
             return new Damaged("The facts in " + folder + " are damaged: " + cause, e);
         }
         return new UncheckedIOException(new IOException("Cannot use the facts in " + folder + ": " + cause, e));

@@ -2,8 +2,6 @@ package ringwatch.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import ringwatch.store.Table;
-
 /** Tables that are used alike share a column family, with settings to suit. */
 enum Family {
     /** Small, random keys. Nearly every read is for one that is not there. */

@@ -1,16 +1,16 @@
 package ringwatch.store.disk;
 
-import org.rocksdb.ReadTier;
-import ringwatch.store.DiskWaits;
 import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
 import static ringwatch.store.disk.StoredKeys.afterAllWith;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import ringwatch.store.DiskWaits;
 
 /** Goes through RocksDB's keys with a prefix, in order. For one thread. */
 final class RangeReader implements AutoCloseable {

@@ -1,7 +1,5 @@
 package ringwatch.store.disk;
 
-import ringwatch.store.sequences.KeyedStore;
-import ringwatch.store.legacy.EarlierSequences;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -21,6 +19,8 @@ import ringwatch.store.Damaged;
 import ringwatch.store.FactStore;
 import ringwatch.store.Scrub;
 import ringwatch.store.Table;
+import ringwatch.store.legacy.EarlierSequences;
+import ringwatch.store.sequences.KeyedStore;
 
 /** Facts in RocksDB, with no write-ahead log. Closing does not flush. Any call may throw {@link Damaged}. */
 final class RocksFactStore implements KeyedStore, AutoCloseable {

@@ -1,14 +1,10 @@
 package ringwatch.store.disk;
 
-import static ringwatch.store.disk.StoredKeys.afterAllWith;
 import static ringwatch.store.disk.StoredKeys.stored;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;

@@ -28,8 +28,7 @@ record PackedBlock(Table table, long lowest, long highest, byte[] bytes) {
         var bytes = new byte[2 * plain.length + 128];
         var packer = Objects.requireNonNullElseGet(
                 PACKERS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL).setContentSize(false));
-        int length =
-                packer.compressByteArray(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, plain, 0, plain.length);
+        int length = packer.compressByteArray(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, plain, 0, plain.length);
         PACKERS.push(packer);
         ByteBuffer.wrap(bytes).putInt(Integer.BYTES, plain.length);
         return new PackedBlock(

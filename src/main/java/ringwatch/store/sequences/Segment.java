@@ -60,7 +60,8 @@ final class Segment {
         var file = disk.open(name);
         try {
             var footer = saved.footer;
-            var index = footer.length == 0 ? saved.index : verified(file.read(footer.offset, footer.length), footer, name);
+            var index =
+                    footer.length == 0 ? saved.index : verified(file.read(footer.offset, footer.length), footer, name);
             var segment = new Segment(saved.number, name, file, BlockIndex.decode(index, saved.dead), footer);
             if (!segment.isSealed()) {
                 var _ = segment.place(segment.index.size() - 1).read();

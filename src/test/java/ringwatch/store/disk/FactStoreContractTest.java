@@ -1,7 +1,5 @@
 package ringwatch.store.disk;
 
-import ringwatch.store.sequences.SplitFactStore;
-import ringwatch.store.MemoryFactFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -32,9 +30,11 @@ import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Ids;
+import ringwatch.store.MemoryFactFolder;
 import ringwatch.store.MemoryFacts;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
+import ringwatch.store.sequences.SplitFactStore;
 
 /** What holds for the real store holds for the simulator's. */
 @ParameterizedClass
@@ -63,7 +63,8 @@ class FactStoreContractTest {
     void open() {
         facts = switch (kind) {
             case REAL -> FactFolder.open(folder, MEMORY_BYTES);
-            case REAL_WITH_TINY_FILES -> FactFolder.open(folder, MEMORY_BYTES, new SplitFactStore.Sizes(100, 1_000, 200_000));
+            case REAL_WITH_TINY_FILES ->
+                FactFolder.open(folder, MEMORY_BYTES, new SplitFactStore.Sizes(100, 1_000, 200_000));
             case SIMULATED -> new MemoryFactFolder();
             case IN_MAPS -> new MemoryFacts();
         };

@@ -94,7 +94,9 @@ class PowerCutsTest {
             }
             case 7 -> {
                 if (random.nextInt(5) == 0) {
-                    forget(held.stream().filter(item -> shard(item) == shard(part)).toList());
+                    forget(held.stream()
+                            .filter(item -> shard(item) == shard(part))
+                            .toList());
                     facts.drop(shard(part));
                 }
             }
@@ -154,7 +156,10 @@ class PowerCutsTest {
 
     private static Fact fact(long item) {
         return new Fact(
-                shard(item), table(item), key(item), FactKey.of(FactKey.of(new SplittableRandom(item).nextLong()), item));
+                shard(item),
+                table(item),
+                key(item),
+                FactKey.of(FactKey.of(new SplittableRandom(item).nextLong()), item));
     }
 
     private static int shard(long item) {

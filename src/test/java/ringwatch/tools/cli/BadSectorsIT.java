@@ -1,18 +1,17 @@
 package ringwatch.tools.cli;
 
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,7 +79,8 @@ class BadSectorsIT {
         assertHealed(node, "copies are set aside");
     }
 
-    private static LocalCluster.Running startWithBadSectors(String files, long leastBytes, String text) throws Exception {
+    private static LocalCluster.Running startWithBadSectors(String files, long leastBytes, String text)
+            throws Exception {
         cluster.restart();
         sendTransfers(100);
         stopNode();
