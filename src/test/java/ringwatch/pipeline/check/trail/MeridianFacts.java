@@ -9,7 +9,7 @@ import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
-import ringwatch.store.disk.RocksFactStore;
+import ringwatch.store.disk.FactFolder;
 import ringwatch.store.reference.ReferenceData;
 import ringwatch.tools.generate.Part;
 
@@ -18,11 +18,11 @@ final class MeridianFacts implements Facts, AutoCloseable {
     private static final int BATCH = 10_000;
 
     private final MeridianGraph graph;
-    private final RocksFactStore store;
+    private final FactFolder store;
 
     MeridianFacts(MeridianGraph graph, Path folder) {
         this.graph = graph;
-        this.store = RocksFactStore.open(folder, 512L << 20);
+        this.store = FactFolder.open(folder, 512L << 20);
         if (store.readLabel().isEmpty()) {
             long before = 0;
             for (var part : List.of(Part.HIGH_RISK, Part.ACCOUNTS, Part.IDENTIFIERS, Part.FLAGS)) {
