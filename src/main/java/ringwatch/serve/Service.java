@@ -1,12 +1,15 @@
 package ringwatch.serve;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.backtest.Backtests;
 import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.metrics.Outlook;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
@@ -18,6 +21,11 @@ public interface Service {
     Results results();
 
     Casework casework();
+
+    /** All that has come of a transfer that was found. It is missing if the transfer has been forgotten since. */
+    default CompletableFuture<Read<TransferFile>> fileOf(StoredTransfer stored) {
+        return casework().fileOf(stored);
+    }
 
     Backtests backtests();
 

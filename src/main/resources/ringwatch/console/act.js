@@ -1,7 +1,20 @@
 // Doing things, and showing what was done.
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, card, el, facts, toast } from "./dom.js";
-import { alertHref, chip, endLink, hrefOf, isWaiting, label, link, money, short, stateOf, time } from "./show.js";
+import {
+  alertHref,
+  chip,
+  endLink,
+  hrefOf,
+  isWaiting,
+  label,
+  link,
+  money,
+  short,
+  stateOf,
+  time,
+  timeLeft,
+} from "./show.js";
 
 const CLOSING =
   "Closes the case, and releases or rejects nothing. It is listed as Unresolved while any of its transfers waits.";
@@ -40,18 +53,20 @@ const VERBS = {
  * @typedef {{ seen?: number, read_at?: number, alerts_through?: number, position?: number }} View
  */
 
-/** @typedef {{ title: string, subject: string, about: string, maxLength: number }} Question */
+/** @typedef {{ title: string, subject: string, about: string, maxLength: number, details?: Child[] }} Question */
+
+export const WAITS = "Not done yet: it waits for a second approval.";
 
 /**
- * Asks why, and stays open with the text if the work fails. Work that is sent cannot be called off, so the dialog
- * cannot be left until it has ended.
+ * Asks why, unless the text may have no length, and stays open with it if the work fails. Work that is sent cannot be
+ * called off, so the dialog cannot be left until it has ended.
  * @param {Question} question
  * @param {(why: string, despite?: number) => Promise<void>} work
  * @param {() => void} refresh
  */
-export function askWhy({ title, subject, about, maxLength }, work, refresh) {
+export function askWhy({ title, subject, about, maxLength, details = [] }, work, refresh) {
   const dialog = el("dialog");
-  const why = el("textarea", { required: true, rows: 3, maxLength });
+  const why = el("textarea", { required: maxLength > 0, rows: 3, maxLength });
   const error = el("p", { className: "error", role: "alert" });
   const submit = el("button", "primary", title);
   const cancel = button("Cancel", () => dialog.close());
@@ -86,8 +101,9 @@ export function askWhy({ title, subject, about, maxLength }, work, refresh) {
     {},
     el("h1", {}, title),
     el("p", "id", subject),
+    ...details,
     el("p", "soft", about),
-    el("label", {}, "Why", why),
+    maxLength > 0 && el("label", {}, "Why", why),
     error,
     controls,
   );
@@ -113,10 +129,10 @@ export function closeDialogs() {
  * @param {number} [despite]
  */
 export async function act({ kind, id, name, ...seen }, action, why = "", despite = undefined) {
-  /** @type {{ open_alert_count?: number }} */
+  /** @type {{ open_alert_count?: number, approval?: string }} */
   const done = await json(pathOf(kind, id, "actions"), { action, why, despite, ...seen });
   const rest = done.open_alert_count ? " The case stays open, because new alerts came meanwhile." : "";
-  toast(`You ${VERBS[action]?.[1]}.${rest}`);
+  toast(done.approval ? WAITS : `You ${VERBS[action]?.[1]}.${rest}`);
 }
 
 /**
@@ -155,6 +171,7 @@ export function activity(actions, ...controls) {
         entry.counts ? "" : "soft",
         el("b", "said", entry.by),
         entry.counts ? ` ${VERBS[entry.action]?.[1]}` : ` chose “${VERBS[entry.action]?.[0]}” too late`,
+        entry.approved_by && el("span", "said", `, approved by ${entry.approved_by}`),
         el("div", "said", entry.why),
         el(
           "small",
@@ -250,6 +267,7 @@ export const transferCard = (title, transfer, refresh, read) =>
       Country: transfer.payee_country,
       Made: `${time(transfer.time)} UTC`,
       Decision: transfer.decision && `${label(transfer.decision)} at ${time(transfer.decided_at ?? "")} UTC`,
+      "Time left": timeLeft(transfer),
       Reasons: transfer.reasons?.map(label).join(", "),
       Alerts: alertLinks(transfer),
       Id: link("transfer", transfer.id),

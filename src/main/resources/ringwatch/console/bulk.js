@@ -10,7 +10,7 @@ const RESOLUTIONS_PER_CALL = 2000;
 
 /**
  * Why a release of all passes a transfer over, by the field that counts such.
- * @type {Record<Ground | "in_other_cases" | "changed_since", string>}
+ * @type {Record<Ground | "in_other_cases" | "changed_since" | "awaiting_approval", string>}
  */
 const SPARED = {
   confirmed_fraud: "as confirmed fraud",
@@ -20,6 +20,7 @@ const SPARED = {
   still_checking: "as their checks have not ended",
   changed_since: "as something has happened to them since the question",
   in_other_cases: "in other cases",
+  awaiting_approval: "for a second approval",
 };
 
 /**
@@ -80,7 +81,7 @@ export function releaseCleanButton(visit) {
       readAt: clean.read_at,
       async run(why, report) {
         for (;;) {
-          /** @type {{ released: number, changed_since: number, more: boolean }} */
+          /** @type {{ released: number, changed_since: number, awaiting_approval?: number, more: boolean }} */
           const batch = await json("timeouts/release", {
             why,
             checked_through: clean.checked_through,
@@ -88,7 +89,11 @@ export function releaseCleanButton(visit) {
             only,
           });
           report(batch.released);
-          if (!batch.more) return stillWaiting({ changed_since: batch.changed_since });
+          if (!batch.more)
+            return stillWaiting({
+              changed_since: batch.changed_since,
+              awaiting_approval: batch.awaiting_approval ?? 0,
+            });
           if (!batch.released) return " The search stopped at its limit, so clean ones may be left.";
         }
       },

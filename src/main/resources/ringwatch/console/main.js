@@ -4,6 +4,7 @@ import { json, messageOf, Problem, setCluster } from "./api.js";
 import { casePage, transferPage } from "./case.js";
 import { button, byId, card, el } from "./dom.js";
 import { lookPage, searchPage } from "./look.js";
+import { approvalsPage, changesPage } from "./oversight.js";
 import { overviewPage, watchCluster } from "./overview.js";
 import { queuePage, timeoutsPage } from "./queues.js";
 import { rulesPage } from "./rules.js";
@@ -15,6 +16,8 @@ const PAGES = new Map([
   ["queue", queuePage],
   ["timeouts", timeoutsPage],
   ["rules", rulesPage],
+  ["approvals", approvalsPage],
+  ["changes", changesPage],
   ["case", casePage],
   ["transfer", transferPage],
   ["search", searchPage],
@@ -23,7 +26,13 @@ const PAGES = new Map([
   ["identifier", lookPage("identifier")],
 ]);
 
-const MENU = { "#/": "Overview", "#/queue": "Cases", "#/timeouts": "Timeouts", "#/rules": "Rules" };
+const MENU = {
+  "#/": "Overview",
+  "#/queue": "Cases",
+  "#/timeouts": "Timeouts",
+  "#/approvals": "Approvals",
+  "#/rules": "Rules",
+};
 
 /** @type {Me | undefined} */
 let session;
@@ -120,7 +129,9 @@ async function signIn() {
     location.hash = `#/search?${new URLSearchParams({ q: text.value })}`;
     search.reset();
   };
-  const links = Object.entries(MENU).map(([href, name]) => el("a", { href }, name));
+  const links = Object.entries({ ...MENU, ...(me.role === "admin" && { "#/changes": "Changes" }) }).map(
+    ([href, name]) => el("a", { href }, name),
+  );
   byId("menu").replaceChildren(
     el("nav", {}, ...links),
     search,

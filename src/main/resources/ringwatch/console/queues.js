@@ -3,9 +3,22 @@ import { act, alertLinks, caseNews, explain, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
-import { age, alertCount, alertHref, chip, chips, counting, endLink, label, link, money, short } from "./show.js";
+import {
+  age,
+  alertCount,
+  alertHref,
+  chip,
+  chips,
+  counting,
+  endLink,
+  label,
+  link,
+  money,
+  short,
+  timeLeftColumn,
+} from "./show.js";
 
-/** @typedef {CaseState & { alert: Alert }} Queued */
+/** @typedef {CaseState & Deadline & { alert: Alert }} Queued */
 
 const ROWS = 100;
 const VIEWS = {
@@ -30,6 +43,7 @@ export async function queuePage(visit) {
       Case: (row) => el("a", { href: hrefOfRow(row), className: "said" }, describe(row.alert)),
       [`Value (${visit.me.currency})#`]: ({ alert }) => el("b", {}, money(alert.amount)),
       "Age#": ({ alert }) => age(alert.made_at),
+      ...timeLeftColumn(queue.items),
       "Alerts#": (row) => alertCount(row.open_alert_count || row.alert_count),
       [isOpenView || view === "mine" ? "Taken by" : "Outcome"]: (row) =>
         row.status === "open" ? row.owner && el("span", "said", row.owner) : chip(row.status),
@@ -76,6 +90,7 @@ export async function timeoutsPage(visit) {
     To: (transfer) => endLink(transfer, "payee"),
     [`Amount (${visit.me.currency})#`]: (transfer) => el("b", {}, money(transfer.amount)),
     "Waiting#": (transfer) => age(transfer.decided_at ?? transfer.time),
+    ...timeLeftColumn(queue.items),
     "The late check found": (transfer) =>
       el(
         "div",

@@ -1,4 +1,5 @@
 // The rules in force. Analysts read them, and admins change them.
+import { WAITS } from "./act.js";
 import { call, messageOf, POSITION_HEADER, Problem } from "./api.js";
 import { button, card, el, heading, toast } from "./dom.js";
 
@@ -98,6 +99,23 @@ const SETTINGS = {
     ],
     flow_min_legs: ["Shortest trail", "The fewest legs of such a trail.", whole(2, 8)],
   },
+  "Holds and approvals": {
+    hold_for: [
+      "Hold for",
+      "How long a held or reviewed transfer may wait. It applies to those that wait already too.",
+      duration({ required: false }),
+    ],
+    on_expiry: [
+      "Then",
+      "Expiry releases only clean timeouts that need no second approval. The others stay, and show as overdue.",
+      choice({ "Keep waiting": null, Release: "release", Reject: "reject" }),
+    ],
+    second_approval_from: [
+      "Second approval from",
+      "A release of this much needs a second name. So do removing a mule flag, an exemption, a new analyst or admin, and a change of these rules.",
+      amount,
+    ],
+  },
 };
 
 /** @param {Visit} visit */
@@ -174,8 +192,8 @@ function addSaving(form, settings, position, reload) {
     const change = Object.fromEntries(changed().map(({ name, read }) => [name, read()]));
     const fields = Object.fromEntries(settings.map(({ name, title }) => [name, title]));
     call("rules", change, { position, fields }).then(
-      () => {
-        toast("The rules are changed.");
+      (answer) => {
+        toast(answer.status === 202 ? WAITS : "The rules are changed.");
         if (form.isConnected) reload();
       },
       (failure) => {

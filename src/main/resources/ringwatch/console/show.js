@@ -29,6 +29,8 @@ const WORDS = {
   still_checking: ["Still checking", ""],
   exempt: ["Exempt", "green"],
   ready: ["Ready", "green"],
+  asked: ["Asked for", "blue"],
+  overdue: ["Overdue", "red"],
 };
 
 /** @type {[seconds: number, unit: string][]} */
@@ -103,6 +105,16 @@ export function span(millis) {
 
 /** @param {string} instant */
 export const age = (instant) => span(Math.max(0, Date.now() - Date.parse(instant))).replace(/.* ms/, "now");
+
+/** @param {Deadline} waiting */
+export const timeLeft = ({ overdue, seconds_left }) =>
+  overdue ? chip("overdue") : seconds_left !== undefined && (seconds_left < 2 ? "1 s" : span(seconds_left * 1000));
+
+/**
+ * A table's column, if any of its rows has a deadline.
+ * @param {Deadline[]} rows
+ */
+export const timeLeftColumn = (rows) => rows.some((row) => row.expires_at) && { "Time left#": timeLeft };
 
 /**
  * Both ends of a long id.

@@ -5,9 +5,30 @@ type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"
 type Listing<T> = { items: T[]; complete: boolean };
 type Ground = "confirmed_fraud" | "open_case" | "payee_flagged" | "payer_flagged" | "still_checking";
 type Me = { name: string; role: string; currency: string; cluster: string };
-type Action = { position: number; action: string; at: string; by: string; why: string; counts: boolean };
+type Action = {
+  position: number;
+  action: string;
+  at: string;
+  by: string;
+  why: string;
+  counts: boolean;
+  approved_by?: string;
+};
+type Page<T> = { items: T[]; next: string };
+type Deadline = { expires_at?: string; seconds_left?: number; overdue?: boolean };
 
-interface Transfer {
+interface Change {
+  position: number;
+  at: string;
+  who: string;
+  approved_by?: string | null;
+  kind: string;
+  what: Record<string, unknown>;
+}
+
+type Approval = Change & { id: string; role: string };
+
+interface Transfer extends Deadline {
   id: string;
   payer: string;
   payee: string;

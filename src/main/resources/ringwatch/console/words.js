@@ -24,5 +24,5 @@ export function plainly(detail, fields = FIELDS) {
   const [, field = "", rest = detail] = /^([a-z_]+|Authorization): (.*)/s.exec(detail) ?? [];
   const [, accepted] = /^(?:got .*|missing), expected (.*)/s.exec(rest) ?? [];
   if (accepted) return fields[field] ? `${fields[field]} must be ${accepted}.` : "This address is not a valid one.";
-  return field === "action" ? rest.replace(/^refused, because /, "") : sentence(rest);
+  return field === "action" || field === "approve" ? rest.replace(/^refused, because /, "") : sentence(rest);
 }

@@ -10,6 +10,8 @@ import java.util.Set;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Signature;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
@@ -53,6 +55,7 @@ final class RefusedIsNotSaved implements Checker {
             }
             require(
                     isTheLedgersOwn(saved.event())
+                            || isApproved(saved)
                             || left.merge(withoutReading(asSent(saved.event())), -1, Integer::sum) >= 0,
                     "Nothing is saved that was refused, or twice for one request",
                     saved);
@@ -63,7 +66,28 @@ final class RefusedIsNotSaved implements Checker {
     private boolean isTheLedgersOwn(Event event) {
         return event instanceof Event.Forgot
                 || event instanceof Event.MemberChanged
+                || (event instanceof Event.Acted(var action) && action.by().equals(Signature.EXPIRY))
+                || (event instanceof Event.TokenRevoked(var hash) && expires(hash))
                 || (event instanceof Event.FileImported file && importedFiles.add(file.digest()));
+    }
+
+    private boolean expires(String tokenHash) {
+        return witness.saved.stream()
+                .anyMatch(saved -> saved.event() instanceof Event.TokenGranted(var grant)
+                        && grant.tokenHash().equals(tokenHash)
+                        && grant.expiresMicros() != 0);
+    }
+
+    /** Whether it is an answer, or what that answer's request had asked for. It was counted as sent when it was asked for. */
+    private boolean isApproved(Saved saved) {
+        return witness.saved.subList((int) saved.position() - 1, witness.saved.size()).stream()
+                .limit(3)
+                .anyMatch(next -> next.event() instanceof Event.Answered answer
+                        && witness.saved.stream()
+                                .anyMatch(earlier -> earlier.event() instanceof Event.Requested(var request)
+                                        && request.id().equals(answer.requestId())
+                                        && request.answeredBy(answer.by(), answer.approves(), answer.atMicros())
+                                                .contains(saved.event())));
     }
 
     private void allow(List<Event> events, int times) {
@@ -91,6 +115,9 @@ final class RefusedIsNotSaved implements Checker {
     }
 
     static Event asSent(Event event) {
+        if (event instanceof Event.Requested(var request)) {
+            return request.change().event();
+        }
         return event instanceof Event.Live(var transfer) && transfer.stamped()
                 ? new Event.Live(transfer.stampedAt(0))
                 : event;

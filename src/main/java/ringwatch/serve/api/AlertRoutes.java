@@ -22,7 +22,7 @@ final class AlertRoutes {
         this.service = service;
         this.names = names;
         this.actions = new Actions(service);
-        this.views = new CaseViews(currency);
+        this.views = new CaseViews(service, currency);
     }
 
     void addTo(Routes routes, SameHistory sameHistory) {

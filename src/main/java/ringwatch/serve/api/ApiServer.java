@@ -28,7 +28,7 @@ import ringwatch.serve.Service;
 /** Serves a node's API over HTTP/1.1 and HTTP/2. */
 public final class ApiServer implements AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int EVENT_LOOPS = Math.clamp(CORES / 8, 1, 4);
+    private static final int EVENT_LOOPS = Math.clamp(Math.ceilDiv(CORES, 4), 1, 4);
     private static final int WORKERS = Math.clamp(CORES / 2, 2, 4);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final int DRAIN_SECONDS = 3;
@@ -102,6 +102,7 @@ public final class ApiServer implements AutoCloseable {
         var names = new FormerNames(config, service);
         var routes = new Routes();
         new TransferRoutes(service, parser, names, config.currency()).addTo(routes);
+        new TransferStatusRoutes(service, config.currency()).addTo(routes);
         new ReferenceRoutes(service, parser, names, config.currency()).addTo(routes);
         new ResultRoutes(service, config.lineage()).addTo(routes);
         new RuleRoutes(service, config.currency()).addTo(routes);

@@ -4,6 +4,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.TimeoutQueue;
+import ringwatch.serve.casework.TransferFile;
 
 /** The queues, and the files of cases and transfers. */
 final class CaseRoutes {
@@ -37,7 +39,7 @@ final class CaseRoutes {
         this.rows = new Paging(lineage, Lineage.Fork::rows);
         this.service = service;
         this.currency = currency;
-        this.views = new CaseViews(currency);
+        this.views = new CaseViews(service, currency);
     }
 
     void addTo(Routes routes) {
@@ -79,9 +81,16 @@ final class CaseRoutes {
                 Choices.some(call, "reasons", ALERTED),
                 least == null ? 0 : Amounts.parse(least, currency),
                 call.caller().name());
-        return call.read(
-                service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)),
-                rows -> Reply.ok(listing(rows, views::queued)));
+        return call.read(service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)), rows -> rows)
+                .thenCompose(rows -> transfersIfHoldsExpire(call, rows.items())
+                        .thenApply(files -> Reply.ok(listing(rows, row -> views.queued(row, files)))));
+    }
+
+    private CompletionStage<List<TransferFile>> transfersIfHoldsExpire(Call call, List<CaseQueue.Row> rows) {
+        var ids = rows.stream().map(row -> row.alert().transfer()).toList();
+        return service.casework().rules().holdForMicros() == 0
+                ? CompletableFuture.completedFuture(List.of())
+                : call.read(service.casework().files(ids), files -> files);
     }
 
     private CompletionStage<Reply> timeouts(Call call) {

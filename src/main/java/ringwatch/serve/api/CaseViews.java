@@ -1,13 +1,16 @@
 package ringwatch.serve.api;
 
 import java.util.Currency;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Reason;
+import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.CaseState;
@@ -21,7 +24,7 @@ import ringwatch.serve.casework.TransferFile;
 import tools.jackson.core.JsonGenerator;
 
 /** How casework looks as JSON. */
-record CaseViews(Currency currency) {
+record CaseViews(Service service, Currency currency) {
     /** What was done, and when. */
     static Json.Members deed(History.Entry entry) {
         return json -> {
@@ -64,6 +67,23 @@ record CaseViews(Currency currency) {
                             .map(entry -> entry.action().verb().label())
                             .orElse(null));
             Json.objects(json, "actions", file.history().entries(), CaseViews::action);
+            deadline(file).write(json);
+        };
+    }
+
+    /** Nothing unless the transfer waits and holds expire. The time left is by the cluster's clock, so no reader needs her own. */
+    Json.Members deadline(TransferFile file) {
+        var row = file.stored().row();
+        long holdForMicros = file.isWaiting() ? service.casework().rules().holdForMicros() : 0;
+        if (row == null || holdForMicros == 0) {
+            return _ -> {};
+        }
+        long endMicros = row.decidedAtMicros() + holdForMicros;
+        long leftMicros = Math.max(0, endMicros - service.nowMicros());
+        return json -> {
+            json.writeStringProperty("expires_at", Times.format(endMicros));
+            json.writeNumberProperty("seconds_left", Math.ceilDiv(leftMicros, TimeUnit.SECONDS.toMicros(1)));
+            json.writeBooleanProperty("overdue", leftMicros == 0);
         };
     }
 
@@ -121,10 +141,15 @@ record CaseViews(Currency currency) {
         };
     }
 
-    Json.Members queued(CaseQueue.Row row) {
+    /** Its deadline is that of the listed alert's transfer, if that is among the files. */
+    Json.Members queued(CaseQueue.Row row, List<TransferFile> files) {
         return json -> {
             state(row.state()).write(json);
             object(json, "alert", alert(row.alert()));
+            files.stream()
+                    .filter(file -> file.position() == row.alert().position())
+                    .findFirst()
+                    .ifPresent(file -> deadline(file).write(json));
         };
     }
 

@@ -25,7 +25,7 @@ final class LookRoutes {
     LookRoutes(Service service, FormerNames names, Currency currency) {
         this.service = service;
         this.names = names;
-        this.views = new CaseViews(currency);
+        this.views = new CaseViews(service, currency);
     }
 
     void addTo(Routes routes) {

@@ -23,11 +23,13 @@ final class OversightRoutes {
     }
 
     void addTo(Routes routes, SameHistory sameHistory) {
+        var forwards = positions.of((after, limit) -> oversight().changes(after, limit), views::change);
+        var backwards = positions.of((before, limit) -> oversight().changesBefore(before, limit), views::change);
         routes.add(
                 "GET",
                 "/v1/changes",
                 Access.ADMIN,
-                positions.of((after, limit) -> oversight().changes(after, limit), views::change));
+                call -> ("true".equals(call.query("newest_first")) ? backwards : forwards).handle(call));
         routes.add(
                 "GET",
                 "/v1/approvals",

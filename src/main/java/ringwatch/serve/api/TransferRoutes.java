@@ -15,23 +15,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.model.Event;
-import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Outcome;
-import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
 import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Pacs008Reader;
-import ringwatch.serve.iso.References;
-import ringwatch.serve.query.Read;
 
 /** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
 final class TransferRoutes {
@@ -61,7 +55,6 @@ final class TransferRoutes {
     void addTo(Routes routes) {
         warmUp();
         routes.add("POST", "/v1/transfers", Access.BANK, this::submit);
-        routes.add("GET", "/v1/transfers/{id}", Access.ANY_TOKEN, this::show);
     }
 
     /** Reads and answers sample transfers and saves nothing, so that no real one spends its deadline on loading classes. */
@@ -128,42 +121,6 @@ final class TransferRoutes {
             lastRefusal = last;
         }
         return last.reply;
-    }
-
-    private CompletionStage<Reply> show(Call call) {
-        var id = call.parameter("id");
-        // A decided row is found without asking the log, so a node that is cut off could show it to a revoked token.
-        var status = service.status();
-        if (!status.ready()) {
-            throw Problem.unavailable(status.problem());
-        }
-        return call.read(
-                find(call.idPrefix(), id),
-                () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id)),
-                stored -> {
-                    boolean undecided = stored.row() == null && stored.payment() instanceof Event.Live;
-                    return new Answer(undecided ? 202 : 200, Views.transfer(stored, currency))
-                            .withId(id)
-                            .reply();
-                });
-    }
-
-    /** A UETR is saved in small letters, and found in any. */
-    private CompletableFuture<Read<StoredTransfer>> find(String idPrefix, String id) {
-        var uetr = References.uetr(id);
-        return service.results().transfer(Name.of(idPrefix + id)).thenCompose(exact -> {
-            if (uetr.equals(id) || !(exact instanceof Read.Missing)) {
-                return CompletableFuture.completedFuture(exact);
-            }
-            return service.results()
-                    .transfer(Name.of(idPrefix + uetr))
-                    .thenApply(read -> hasOwnId(read) ? exact : read);
-        });
-    }
-
-    private static boolean hasOwnId(Read<StoredTransfer> read) {
-        return read instanceof Read.Found<StoredTransfer>(var stored)
-                && stored.payment().transfer().print().kind() != Fingerprint.Kind.UETR;
     }
 
     private static Reply inJson(RequestRows<Transfer> batch, List<Outcome> outcomes, String idPrefix) {

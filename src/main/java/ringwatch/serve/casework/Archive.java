@@ -20,6 +20,7 @@ import ringwatch.pipeline.legacy.UnnamedResolutions;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.OpenedCases;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.store.Erased;
@@ -212,7 +213,8 @@ final class Archive {
                 new StoredTransfer(position, payment, row == null ? null : RowSink.rowIn(row)),
                 Stream.concat(findings(shard, position).stream(), opened).toList(),
                 weak,
-                history);
+                history,
+                new OutcomeHistory(OutcomeSink.of(facts, shard, position, Long.MAX_VALUE)));
     }
 
     /** The strong alerts of the transfer at a position. */

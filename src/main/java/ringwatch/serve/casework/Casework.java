@@ -13,8 +13,10 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Rules;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
@@ -60,6 +62,27 @@ public final class Casework {
             List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return afterChecks(checked -> (moment, reads, done) -> readers.timeouts.list(
                 reads, checks, checked.atMost(checkedThrough), ReadMark.of(moment), limit, found(done)));
+    }
+
+    /** The rules as far as this node has followed the log. Does not wait. */
+    public Rules rules() {
+        return front.ledger.policy().rules();
+    }
+
+    /** Only the ledger may have a timeout's row yet, so one that is known already stands. */
+    public CompletableFuture<Read<TransferFile>> fileOf(StoredTransfer stored) {
+        return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(
+                reads,
+                List.of(stored.payment().transfer().id()),
+                files -> done.accept(Read.of(files.stream()
+                        .filter(file -> file.position() == stored.position())
+                        .map(file -> file.lacksRow() ? file.with(stored) : file)
+                        .findFirst()))));
+    }
+
+    /** Of those of the transfers that exist. */
+    public CompletableFuture<Read<List<TransferFile>>> files(List<Name> ids) {
+        return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(reads, ids, found(done)));
     }
 
     /** Of those of the transfers that exist. */

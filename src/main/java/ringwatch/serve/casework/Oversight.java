@@ -1,5 +1,7 @@
 package ringwatch.serve.casework;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,9 @@ import ringwatch.store.Table;
 
 /** Reads who did what, what waits for a second approval, and earlier rules. Any thread may call. */
 public final class Oversight {
+    /** Each shard is asked for a whole page of these. */
+    private static final int MAX_NEWEST = 100;
+
     @WireId(740)
     record Scan(long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
@@ -33,6 +38,10 @@ public final class Oversight {
     }
 
     record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
+
+    /** The last of a shard's changes through a position, newest first. */
+    @WireId(743)
+    record Last(long through, int wanted) implements Question.Query<Hits> {}
 
     @WireId(741)
     record RulesOf(long version) implements Question.Query<MaybeRules> {}
@@ -47,22 +56,42 @@ public final class Oversight {
         this.inquiries = inquiries;
     }
 
+    /** There are no reverse scans, so this goes back in stretches that double, and shortens one that has too many. */
+    private static Hits last(Archive archive, int shard, Last ask) {
+        var found = new ArrayList<Hit>();
+        long end = ask.through;
+        for (long stretch = ask.wanted; end > 0 && found.size() < ask.wanted; ) {
+            long start = Math.max(0, end - stretch);
+            var hits = scan(archive, shard, new Scan(end, Rank.of(start + 1), 2 * ask.wanted));
+            if (hits.next == null) {
+                found.addAll(hits.items.reversed());
+                end = start;
+            }
+            stretch = hits.next == null ? 2 * stretch : Math.max(1, stretch / 4);
+        }
+        return new Hits(found.stream().limit(ask.wanted).toList(), null);
+    }
+
+    private static Hits scan(Archive archive, int shard, Scan ask) {
+
+        var scan = new BoundedScan<Hit>(ask.wanted);
+        archive.facts.scanNumbers(
+                shard,
+                Table.CHANGES,
+                FactKey.NONE,
+                ask.from.major() - 1,
+                ask.through,
+                (key, value) -> scan.step(
+                        Rank.of(FactKey.number(key)),
+                        () -> Optional.of(ChangeSink.changeIn(value))
+                                .filter(change -> !FormerBanks.isNote(change.event()))
+                                .map(Hit::new)));
+        return new Hits(scan.items(), scan.next());
+    }
+
     static void serve(Archive archive, Answers answers) {
-        answers.serve(Scan.class, Hits.class, (shard, ask) -> {
-            var scan = new BoundedScan<Hit>(ask.wanted);
-            archive.facts.scanNumbers(
-                    shard,
-                    Table.CHANGES,
-                    FactKey.NONE,
-                    ask.from.major() - 1,
-                    ask.through,
-                    (key, value) -> scan.step(
-                            Rank.of(FactKey.number(key)),
-                            () -> Optional.of(ChangeSink.changeIn(value))
-                                    .filter(change -> !FormerBanks.isNote(change.event()))
-                                    .map(Hit::new)));
-            return new Hits(scan.items(), scan.next());
-        });
+        answers.serve(Scan.class, Hits.class, (shard, ask) -> scan(archive, shard, ask));
+        answers.serve(Last.class, Hits.class, (shard, ask) -> last(archive, shard, ask));
         answers.serve(
                 RulesOf.class,
                 MaybeRules.class,
@@ -85,6 +114,24 @@ public final class Oversight {
                     .gather(
                             ListMerge.everyShard(keys, (from, wanted) -> new Scan(through, from, wanted)),
                             Rank.of(Math.max(0, after) + 1));
+        });
+    }
+
+    /** Up to {@link #MAX_NEWEST} that lie below a position, or below none if that is 0. The newest come first. */
+    public CompletableFuture<Read<Results.Page<SignedChange>>> changesBefore(long before, int limit) {
+        return inquiries.ofShards((moment, reads, done) -> {
+            int wanted = Math.min(limit, MAX_NEWEST);
+            long through = before <= 0 ? moment.lastPosition() : Math.min(before - 1, moment.lastPosition());
+            reads.askEveryShard(keys.shards(), new Last(through, wanted), parts -> {
+                var page = parts.stream()
+                        .flatMap(part -> part.items.stream())
+                        .sorted(Comparator.comparing(Hit::rank).reversed())
+                        .limit(wanted)
+                        .map(Hit::change)
+                        .toList();
+                done.accept(new Read.Found<>(new Results.Page<>(
+                        page, page.isEmpty() ? 1 : page.getLast().position())));
+            });
         });
     }
 

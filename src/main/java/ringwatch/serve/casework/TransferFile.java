@@ -13,18 +13,26 @@ import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.StoredTransfer;
 
 /**
- * A transfer with its row, the alerts that it raised, and what analysts did about it.
+ * A transfer with its row, the alerts that it raised, what analysts did about it, and what became of it.
  *
  * @param findings its alerts that have a case: the strong ones, and then the weak ones that an analyst has opened one from
  */
 public record TransferFile(
-        StoredTransfer stored, List<Indexes.Finding> findings, List<Alert> weakAlerts, History history) {
+        StoredTransfer stored,
+        List<Indexes.Finding> findings,
+        List<Alert> weakAlerts,
+        History history,
+        OutcomeHistory outcomes) {
     public Transfer transfer() {
         return stored.payment().transfer();
     }
 
     public long position() {
         return stored.position();
+    }
+
+    TransferFile with(StoredTransfer known) {
+        return new TransferFile(known, findings, weakAlerts, history, outcomes);
     }
 
     Citations.Cited asCited() {
@@ -60,12 +68,12 @@ public record TransferFile(
         return findings.isEmpty() && stored.position() > checkedThrough;
     }
 
-    boolean lacksRow() {
+    public boolean lacksRow() {
         return stored.row() == null && stored.payment() instanceof Event.Live;
     }
 
     /** Held or in review, and neither released nor rejected. */
-    boolean isWaiting() {
+    public boolean isWaiting() {
         return wasStopped() && history.resolution().isEmpty();
     }
 

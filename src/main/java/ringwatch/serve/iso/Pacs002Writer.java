@@ -17,6 +17,7 @@ public final class Pacs002Writer {
     private static final XMLOutputFactory FACTORY = new WstxOutputFactory();
     private static final Pattern UETR =
             Pattern.compile("[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}");
+    private static final int USUAL_VERSION = 8;
     private static final int MAX_REFERENCE_CHARS = 35;
     private static final int MAX_DETAILS_CHARS = 105;
 
@@ -26,6 +27,17 @@ public final class Pacs002Writer {
      * @param version that of the pacs.008
      */
     public record Report(String id, long createdMicros, int version, List<Item> items) {
+        /** For a transfer of which only the id is known. That is its UETR if it can be one, and else its {@code TxId}. */
+        public static Report onSaved(String id, long createdMicros, String transferId) {
+            var part = UETR.matcher(References.uetr(transferId)).matches() ? Part.UETR : Part.TRANSACTION_ID;
+            var parts = Parts.ofTexts(List.of(part.name(), transferId));
+            return new Report(
+                    id,
+                    createdMicros,
+                    USUAL_VERSION,
+                    List.of(new Transaction(new Message("pacs.008", null), new Parts(), parts, 1)));
+        }
+
         /** The version that is usually paired with the message's. The report is plain ISO 20022, in no scheme's profile. */
         String ownVersion() {
             // SEPA's can answer only one message.

@@ -43,6 +43,8 @@ import ringwatch.tools.generate.GenerateCommand;
             ImportCommand.class,
             SubmitCommand.class,
             TokenCommand.class,
+            ApprovalsCommand.class,
+            ChangesCommand.class,
             NodesCommand.class,
             CertificatesCommand.class,
             BackupCommand.class,

@@ -29,7 +29,8 @@ final class PostgresTables {
 
     private static final String ADD_STRENGTH = """
             ALTER TABLE decisions ADD weak_reasons text[] NOT NULL DEFAULT '{}';
-            ALTER TABLE alerts ADD strength text NOT NULL DEFAULT 'strong', ALTER case_id DROP NOT NULL""";
+            ALTER TABLE alerts ADD strength text NOT NULL DEFAULT 'strong', ALTER case_id DROP NOT NULL;
+            ALTER TABLE resolutions ADD approved_by text""";
 
     /** A node that is yet to be upgraded names no strength, and all its findings are strong. */
     private static final String INSERT_DECISIONS = """
@@ -52,9 +53,9 @@ final class PostgresTables {
                 AND (decisions.payer IS NULL OR decisions.weak_reasons <> item.weak_reasons)""";
 
     private static final String INSERT_RESOLUTIONS = """
-            INSERT INTO resolutions (id, position, action, resolved_by, why, resolved_at)
+            INSERT INTO resolutions (id, position, action, resolved_by, why, resolved_at, approved_by)
             SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
-                id text, position bigint, action text, "by" text, why text, "at" timestamptz)""";
+                id text, position bigint, action text, "by" text, why text, "at" timestamptz, approved_by text)""";
 
     private static final String INSERT_ALERTS = """
             INSERT INTO alerts (

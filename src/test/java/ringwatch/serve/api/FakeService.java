@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ import ringwatch.serve.Controls;
 import ringwatch.serve.Service;
 import ringwatch.serve.backtest.Backtests;
 import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.OutcomeHistory;
+import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.metrics.Outlook;
 import ringwatch.serve.query.Conflicts;
 import ringwatch.serve.query.Imports;
@@ -100,6 +104,12 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public Casework casework() {
         throw new UnsupportedOperationException("Casework is tested on real stores");
+    }
+
+    @Override
+    public CompletableFuture<Read<TransferFile>> fileOf(StoredTransfer found) {
+        return found(
+                new TransferFile(found, List.of(), List.of(), new History(List.of()), new OutcomeHistory(List.of())));
     }
 
     @Override

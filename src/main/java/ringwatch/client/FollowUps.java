@@ -1,0 +1,35 @@
+package ringwatch.client;
+
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The calls that follow a decision. The cluster knows each of them when it comes again, so the client repeats them after a lost answer,
+ * as it does transfers. Any thread may use it.
+ */
+public record FollowUps(RingwatchClient client) {
+    /** The transfer's present status, as a pacs.002. */
+    public CompletableFuture<Reply> statusReport(String transfer) {
+        return client.get("/v1/transfers/" + Call.encode(transfer) + "?format=xml");
+    }
+
+    /** Approves or declines another name's request. */
+    public CompletableFuture<Reply> answer(String requestId, boolean approve) {
+        return post("/v1/approvals/" + Call.encode(requestId), object().put("approve", approve));
+    }
+
+    /** Those that a row with this {@code rules_version} was decided by. */
+    public CompletableFuture<Reply> rules(long version) {
+        return client.get("/v1/rules?version=" + version);
+    }
+
+    private CompletableFuture<Reply> post(String path, ObjectNode body) {
+        return client.call(Call.post(path, Call.JSON, JsonMapper.shared().writeValueAsBytes(body))
+                .asRepeatable());
+    }
+
+    private static ObjectNode object() {
+        return JsonMapper.shared().createObjectNode();
+    }
+}

@@ -1,0 +1,107 @@
+package ringwatch.serve.api;
+
+import io.vertx.core.http.HttpHeaders;
+import java.io.ByteArrayOutputStream;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Name;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.TransferFile;
+import ringwatch.serve.iso.Pacs002Writer;
+import ringwatch.serve.iso.References;
+import ringwatch.serve.iso.Status;
+import ringwatch.serve.query.Read;
+
+/** What has become of a transfer by now, in JSON or as a pacs.002. A bank is not told who resolved it, or why. */
+final class TransferStatusRoutes {
+    private final Service service;
+    private final Currency currency;
+    private final CaseViews views;
+
+    TransferStatusRoutes(Service service, Currency currency) {
+        this.service = service;
+        this.currency = currency;
+        this.views = new CaseViews(service, currency);
+    }
+
+    void addTo(Routes routes) {
+        routes.add("GET", "/v1/transfers/{id}", Access.ANY_TOKEN, this::show);
+    }
+
+    private CompletionStage<Reply> show(Call call) {
+        var id = call.parameter("id");
+        var status = service.status();
+        if (!status.ready()) {
+            throw Problem.unavailable(status.problem());
+        }
+        Supplier<RuntimeException> missing =
+                () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id));
+        return call.read(find(call.idPrefix(), id), missing, stored -> stored)
+                .thenCompose(stored -> call.read(service.fileOf(stored), missing, file -> reply(call, id, file)));
+    }
+
+    private Reply reply(Call call, String id, TransferFile file) {
+        int status = file.lacksRow() ? 202 : 200;
+        if ("xml".equals(call.query("format"))
+                || Accept.prefersXml(call.request().getHeader(HttpHeaders.ACCEPT), Reply.JSON)) {
+            var out = new ByteArrayOutputStream();
+            var report = Pacs002Writer.Report.onSaved(
+                    UUID.randomUUID().toString().replace("-", ""), service.nowMicros(), id);
+            Pacs002Writer.write(report, List.of(statusOf(file)), out);
+            return new Reply(status, Reply.XML, out.toByteArray(), Map.of());
+        }
+        boolean isBank = !call.idPrefix().isEmpty();
+        return new Answer(status, json -> {
+                    Views.transfer(file.stored(), currency).write(json);
+                    file.history()
+                            .resolution()
+                            .ifPresent(entry -> Json.object(
+                                    json, "resolution", isBank ? CaseViews.deed(entry) : CaseViews.action(entry)));
+                    views.deadline(file).write(json);
+                })
+                .withId(id)
+                .reply();
+    }
+
+    private static Status statusOf(TransferFile file) {
+        var resolution = file.history().resolution().map(History.Entry::action);
+        var row = file.stored().row();
+        if (resolution.isPresent()) {
+            var verb = resolution.get().verb();
+            return new Status(verb == Action.Verb.RELEASE ? Status.Code.ACCP : Status.Code.RJCT, verb.label(), "");
+        } else if (file.stored().payment() instanceof Event.History) {
+            return new Status(Status.Code.ACCP, "history", "Imported, and so never checked.");
+        }
+        return OutcomeViews.status(row == null ? new Outcome.Undecided(file.position()) : new Outcome.Decided(row));
+    }
+
+    /** A UETR is saved in small letters, and found in any. */
+    private CompletableFuture<Read<StoredTransfer>> find(String idPrefix, String id) {
+        var uetr = References.uetr(id);
+        return service.results().transfer(Name.of(idPrefix + id)).thenCompose(exact -> {
+            if (uetr.equals(id) || !(exact instanceof Read.Missing)) {
+                return CompletableFuture.completedFuture(exact);
+            }
+            return service.results()
+                    .transfer(Name.of(idPrefix + uetr))
+                    .thenApply(read -> hasOwnId(read) ? exact : read);
+        });
+    }
+
+    private static boolean hasOwnId(Read<StoredTransfer> read) {
+        return read instanceof Read.Found<StoredTransfer>(var stored)
+                && stored.payment().transfer().print().kind() != Fingerprint.Kind.UETR;
+    }
+}

@@ -1,0 +1,79 @@
+package ringwatch.tools.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.FollowUps;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.DirOption;
+import ringwatch.tools.command.Printing;
+
+@Command(name = "approvals", description = "Lists, approves and declines the changes that wait for a second name.")
+final class ApprovalsCommand extends Printing {
+    private static final int PAGE = 1000;
+
+    /** Whose answer it is. */
+    static final class Answerer {
+        @Mixin
+        private DirOption dir = new DirOption();
+
+        @Option(
+                names = "--token-file",
+                paramLabel = "FILE",
+                description = "Holds your own token. Default: the admin token in DIR.")
+        private @Nullable Path tokenFile;
+
+        @Parameters(paramLabel = "ID", description = "As `approvals list` shows.")
+        private String id = "";
+
+        void answer(boolean approve) throws IOException {
+            var folder = dir.folder();
+            var token = tokenFile == null
+                    ? folder.adminToken()
+                    : Files.readString(tokenFile).strip();
+            try (var client = new RingwatchClient(new ClientSettings(folder.urls(), token, folder.authority()))) {
+                new FollowUps(client).answer(id, approve).join().orThrow();
+            }
+        }
+    }
+
+    @Command(name = "list", description = "Lists each request's id, who asked, when, and for what.")
+    void list(@Mixin DirOption dir) {
+        try (var client = dir.connect()) {
+            var page = client.page("approvals", null, PAGE).join().orThrow().json();
+            while (!page.required("items").isEmpty()) {
+                for (var item : page.required("items")) {
+                    out().printf(
+                                    "%s  %s  %s  %s %s%n",
+                                    item.required("id").asString(),
+                                    item.required("at").asString(),
+                                    item.required("who").asString(),
+                                    item.required("kind").asString(),
+                                    item.required("what"));
+                }
+                page = client.page("approvals", page.required("next").asString(), PAGE)
+                        .join()
+                        .orThrow()
+                        .json();
+            }
+        }
+    }
+
+    @Command(name = "approve", description = "Lets another name's change count.")
+    void approve(@Mixin Answerer answerer) throws IOException {
+        answerer.answer(true);
+        out().println("Approved " + answerer.id);
+    }
+
+    @Command(name = "decline", description = "Ends another name's request, and changes nothing.")
+    void decline(@Mixin Answerer answerer) throws IOException {
+        answerer.answer(false);
+        out().println("Declined " + answerer.id);
+    }
+}

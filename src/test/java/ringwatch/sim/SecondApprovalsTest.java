@@ -1,0 +1,187 @@
+package ringwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Signature;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Approvals;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.ApprovalAnswer.Fate;
+
+class SecondApprovalsTest {
+    private static final Name MULE = Name.of("MULE");
+    private static final Event.Flagged FLAG = new Event.Flagged(MULE, Flag.MULE, false);
+    private static final Event.Flagged UNFLAG = new Event.Flagged(MULE, Flag.MULE, true);
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final Staff staff = new Staff(cluster);
+    private final Grant ada = staff.hire("ada", Grant.Role.ADMIN);
+    private final Grant ana = staff.hire("ana", Grant.Role.ANALYST);
+    private final Grant ben = staff.hire("ben", Grant.Role.ANALYST);
+
+    @BeforeEach
+    void askForASecondNameFromAThousand() {
+        staff.save(ada, FLAG, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+    }
+
+    @Test
+    void aReleaseWaitsFromTheAmountOnAndThenCountsUnderBothNames() {
+        var small = hold("small", 999);
+        var large = hold("large", 1000);
+
+        assertThat(staff.save(ana, staff.resolution(ana, Action.Verb.RELEASE, small)))
+                .isInstanceOf(Receipt.Stored.class);
+        var request = ask(ana, staff.resolution(ana, Action.Verb.RELEASE, large));
+
+        assertThat(staff.resolutionsOf(large)).isEmpty();
+        assertThat(staff.answer(ana, request, true)).isInstanceOf(Fate.Forbidden.class);
+        assertThat(staff.answer(ben, request, true))
+                .isInstanceOf(Fate.Counted.class)
+                .isEqualTo(staff.answer(ben, request, true));
+        assertThat(staff.answer(ada, request, true)).isEqualTo(new Fate.Refused("ben has approved it already"));
+        assertThat(staff.resolutionsOf(large))
+                .extracting(Action::by, Action::approvedBy)
+                .containsExactly(tuple("ana", "ben"));
+        assertThat(staff.changes().reversed().get(1).signature())
+                .extracting(Signature::who, Signature::approvedBy)
+                .containsExactly("ana", "ben");
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void onlyWhatLoosensTheControlsWaits() {
+        var exempt = new Event.Flagged(MULE, Flag.EXEMPT_ACCOUNT, false);
+        var phone = new Event.Flagged(Name.of("phone:1"), Flag.EXEMPT_IDENTIFIER, false);
+        var analyst = new Event.TokenGranted(new Grant("1", "cy", Grant.Role.ANALYST));
+        var admin = new Event.TokenGranted(new Grant("2", "di", Grant.Role.ADMIN));
+        var bank = new Event.TokenGranted(new Grant("3", "north", Grant.Role.BANK));
+        var off = Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, Rules.NO_AMOUNT);
+        var rejection = staff.resolution(ada, Action.Verb.REJECT, hold("large", 5000));
+
+        staff.save(
+                ada,
+                FLAG,
+                UNFLAG,
+                exempt,
+                new Event.Flagged(MULE, Flag.EXEMPT_ACCOUNT, true),
+                phone,
+                analyst,
+                admin,
+                bank,
+                off,
+                rejection);
+
+        assertThat(staff.waiting())
+                .extracting(request -> request.change().event())
+                .containsExactly(UNFLAG, exempt, phone, analyst, admin, off);
+        assertThat(staff.waiting())
+                .filteredOn(request -> request.barTo("ana", Grant.Role.ANALYST).isEmpty())
+                .hasSize(2);
+        assertThat(staff.save(null, admin)).isInstanceOf(Receipt.Stored.class);
+        assertThat(staff.save(null, analyst)).isInstanceOf(Receipt.Requested.class);
+    }
+
+    @Test
+    void theLedgerItselfTakesNoChunkAndNoAnswerThatGoesRoundTheSecondName() {
+        var request = ask(ana, UNFLAG);
+        var otherChange = new Event.Flagged(Name.of("OTHER"), Flag.MULE, true);
+
+        Receipt ofChunk = staff.await(then -> staff.keepTrying(
+                (host, node) -> node.intake().load(new Chunk("file", 0), host.amendment(List.of(UNFLAG))),
+                _ -> true,
+                then));
+
+        assertThat(List.of(
+                        ofChunk,
+                        staff.save(ana, UNFLAG, new Event.Answered(request.id(), true, "ana", 1)),
+                        staff.save(ana, UNFLAG, new Event.Answered(request.id(), true, "ben", 1)),
+                        staff.save(ben, otherChange, new Event.Answered(request.id(), true, "ben", 1))))
+                .hasOnlyElementsOfType(Receipt.Objected.class);
+        assertThat(staff.waiting()).containsExactly(request);
+    }
+
+    @Test
+    void anApprovalUndoesNothingThatCameAfterItsRequest() {
+        var request = ask(ana, UNFLAG);
+        staff.save(ada, FLAG);
+
+        assertThat(staff.answer(ben, request, true)).isInstanceOf(Fate.InConflict.class);
+        assertThat(ask(ana, UNFLAG).id()).isEqualTo(request.id());
+        assertThat(staff.answer(ben, request, true)).isInstanceOf(Fate.Counted.class);
+    }
+
+    @Test
+    void anObjectionThatAroseAfterTheRequestStopsItsApproval() {
+        var large = hold("large", 1000);
+        var request = ask(ana, staff.resolution(ana, Action.Verb.RELEASE, large));
+        staff.save(ada, new Event.Flagged(large.payer(), Flag.MULE, false));
+
+        assertThat(staff.answer(ben, request, true))
+                .isEqualTo(new Fate.Refused("the payer large is flagged as a mule"));
+        assertThat(staff.resolutionsOf(large)).isEmpty();
+    }
+
+    @Test
+    void aRequestEndsWithItsTokenAndWithItsTransfersRejection() {
+        var large = hold("large", 1000);
+        var release = ask(ben, staff.resolution(ben, Action.Verb.RELEASE, large));
+        var unflag = ask(ana, UNFLAG);
+
+        staff.save(ada, staff.resolution(ada, Action.Verb.REJECT, large), new Event.TokenRevoked(ana.tokenHash()));
+
+        assertThat(staff.waiting()).isEmpty();
+        assertThat(List.of(staff.answer(ada, release, true), staff.answer(ada, unflag, true)))
+                .hasOnlyElementsOfType(Fate.Refused.class);
+    }
+
+    @Test
+    void noNameCrowdsOutAnother() {
+        var many = IntStream.range(0, Approvals.MAX_WAITING)
+                .mapToObj(i -> new Event.Flagged(Name.of("A" + i), Flag.EXEMPT_ACCOUNT, false));
+        staff.save(ana, many.toArray(Event[]::new));
+
+        assertThat(staff.save(ana, UNFLAG)).isInstanceOf(Receipt.Objected.class);
+        assertThat(staff.save(ben, UNFLAG)).isInstanceOf(Receipt.Requested.class);
+    }
+
+    @Test
+    void requestsAndTheFeedSurviveABackup() {
+        var request = ask(ana, UNFLAG);
+        var before = staff.changes();
+        var backup = new SimulatedBackup(cluster);
+        backup.start();
+        cluster.runUntil("it is taken", backup::isDone);
+
+        var restored = new Staff(SimulatedCluster.restoredFrom(backup, 2));
+
+        assertThat(restored.changes()).isEqualTo(before);
+        assertThat(restored.waiting()).containsExactly(request);
+        assertThat(restored.save(null, new Event.TokenEnabled(ada.tokenHash()))).isInstanceOf(Receipt.Stored.class);
+        assertThat(restored.save(ada, new Event.TokenEnabled(ben.tokenHash()))).isInstanceOf(Receipt.Requested.class);
+        assertThat(restored.answer(ada, request, true)).isInstanceOf(Fate.Counted.class);
+    }
+
+    private ApprovalRequest ask(Grant by, Event change) {
+        return ((Receipt.Requested) staff.save(by, change)).requests().getFirst();
+    }
+
+    private Transfer hold(String id, long amountMinor) {
+        var transfer = new Transfer(Name.of(id), Name.of(id), MULE, amountMinor, 1, false, null);
+        assertThat(cluster.decide(cluster.leader(), transfer).decision()).isEqualTo(Decision.HOLD);
+        return transfer;
+    }
+}
