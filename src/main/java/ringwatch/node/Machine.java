@@ -16,7 +16,10 @@ import ringwatch.store.Memory;
 
 /** All that a node needs from the world. Production gives threads, sockets and files; the simulator gives fakes. */
 public interface Machine {
-    /** A new loop. The writer's is named {@code write}. */
+    /**
+     * A new loop. The writer's is named {@code write}. {@code front} and {@code check-sockets} may share the threads on which the
+     * transport reads and writes their frames.
+     */
     Loop loop(String name);
 
     /** How many loops should run checks that have a deadline. */

@@ -19,4 +19,19 @@ public record Pace(long uplinkGapNanos, long entryGapNanos, int entriesUnderWay)
 
     /** For a node with under two cores, where the log would otherwise take those that the checks need. */
     public static final Pace THRIFTY = new Pace(Nanos.millis(6), Nanos.millis(10), 1);
+
+    private static final int MOST_NODES_OF_A_SMALL_CLUSTER = 12;
+    private static final long GAP_NANOS_PER_NODE = Nanos.micros(125);
+    private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(4);
+
+    /** An entry also costs a packet to each node, so a large cluster makes fewer. */
+    long entryGapNanos(int nodes) {
+        return Math.max(entryGapNanos, Math.min(nodes * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS));
+    }
+
+    /** How long a node's offers wait for its next report. The leader of a large cluster should get one message from it for each entry. */
+    long uplinkPatienceNanos(int nodes) {
+        long entryNanos = Math.min(entryGapNanos(nodes), LARGE_CLUSTER_GAP_NANOS);
+        return nodes <= MOST_NODES_OF_A_SMALL_CLUSTER ? uplinkGapNanos : Math.max(uplinkGapNanos, 3 * entryNanos / 2);
+    }
 }

@@ -168,7 +168,13 @@ final class Parts {
                 .mapToObj(i -> machine.loop("check-" + i))
                 .toList();
         var readLoops = new Shards.Loops(
-                front, quickLoops, answerOnly, slowLoop, machine.loop("query"), machine.loop("background"));
+                front,
+                Optional.of(machine.loop("check-sockets")),
+                quickLoops,
+                answerOnly,
+                slowLoop,
+                machine.loop("query"),
+                machine.loop("background"));
         var questions = questions(stores, kept, allChecks, accounts, readers, onlyKeepsLog);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
@@ -178,7 +184,12 @@ final class Parts {
                 storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
         var pace = machine.pace();
-        var uplink = new Uplink(front, new Detours(front, mesh, ledger, leadership), pace.uplinkGapNanos());
+        int nodes = ledger.placement().members().size();
+        var uplink = new Uplink(
+                front,
+                new Detours(front, mesh, ledger, leadership),
+                pace.uplinkGapNanos(),
+                pace.uplinkPatienceNanos(nodes));
         outbox = new Outbox(front, uplink, machine.incarnation());
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(front, ledger, uplink);
@@ -193,7 +204,7 @@ final class Parts {
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         clock = new ClusterClock(machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
-                front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(), pace.entriesUnderWay());
+                front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(nodes), pace.entriesUnderWay());
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var serveLoop = machine.loop("serve");

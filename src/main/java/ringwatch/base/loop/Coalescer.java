@@ -21,6 +21,11 @@ public final class Coalescer {
     private final Runnable endRest = this::endRest;
     private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
 
+    // Owned by the loop.
+    private boolean isTimed;
+    private boolean isPutOff;
+    private long restEndsNanos;
+
     public Coalescer(Loop loop, long gapNanos, Runnable task) {
         this.loop = loop;
         this.gapNanos = gapNanos;
@@ -34,10 +39,24 @@ public final class Coalescer {
         }
     }
 
+    /** On the loop: as {@link #request}, but within a gap the task runs now, and the gap begins anew. */
+    public void requestNow() {
+        if (isTimed) {
+            isPutOff = true;
+            run();
+        } else {
+            request();
+        }
+    }
+
     private void run() {
         if (gapNanos > 0) {
             state.set(State.RESTING);
-            loop.after(gapNanos, endRest);
+            restEndsNanos = loop.nowNanos() + gapNanos;
+            if (!isTimed) {
+                isTimed = true;
+                loop.after(gapNanos, endRest);
+            }
         } else {
             state.set(State.IDLE);
         }
@@ -45,7 +64,11 @@ public final class Coalescer {
     }
 
     private void endRest() {
-        if (!state.compareAndSet(State.RESTING, State.IDLE)) {
+        isTimed = isPutOff;
+        isPutOff = false;
+        if (isTimed) {
+            loop.after(Math.max(0, restEndsNanos - loop.nowNanos()), endRest);
+        } else if (!state.compareAndSet(State.RESTING, State.IDLE)) {
             run();
         }
     }

@@ -8,6 +8,11 @@ public interface Loop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /** The same, for a task that can wait 2 ms if that spares a busy loop a wake-up. It keeps its place in the order. */
+    default void executeSoon(Runnable task) {
+        execute(task);
+    }
+
     /** From any thread. Runs the task once, no sooner than the delay. */
     void after(long delayNanos, Runnable task);
 

@@ -27,6 +27,15 @@ public final class Presence {
     public static final String AWAITS_SHARDS = "No copy of some shard is in service yet";
 
     private static final long ROUTINE_NANOS = Nanos.millis(250);
+
+    /**
+     * While transfers flow, two nodes without a seat ask each other only once in so much for each node of the cluster, up to the next.
+     * Pings grow with the square of the nodes, and such a node is doubted at once when it owes an answer.
+     */
+    private static final long SPARING_NANOS_PER_NODE = Nanos.millis(20);
+
+    private static final long MOST_SPARING_NANOS = Nanos.millis(750);
+
     private static final long URGENT_NANOS = Nanos.millis(20);
 
     /** A node that leaves a ping unanswered for this long is silent. One that is merely slow is left to {@code Timings}. */
@@ -78,6 +87,8 @@ public final class Presence {
     private volatile boolean awaitsShards = true;
 
     private long tickedNanos;
+    private long liveTransfers;
+    private long sparingUntilNanos;
 
     public Presence(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
         this.loop = loop;
@@ -85,6 +96,7 @@ public final class Presence {
         this.ledger = ledger;
         this.leadership = leadership;
         this.tickedNanos = loop.nowNanos();
+        this.sparingUntilNanos = tickedNanos;
         mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
         mesh.listen(Ping.class, loop, this::onPing);
     }
@@ -99,6 +111,10 @@ public final class Presence {
         // After a pause of its own, the answers may be waiting in this node's queue.
         boolean wasPaused = now - tickedNanos > SILENT_NANOS / 2;
         tickedNanos = now;
+        if (ledger.owed().liveTransfers() != liveTransfers) {
+            liveTransfers = ledger.owed().liveTransfers();
+            sparingUntilNanos = now + ROUTINE_NANOS;
+        }
         for (var member : members()) {
             peer(member.id()).onlyKeepsLog = !member.holdsGraph();
             if (member.id() != mesh.self()) {
@@ -240,7 +256,9 @@ public final class Presence {
         // A ping may be lost, so it is repeated, but only a few times before the node counts as silent.
         boolean urgent = !peer.silent && (peer.doubted || peer.unanswered);
         long sinceNanos = now - peer.askedNanos;
-        if (urgent ? sinceNanos >= URGENT_NANOS : sinceNanos >= ROUTINE_NANOS && now - peer.excusedNanos >= 0) {
+        if (urgent
+                ? sinceNanos >= URGENT_NANOS
+                : sinceNanos >= routineNanos(node, now) && now - peer.excusedNanos >= 0) {
             peer.askedNanos = now;
             peer.doubted = false;
             mesh.send(node, new Ping(peer.unanswered || peer.silent ? null : peer(mesh.self()).status));
@@ -251,12 +269,23 @@ public final class Presence {
         }
     }
 
+    private long routineNanos(int node, long now) {
+        var placement = ledger.placement();
+        if (now - sparingUntilNanos >= 0
+                || peer(node).silent
+                || placement.seats().contains(node)
+                || placement.seats().contains(mesh.self())) {
+            return ROUTINE_NANOS;
+        }
+        return Math.clamp(placement.members().size() * SPARING_NANOS_PER_NODE, ROUTINE_NANOS, MOST_SPARING_NANOS);
+    }
+
     private void onPing(int from, Ping ping) {
         lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own));
         var peer = peer(from);
         if (ping.status != null && !peer.silent && !peer.unanswered) {
             hear(ping.status);
-            peer.excusedNanos = loop.nowNanos() + ROUTINE_NANOS + SLACK_NANOS;
+            peer.excusedNanos = loop.nowNanos() + routineNanos(from, loop.nowNanos()) + SLACK_NANOS;
         }
     }
 

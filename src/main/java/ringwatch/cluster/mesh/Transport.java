@@ -11,14 +11,21 @@ import ringwatch.base.model.Member;
 public interface Transport {
     int MAX_FRAME_BYTES = 64 << 20;
 
-    /** How a frame travels. The first three share a connection, and each of the others has its own. */
+    /** How a frame travels. The first three share a connection, as do the next two, and each of the last two has its own. */
     enum Way {
         /** For a sender that has gathered a batch by its own clock. It takes along all that waits for the next packet. */
         AT_ONCE,
-        /** A busy link sends one packet a tick, and an idle one sends at once. */
+        /** A link rests for about 8 ms after each packet. One that has rested sends within a tick. */
         NEXT_PACKET,
         /** In a packet that leaves for another frame's sake, or by itself if none does for 10 ms. */
         ALONG,
+        /**
+         * As {@link #NEXT_PACKET}, for checks' questions and their answers. The frame ends with a little-endian {@code int}, to which
+         * the transport may add the microseconds that it held the frame.
+         */
+        QUESTION,
+        /** The same, but at once, unless the link sends so many packets that it must wait for a tick. */
+        URGENT_QUESTION,
         /** For a large frame that someone waits for, so that small ones do not stand behind it. */
         LARGE,
         /** For work that nobody waits for. */

@@ -39,7 +39,7 @@ final class Courier {
 
     /**
      * A check this old is one of the few that need many rounds, and so may time out. Its questions and their answers wait for no
-     * tick, which lets the tick be long for all the others.
+     * tick, which lets links rest long for all the others.
      */
     private static final long URGENT_NANOS = Nanos.millis(30);
 
@@ -158,7 +158,8 @@ final class Courier {
         peer.repliedNanos = arrivedNanos;
         peer.queueDelayNanos = replies.queueDelayNanos();
         if (attempt.batch == null ? !replies.behind() : replies.answers().size() > 0) {
-            peers.timings.onReply(attempt.node, arrivedNanos - attempt.sentNanos, now);
+            peers.timings.onReply(
+                    attempt.node, arrivedNanos - attempt.sentNanos, Nanos.micros(replies.heldMicros()), now);
         }
         var batch = attempt.batch;
         if (batch != null && lane == Lane.QUICK && attempt.node != shards.self()) {
@@ -360,7 +361,8 @@ final class Courier {
                         : peer.repliedNanos);
         peer.stalled |= quietNanos >= hedgeNanos;
         // A node that is replying to earlier messages has merely not reached this one.
-        boolean mayBeLost = quietNanos >= 3 * sweepNanos || peer.repliedId > attempt.id;
+        boolean mayBeLost =
+                quietNanos >= 3 * sweepNanos + peers.timings.usuallyHeldNanos() || peer.repliedId > attempt.id;
         if (mayBeLost && due - attempt.remindedNanos >= doubled(3 * sweepNanos, attempt.reminders)) {
             attempt.reminders++;
             attempt.remindedNanos = now;

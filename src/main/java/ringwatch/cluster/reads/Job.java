@@ -13,6 +13,7 @@ public final class Job {
     private final @Nullable Fallback fallback;
     private final AtomicBoolean calledOff;
     private boolean late;
+    private boolean hurried;
 
     // Another thread reads these only to count a timeout, for which a stale value will do.
     private boolean hasStepped;
@@ -65,6 +66,14 @@ public final class Job {
 
     boolean isLate() {
         return late;
+    }
+
+    void hurry() {
+        hurried = true;
+    }
+
+    boolean isHurried() {
+        return hurried;
     }
 
     /** How long ago its first step began. */

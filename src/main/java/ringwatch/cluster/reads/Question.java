@@ -11,7 +11,7 @@ public interface Question<A> {
     /** Where an answer is worked out. Each lane has loops of its own. */
     enum Lane {
         /** Beside the checks that have a deadline. An answer here takes well under a millisecond. */
-        QUICK(Way.NEXT_PACKET, Nanos.millis(15)),
+        QUICK(Way.QUESTION, Nanos.millis(15)),
         /** Beside the long searches. */
         SLOW(Way.LARGE, Nanos.seconds(2)),
         /** Beside people's queries and the feeds. */
@@ -33,6 +33,11 @@ public interface Question<A> {
 
     default Lane lane() {
         return Lane.QUICK;
+    }
+
+    /** In the quick lane: whether its answer takes so little work, a few tenths of a millisecond at worst, that packets may wait for it. */
+    default boolean isBrief() {
+        return true;
     }
 
     /** How long to wait before asking. A question that polls sets it, or it would spin when the shard is on this node. */

@@ -33,7 +33,7 @@ public final class Questions implements Answers {
 
         /** For the message and its reply. */
         Transport.Way way() {
-            return isUrgent ? Transport.Way.AT_ONCE : lane.way;
+            return isUrgent ? Transport.Way.URGENT_QUESTION : lane.way;
         }
     }
 
@@ -52,17 +52,24 @@ public final class Questions implements Answers {
      * @param isReminder it has the label of an earlier message, and its reply comes after any to that
      * @param needs the shards that must be whole, as {@link java.util.BitSet#toLongArray}
      * @param shards the one to name to each question's handler
+     * @param heldMicros how long it has waited for a packet
      */
     @WireId(1)
-    record Asks(Label label, boolean isReminder, long index, long[] needs, int[] shards, Slots questions) {}
+    record Asks(
+            Label label, boolean isReminder, long index, long[] needs, int[] shards, Slots questions, int heldMicros) {
+        Asks(Label label, boolean isReminder, long index, long[] needs, int[] shards, Slots questions) {
+            this(label, isReminder, index, needs, shards, questions, 0);
+        }
+    }
 
     /**
      * @param behind the writer did not reach the index in time, and nothing was answered
      * @param queueDelayNanos of the loop that answered
      * @param answers none if a shard is not whole there, and an empty slot for one that it failed to work out
+     * @param heldMicros how long it and its questions have waited for packets
      */
     @WireId(2)
-    record Replies(Label label, boolean behind, long queueDelayNanos, Slots answers) {}
+    record Replies(Label label, boolean behind, long queueDelayNanos, Slots answers, int heldMicros) {}
 
     private static final Codec<long[]> LONGS = Codec.of(long[].class);
     private static final Question.Lane[] LANES = Question.Lane.values();
@@ -104,6 +111,7 @@ public final class Questions implements Answers {
                 LONGS.write(out, asks.needs);
                 writeSlots(out, asks.questions, Kind::question);
                 out.writeInts(asks.shards, 0, asks.shards.length, true);
+                out.writeInt(asks.heldMicros);
             }
 
             @Override
@@ -113,7 +121,8 @@ public final class Questions implements Answers {
                 long index = in.readVarLong(true);
                 long[] needs = LONGS.read(in);
                 var questions = readSlots(in, Kind::question);
-                return new Asks(label, isReminder, index, needs, in.readInts(questions.size(), true), questions);
+                int[] shards = in.readInts(questions.size(), true);
+                return new Asks(label, isReminder, index, needs, shards, questions, in.readInt());
             }
         };
     }
@@ -126,11 +135,17 @@ public final class Questions implements Answers {
                 out.writeBoolean(replies.behind);
                 out.writeVarLong(replies.queueDelayNanos, true);
                 writeSlots(out, replies.answers, Kind::answer);
+                out.writeInt(replies.heldMicros);
             }
 
             @Override
             public Replies read(Input in) {
-                return new Replies(readLabel(in), in.readBoolean(), in.readVarLong(true), readSlots(in, Kind::answer));
+                return new Replies(
+                        readLabel(in),
+                        in.readBoolean(),
+                        in.readVarLong(true),
+                        readSlots(in, Kind::answer),
+                        in.readInt());
             }
         };
     }

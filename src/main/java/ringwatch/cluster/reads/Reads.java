@@ -34,6 +34,12 @@ public interface Reads {
         return false;
     }
 
+    /**
+     * Says that the job will need many rounds, before its age shows it. From now on its quick questions are urgent: each message and
+     * its answer take packets of their own, so this is for a few jobs in a hundred.
+     */
+    default void hurry() {}
+
     /** From any thread: whether nobody wants the job's result any more. */
     default boolean isCalledOff() {
         return false;

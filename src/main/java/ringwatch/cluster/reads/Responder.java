@@ -74,7 +74,7 @@ final class Responder {
     /** For this loop's own router. If the message has to wait for the writer, its reply comes the usual way. */
     void answerNow(Asks asks, Consumer<Replies> then) {
         if (copies.writtenIndex() >= asks.index()) {
-            then.accept(new Replies(asks.label(), false, 0, answer(asks)));
+            then.accept(new Replies(asks.label(), false, 0, answer(asks), 0));
         } else {
             take(mesh.self(), asks, () -> true);
         }
@@ -140,7 +140,7 @@ final class Responder {
     /** An answer that cannot be written must not take the others with it. */
     private void reply(Visit visit, boolean behind, Slots answers) {
         int to = visit.from;
-        var replies = new Replies(visit.asks.label(), behind, loop.queueDelayNanos(), answers);
+        var replies = new Replies(visit.asks.label(), behind, loop.queueDelayNanos(), answers, visit.asks.heldMicros());
         if (replies.label().lane() == Question.Lane.QUICK && to != mesh.self() && answers.size() > 0) {
             onAnswered.accept(loop.nowNanos() - visit.sinceNanos);
         }

@@ -91,6 +91,11 @@ public final class Router {
         }
 
         @Override
+        public void hurry() {
+            job.hurry();
+        }
+
+        @Override
         public boolean isCalledOff() {
             return job.isCalledOff();
         }

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjLongConsumer;
@@ -15,6 +16,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Transport;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Replies;
 
@@ -45,10 +47,21 @@ public final class Shards {
         RESPONDER
     }
 
-    /** The loops that ask and answer. The front loop only asks. The first {@code answerOnly} quick ones run no checks. */
-    public record Loops(Loop front, List<Loop> quick, int answerOnly, Loop slow, Loop query, Loop background) {
+    /**
+     * The loops that ask and answer. The front loop only asks. The first {@code answerOnly} quick ones run no checks.
+     *
+     * @param sockets the one that quick questions arrive on, which spares those that only answer their wake-ups
+     */
+    public record Loops(
+            Loop front,
+            Optional<Loop> sockets,
+            List<Loop> quick,
+            int answerOnly,
+            Loop slow,
+            Loop query,
+            Loop background) {
         public Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop background) {
-            this(front, quick, 0, slow, query, background);
+            this(front, Optional.empty(), quick, 0, slow, query, background);
         }
     }
 
@@ -66,6 +79,7 @@ public final class Shards {
     private final List<Router> routers = new ArrayList<>();
 
     private final List<Responder> responders = new ArrayList<>();
+    private final Optional<SocketDesk> socketDesk;
     private volatile Groups groups;
     private volatile ObjLongConsumer<Wait> waits = (_, _) -> {};
 
@@ -90,8 +104,11 @@ public final class Shards {
                         loops.quick.stream(), Stream.of(loops.slow, loops.query, loops.front, loops.background))
                 .toList()) {
             routers.add(new Router(loop, incarnation, routers.size(), this, failureLog));
-            responders.add(new Responder(loop, mesh, copies, failureLog, nanos -> count(Wait.RESPONDER, nanos)));
+            responders.add(responderOn(loop, copies));
         }
+        socketDesk = loops.sockets
+                .filter(_ -> answerOnly > 0)
+                .map(loop -> new SocketDesk(loop, own -> responderOn(own, copies)));
         mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
         mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
     }
@@ -189,6 +206,10 @@ public final class Shards {
                 });
     }
 
+    private Responder responderOn(Loop loop, Copies copies) {
+        return new Responder(loop, mesh, copies, failureLog, nanos -> count(Wait.RESPONDER, nanos));
+    }
+
     /**
      * The number of the first loop that is hardly held up, or else of the one that is least. So a light load stays on
      * one thread, which wakes less often than several would and finds its caches warm.
@@ -206,12 +227,16 @@ public final class Shards {
 
     /** Any quick responder may hold what a reminder is about, so it must pass them all. */
     private void onAsks(int from, Asks asks) {
-        if (asks.isReminder() && asks.label().lane() == Question.Lane.QUICK) {
-            var desksLeft = new AtomicInteger(quickLoops);
-            responders
-                    .subList(0, quickLoops)
-                    .forEach(responder -> responder.take(from, asks, () -> desksLeft.decrementAndGet() == 0));
-        } else {
+        boolean isQuick = asks.label().lane() == Question.Lane.QUICK;
+        if (isQuick && asks.isReminder()) {
+            var desks = new ArrayList<>(responders.subList(0, quickLoops));
+            socketDesk.ifPresent(desk -> desks.add(desk.responder));
+            var desksLeft = new AtomicInteger(desks.size());
+            desks.forEach(responder -> responder.take(from, asks, () -> desksLeft.decrementAndGet() == 0));
+        } else if (!isQuick
+                || from == mesh.self()
+                || socketDesk.isEmpty()
+                || !socketDesk.get().take(from, asks)) {
             deskFor(from, asks).take(from, asks, () -> true);
         }
     }
@@ -221,7 +246,12 @@ public final class Shards {
             var router = routers.get(replies.label().router());
             // Timed here, since the wait for this node's own loop says nothing of the copy.
             long arrivedNanos = router.loop().nowNanos();
-            router.loop().execute(() -> router.onReplies(replies, arrivedNanos));
+            Runnable taking = () -> router.onReplies(replies, arrivedNanos);
+            if (replies.label().way() == Transport.Way.QUESTION && from != mesh.self()) {
+                router.loop().executeSoon(taking);
+            } else {
+                router.loop().execute(taking);
+            }
         }
     }
 }

@@ -7,10 +7,11 @@ import ringwatch.base.loop.Nanos;
 /**
  * The round trips that one asker has seen, and the copy that they tell it to ask. A share of the messages for a slow home
  * copy goes to the other two. It moves in small steps, so that all askers together do not swamp the copy that was quickest.
- * Owned by its router's loop.
+ * Copies are compared without the time that messages waited for their packets. Otherwise every idle link would look quicker than
+ * home, until it was as busy. Owned by its router's loop.
  */
 final class Timings {
-    /** A home copy is slow beyond this factor and the next margin. Asking elsewhere costs packets, and saves a tick's wait. */
+    /** A home copy is slow beyond this factor and the next margin. Asking elsewhere costs packets. */
     private static final double SLOWER = 1.3;
 
     private static final long MARGIN_NANOS = Nanos.millis(3);
@@ -66,15 +67,26 @@ final class Timings {
 
     private final List<Node> nodes = new ArrayList<>();
     private final Trip overall = new Trip();
+    private final Trip whole = new Trip();
+    private final Trip held = new Trip();
 
-    void onReply(int node, long tripNanos, long now) {
-        node(node).trip.add(tripNanos, now);
-        overall.add(tripNanos, now);
+    /** Of the whole trip, so much was a wait for packets. */
+    void onReply(int node, long tripNanos, long heldNanos, long now) {
+        long netNanos = Math.max(0, tripNanos - heldNanos);
+        node(node).trip.add(netNanos, now);
+        overall.add(netNanos, now);
+        whole.add(tripNanos, now);
+        held.add(heldNanos, now);
     }
 
-    /** Of all copies together, or 0 at first. */
+    /** The whole trip to all copies together, or 0 at first. */
     long usualNanos() {
-        return overall.isTimed ? (long) overall.nanos() : 0;
+        return whole.isTimed ? (long) whole.nanos() : 0;
+    }
+
+    /** The part of that which is a wait for packets. */
+    long usuallyHeldNanos() {
+        return held.isTimed ? (long) held.nanos() : 0;
     }
 
     double tripNanos(int node) {

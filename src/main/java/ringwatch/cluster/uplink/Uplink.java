@@ -8,7 +8,7 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.wire.WireId;
 
 /**
- * Carries all that a node has for the leader, as one message a tick. Any message may be lost, so whoever offers
+ * Carries all that a node has for the leader, as one message for each entry or so. Any message may be lost, so whoever offers
  * something offers it again until the log shows it. Owned by the front loop.
  */
 public final class Uplink {
@@ -23,17 +23,28 @@ public final class Uplink {
         }
     }
 
+    private final Loop loop;
     private final Detours detours;
+    private final long gapNanos;
     private final Coalescer sending;
+    private final Coalescer reporting;
     private final List<Runnable> sources = new ArrayList<>();
     private List<byte[]> proposals = new ArrayList<>();
     private @Nullable Held held;
     private boolean isGathering;
+    private long sentNanos;
 
-    /** The gap is the one wait on the way to the leader. A node that has been quiet for that long sends at once. */
-    public Uplink(Loop loop, Detours detours, long gapNanos) {
+    /**
+     * Messages are at least the gap apart. After each, all but the writer's reports wait for the patience to end, so that they can
+     * leave with the next report. A node that has been quiet for that long sends at once.
+     */
+    public Uplink(Loop loop, Detours detours, long gapNanos, long patienceNanos) {
+        this.loop = loop;
         this.detours = detours;
-        this.sending = new Coalescer(loop, gapNanos, this::send);
+        this.gapNanos = gapNanos;
+        this.sending = new Coalescer(loop, patienceNanos, this::send);
+        this.reporting = patienceNanos > gapNanos ? new Coalescer(loop, 0, this::report) : sending;
+        this.sentNanos = loop.nowNanos() - gapNanos;
     }
 
     /** Adds something that is called just before each message leaves, to offer what it has gathered. */
@@ -44,6 +55,11 @@ public final class Uplink {
     /** From any thread: a source has something. */
     public void wake() {
         sending.request();
+    }
+
+    /** The same for the writer, which has a report for each entry. All checks wait for those. */
+    public void wakeForReport() {
+        reporting.request();
     }
 
     /** The same from the front loop. What a source adds for a later source leaves in the message that is being made. */
@@ -72,7 +88,16 @@ public final class Uplink {
         held = report;
     }
 
+    private void report() {
+        if (loop.nowNanos() - sentNanos >= gapNanos) {
+            sending.requestNow();
+        } else {
+            sending.request();
+        }
+    }
+
     private void send() {
+        sentNanos = loop.nowNanos();
         isGathering = true;
         sources.forEach(Runnable::run);
         isGathering = false;

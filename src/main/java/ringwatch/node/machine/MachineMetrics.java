@@ -14,8 +14,8 @@ import java.util.function.ToDoubleFunction;
 final class MachineMetrics {
     private MachineMetrics() {}
 
-    static void show(PrometheusRegistry registry, List<ThreadLoop> loops) {
-        count(registry, "ringwatch_loop_wakeups", "Times that a loop woke from sleep", loops, ThreadLoop::wakeUps);
+    static void show(PrometheusRegistry registry, List<QueuedLoop> loops) {
+        count(registry, "ringwatch_loop_wakeups", "Times that a loop woke from sleep", loops, QueuedLoop::wakeUps);
         count(
                 registry,
                 "ringwatch_loop_busy_seconds",
@@ -51,8 +51,8 @@ final class MachineMetrics {
             PrometheusRegistry registry,
             String name,
             String help,
-            List<ThreadLoop> loops,
-            ToDoubleFunction<ThreadLoop> count) {
+            List<QueuedLoop> loops,
+            ToDoubleFunction<QueuedLoop> count) {
         CounterWithCallback.builder()
                 .name(name)
                 .help(help)

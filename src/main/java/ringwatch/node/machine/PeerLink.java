@@ -7,166 +7,189 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.machine.SentCounts.Cause;
+import ringwatch.node.machine.Turns.Haste;
 
 /**
- * A connection that carries this node's frames to one other. It is made when needed, and again when it breaks. An idle link
- * sends at once, and is then busy: it sends on the ticks, until one finds nothing to send.
+ * A connection that carries this node's frames to one other. It is made when needed, and again when it breaks. A packet takes
+ * all the frames that wait, in their order.
  */
 final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
-    private static final long ALONG_NANOS = Nanos.millis(10);
 
-    private final Bootstrap bootstrap;
+    /**
+     * @param hello the first frame on a new connection
+     * @param onConnected runs on the link's thread
+     */
+    record Dialling(Bootstrap bootstrap, Supplier<byte[]> hello, Runnable onConnected) {}
+
+    private record Waiting(byte[] frame, Haste haste, long sinceNanos) {}
+
+    private final Dialling dialling;
     private final Ticker ticker;
-    private final Supplier<byte[]> hello;
     private final SentCounts counts;
-    private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean busy = new AtomicBoolean();
+    private final boolean notesHolds;
+    private final Turns turns = new Turns(System.nanoTime());
+    private final Queue<Waiting> added = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isWithTicker = new AtomicBoolean();
     private final AtomicBoolean flushing = new AtomicBoolean();
-    private final AtomicBoolean awaitsCompany = new AtomicBoolean();
 
     // Owned by the ticker's thread.
-    private final List<byte[]> packet = new ArrayList<>();
+    private final List<Waiting> packet = new ArrayList<>();
+    private @Nullable Waiting hastiest;
     private @Nullable Channel channel;
-    private long flushes;
     private long attemptNanos = System.nanoTime() - RECONNECT_NANOS;
 
-    PeerLink(Bootstrap bootstrap, Ticker ticker, Supplier<byte[]> hello, SentCounts counts) {
-        this.bootstrap = bootstrap.group(ticker.loop());
+    /** With {@code notesHolds}, its frames end as {@link Transport.Way#QUESTION} says. */
+    PeerLink(Dialling dialling, Ticker ticker, SentCounts counts, boolean notesHolds) {
+        this.dialling = dialling;
         this.ticker = ticker;
-        this.hello = hello;
         this.counts = counts;
-    }
-
-    /** From any thread. On a busy link it wakes no thread. */
-    void sendInNextPacket(byte[] frame) {
-        frames.add(frame);
-        if (!busy.get() && busy.compareAndSet(false, true)) {
-            onLoop(() -> {
-                flush(Cause.IDLE_LINK, frame);
-                ticker.add(this);
-            });
-        }
+        this.notesHolds = notesHolds;
     }
 
     /** From any thread. */
+    void send(byte[] frame, Haste haste) {
+        long now = System.nanoTime();
+        if (haste == Haste.URGENT && turns.hasCredit(now)) {
+            sendAtOnce(frame);
+            return;
+        }
+        added.add(new Waiting(frame, haste, now));
+        if (!isWithTicker.get() && isWithTicker.compareAndSet(false, true)) {
+            ticker.add(this);
+        }
+    }
+
+    /** From any thread, however many packets the link has sent lately. */
     void sendAtOnce(byte[] frame) {
-        frames.add(frame);
+        added.add(new Waiting(frame, Haste.URGENT, System.nanoTime()));
         if (!flushing.getAndSet(true)) {
-            onLoop(() -> {
+            ticker.execute(() -> {
                 flushing.set(false);
-                flush(Cause.AT_ONCE, frame);
+                gather();
+                flush(Cause.AT_ONCE, System.nanoTime());
             });
         }
-    }
-
-    /** From any thread. */
-    void sendAlong(byte[] frame) {
-        frames.add(frame);
-        if (!awaitsCompany.getAndSet(true)) {
-            onLoop(this::awaitCompany);
-        }
-    }
-
-    /** If a packet has left meanwhile, the frames that wait now came after it, and get their own time. */
-    private void awaitCompany() {
-        long before = flushes;
-        ticker.after(ALONG_NANOS, () -> {
-            awaitsCompany.set(false);
-            if (flushes == before) {
-                flush(Cause.ALONE, null);
-            } else if (!frames.isEmpty() && !awaitsCompany.getAndSet(true)) {
-                awaitCompany();
-            }
-        });
     }
 
     /** From any thread: sends on a connection that the other node made, from now on. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the old connection to close.
     void adopt(Channel theirs) {
-        onLoop(() -> {
+        ticker.execute(() -> {
             if (theirs.isOpen() && !theirs.equals(channel)) {
-                if (channel != null) {
-                    channel.close();
-                }
+                hangUp();
                 channel = theirs;
             }
         });
     }
 
-    /** Returns whether it is still busy. */
-    boolean onTick() {
-        if (flush(Cause.TICK, null)) {
+    /** From any thread: makes a new connection, before any frame has to wait for one. */
+    void redial() {
+        ticker.execute(() -> {
+            if (System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
+                hangUp();
+                connect();
+            }
+        });
+    }
+
+    /** On the ticker's thread: a packet has come from the other end. */
+    void onHeard() {
+        turns.onHeard();
+    }
+
+    /** Returns whether frames still wait. */
+    boolean onTick(long nowNanos) {
+        gather();
+        var first = hastiest;
+        if (first != null && !turns.isDue(first.haste, packet.getFirst().sinceNanos, nowNanos)) {
             return true;
         }
-        busy.set(false);
+        flush(first != null && first.haste == Haste.ALONG ? Cause.ALONE : Cause.TICK, nowNanos);
+        isWithTicker.set(false);
         // A frame that came just before has counted on the next tick.
-        return !frames.isEmpty() && busy.compareAndSet(false, true);
+        return !added.isEmpty() && isWithTicker.compareAndSet(false, true);
     }
 
-    private void onLoop(Runnable task) {
-        if (!ticker.loop().isShuttingDown()) {
-            ticker.loop().execute(task);
+    private void gather() {
+        for (var next = added.poll(); next != null; next = added.poll()) {
+            packet.add(next);
+            if (hastiest == null || next.haste.compareTo(hastiest.haste) > 0) {
+                hastiest = next;
+            }
         }
     }
 
-    /** Returns whether any frame was waiting. With no frame named, the first counts as the cause. */
-    private boolean flush(Cause cause, byte @Nullable [] causingFrame) {
-        for (var frame = frames.poll(); frame != null; frame = frames.poll()) {
-            packet.add(frame);
+    private void flush(Cause cause, long nowNanos) {
+        var causing = hastiest;
+        if (causing == null) {
+            return;
         }
-        if (packet.isEmpty()) {
-            return false;
-        }
-        flushes++;
+        turns.onSent(nowNanos);
         if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
             connect();
         }
         var out = channel;
         if (out != null && out.isOpen() && out.isWritable()) {
-            put(out, packet);
-            counts.onPacket(cause, causingFrame == null ? packet.getFirst() : causingFrame, packet);
+            put(out, nowNanos);
+            counts.onPacket(cause, causing.frame);
             if (out.isActive()) {
                 out.flush();
             }
         }
         packet.clear();
-        return true;
+        hastiest = null;
     }
 
-    /** Frames written while it connects wait in the channel, behind the hello. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, and the next frame tries again.
+    private void hangUp() {
+        if (channel != null) {
+            var _ = channel.close();
+        }
+    }
+
+    /** Frames written while it connects wait in the channel, behind the hello. After a failure, the next frame tries again. */
     private void connect() {
         attemptNanos = System.nanoTime();
-        ChannelFuture connecting = bootstrap.connect();
+        ChannelFuture connecting = dialling.bootstrap.connect();
         var made = connecting.channel();
         channel = made;
-        put(made, List.of(hello.get()));
-        connecting.addListener(result -> {
+        var hello = dialling.hello.get();
+        var _ = made.write(made.alloc()
+                .ioBuffer(Integer.BYTES + hello.length)
+                .writeInt(hello.length)
+                .writeBytes(hello));
+        var _ = connecting.addListener(result -> {
             if (result.isSuccess()) {
                 made.flush();
+                dialling.onConnected.run();
             } else {
-                made.close();
+                var _ = made.close();
             }
         });
     }
 
-    /** As one buffer, with each frame behind its length. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Any frame may be lost.
-    private void put(Channel out, List<byte[]> some) {
+    /** As one buffer, with each frame behind its length. Any frame may be lost. */
+    private void put(Channel out, long nowNanos) {
         int bytes = 0;
-        for (var frame : some) {
-            bytes += Integer.BYTES + frame.length;
+        for (var waiting : packet) {
+            bytes += Integer.BYTES + waiting.frame.length;
         }
         var buffer = out.alloc().ioBuffer(bytes);
-        for (var frame : some) {
-            buffer.writeInt(frame.length).writeBytes(frame);
+        for (var waiting : packet) {
+            buffer.writeInt(waiting.frame.length).writeBytes(waiting.frame);
+            counts.onFrame(waiting.frame);
+            if (notesHolds) {
+                long heldNanos = Math.clamp(nowNanos - waiting.sinceNanos, 0, Turns.LONGEST_HOLD_NANOS);
+                int at = buffer.writerIndex() - Integer.BYTES;
+                buffer.setIntLE(at, buffer.getIntLE(at) + (int) TimeUnit.NANOSECONDS.toMicros(heldNanos));
+            }
         }
-        out.write(buffer);
+        var _ = out.write(buffer);
     }
 }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,7 +56,7 @@ public final class RealMachine implements Machine, AutoCloseable {
             Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES);
 
     private final long incarnation = new SecureRandom().nextLong();
-    private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+    private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
 
@@ -109,7 +110,9 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     @Override
     public Loop loop(String name) {
-        loops.add(ThreadLoop.started(name, onFailure));
+        var onSockets =
+                transport instanceof TcpTransport tcp ? tcp.loopOn(name, onFailure) : Optional.<QueuedLoop>empty();
+        loops.add(onSockets.orElseGet(() -> ThreadLoop.started(name, onFailure)));
         return loops.getLast();
     }
 
@@ -217,9 +220,9 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     @Override
     public void close() {
-        loops.forEach(ThreadLoop::stop);
+        loops.forEach(QueuedLoop::stop);
 
-        loops.forEach(ThreadLoop::awaitStopped);
+        loops.forEach(QueuedLoop::awaitStopped);
         facts.close();
     }
 }

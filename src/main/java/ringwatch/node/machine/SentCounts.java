@@ -1,6 +1,5 @@
 package ringwatch.node.machine;
 
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -12,7 +11,6 @@ final class SentCounts {
     /** Why a packet left when it did. */
     enum Cause {
         AT_ONCE,
-        IDLE_LINK,
         TICK,
         /** A frame found no packet to go along with. */
         ALONE
@@ -41,13 +39,14 @@ final class SentCounts {
         this.kindOf = kindOf;
     }
 
-    void onPacket(Cause cause, byte[] causingFrame, List<byte[]> frames) {
+    void onPacket(Cause cause, byte[] causingFrame) {
         of(causingFrame).onPacket(cause);
-        for (var frame : frames) {
-            var kind = of(frame);
-            kind.frames.increment();
-            kind.bytes.add(Integer.BYTES + frame.length);
-        }
+    }
+
+    void onFrame(byte[] frame) {
+        var kind = of(frame);
+        kind.frames.increment();
+        kind.bytes.add(Integer.BYTES + frame.length);
     }
 
     Map<String, Kind> byKind() {

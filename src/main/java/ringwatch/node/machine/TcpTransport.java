@@ -19,9 +19,10 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -45,11 +47,12 @@ import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.FormatTag;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.mesh.Transport;
+import ringwatch.node.machine.Turns.Haste;
 
 /**
- * Frames over TCP. Large frames and background ones each have a connection and a thread of their own, so that they hold up
- * no others. Either node may make the main connection, but both settle on the one that the lower id made, so that TCP's
- * acknowledgements ride on answers instead of doubling the packets.
+ * Frames over TCP. Each <i>line</i> has a connection to every other node and a thread of its own, so that it holds up no other.
+ * Either node may make a connection, but on the lines for small frames both settle on the one that the lower id made, so that
+ * TCP's acknowledgements ride on answers instead of doubling the packets.
  */
 final class TcpTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
@@ -59,8 +62,10 @@ final class TcpTransport implements Transport, AutoCloseable {
     private enum Line {
         /** Its thread also accepts, so it is the first to close. */
         LARGE("mesh-large", 32 << 20),
-        MAIN("mesh", 8 << 20),
-        BACKGROUND("mesh-background", 32 << 20);
+        /** Nearly all that it carries is from or for the front loop, which runs on its thread. */
+        MAIN("front", 8 << 20),
+        BACKGROUND("mesh-background", 32 << 20),
+        QUESTIONS("check-sockets", 8 << 20);
 
         final String threadName;
 
@@ -77,10 +82,19 @@ final class TcpTransport implements Transport, AutoCloseable {
         }
     }
 
-    private record Links(PeerLink main, PeerLink large, PeerLink background) {}
+    private record Links(PeerLink main, PeerLink questions, PeerLink large, PeerLink background) {
+        /** Null if the line has a connection for each direction. */
+        @Nullable
+        PeerLink shared(Line line) {
+            return switch (line) {
+                case MAIN -> main;
+                case QUESTIONS -> questions;
+                case LARGE, BACKGROUND -> null;
+            };
+        }
+    }
 
     private static final int CONNECT_MILLIS = 500;
-    private static final int UNKNOWN = -1;
 
     /** After a partition, TCP would wait out a long back-off. A new connection is quicker. */
     private static final int UNACKNOWLEDGED_MILLIS = 1500;
@@ -124,8 +138,7 @@ final class TcpTransport implements Transport, AutoCloseable {
         this.self = self;
         this.tls = credentials.map(MutualTls::of);
         for (var line : Line.values()) {
-            threads.add(new MultiThreadIoEventLoopGroup(
-                    1, new DefaultThreadFactory(line.threadName, true), EpollIoHandler.newFactory()));
+            threads.add(new MultiThreadIoEventLoopGroup(1, threadNamed(line.threadName), EpollIoHandler.newFactory()));
             tickers.put(line, new Ticker(threads.getLast().next()));
         }
         // A connection moves to its line's thread after the hello, so the handshake holds up no question.
@@ -148,11 +161,9 @@ final class TcpTransport implements Transport, AutoCloseable {
     @Override
     public void meet(List<Member> members) {
         for (var member : members) {
-            links.computeIfAbsent(
-                    member.id(),
-                    _ -> new Links(
-                            linkTo(member, Line.MAIN), linkTo(member, Line.LARGE), linkTo(member, Line.BACKGROUND)));
-            settleWith(member.id());
+            links.computeIfAbsent(member.id(), _ -> linksTo(member));
+            settleWith(new Caller(member.id(), Line.MAIN));
+            settleWith(new Caller(member.id(), Line.QUESTIONS));
         }
     }
 
@@ -177,8 +188,10 @@ final class TcpTransport implements Transport, AutoCloseable {
         if (link != null) {
             switch (way) {
                 case AT_ONCE -> link.main.sendAtOnce(frame);
-                case NEXT_PACKET -> link.main.sendInNextPacket(frame);
-                case ALONG -> link.main.sendAlong(frame);
+                case NEXT_PACKET -> link.main.send(frame, Haste.NEXT_PACKET);
+                case ALONG -> link.main.send(frame, Haste.ALONG);
+                case QUESTION -> link.questions.send(frame, Haste.NEXT_PACKET);
+                case URGENT_QUESTION -> link.questions.send(frame, Haste.URGENT);
                 case LARGE -> link.large.sendAtOnce(frame);
                 case BACKGROUND -> link.background.sendAtOnce(frame);
             }
@@ -201,21 +214,53 @@ final class TcpTransport implements Transport, AutoCloseable {
         return counts;
     }
 
+    /** A loop on the thread of this name, if a line has one. Stop it before the transport closes. */
+    Optional<QueuedLoop> loopOn(String thread, Consumer<Throwable> onFailure) {
+        return Arrays.stream(Line.values())
+                .filter(line -> line.threadName.equals(thread))
+                .findAny()
+                .map(line -> SocketLoop.started(thread, ticker(line).loop(), onFailure));
+    }
+
+    private static ThreadFactory threadNamed(String name) {
+        return task -> {
+            var thread = new FastThreadLocalThread(task, name);
+            thread.setDaemon(true);
+            return thread;
+        };
+    }
+
     private Ticker ticker(Line line) {
         return Objects.requireNonNull(tickers.get(line));
     }
 
     /** A node may call before this one has met it, or after. */
-    private void settleWith(int peer) {
-        var link = links.get(peer);
-        var theirs = inbound.get(new Caller(peer, Line.MAIN));
-        if (link != null && theirs != null && peer < self.id()) {
-            link.main.adopt(theirs);
+    private void settleWith(Caller caller) {
+        var link = sharedWith(caller);
+        var theirs = inbound.get(caller);
+        if (link != null && theirs != null && caller.node < self.id()) {
+            link.adopt(theirs);
         }
     }
 
-    private PeerLink linkTo(Member peer, Line line) {
+    private @Nullable PeerLink sharedWith(Caller caller) {
+        var all = links.get(caller.node);
+        return all == null ? null : all.shared(caller.line);
+    }
+
+    /** The main line is never idle, so it is the first to learn that a node is back. No hedge should then wait for a handshake. */
+    private Links linksTo(Member peer) {
+        var questions = linkTo(peer, Line.QUESTIONS, () -> {});
+        return new Links(
+                linkTo(peer, Line.MAIN, self.id() < peer.id() ? questions::redial : () -> {}),
+                questions,
+                linkTo(peer, Line.LARGE, () -> {}),
+                linkTo(peer, Line.BACKGROUND, () -> {}));
+    }
+
+    private PeerLink linkTo(Member peer, Line line, Runnable onConnected) {
         var bootstrap = new Bootstrap()
+                .group(ticker(line).loop())
                 .channel(EpollSocketChannel.class)
                 .remoteAddress(peer.host(), peer.meshPort())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
@@ -223,21 +268,19 @@ final class TcpTransport implements Transport, AutoCloseable {
                 .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
                 .handler(initializer(channel -> {
                     tls.ifPresent(mutual -> mutual.secureDialled(channel, peer.host(), peer.meshPort()));
-                    addFraming(channel, peer.id());
+                    addFraming(channel, new Caller(peer.id(), line));
                 }));
-        return new PeerLink(
-                bootstrap,
-                ticker(line),
-                () -> HELLO.encode(new Hello(cluster, self.id(), peer.id(), line, formats)),
-                counts);
+        var dialling = new PeerLink.Dialling(
+                bootstrap, () -> HELLO.encode(new Hello(cluster, self.id(), peer.id(), line, formats)), onConnected);
+        return new PeerLink(dialling, ticker(line), counts, line == Line.QUESTIONS);
     }
 
     private void setUpInbound(Channel channel) {
         tls.ifPresent(mutual -> mutual.secureAccepted(channel));
-        addFraming(channel, UNKNOWN);
+        addFraming(channel, null);
     }
 
-    private void addFraming(Channel channel, int peer) {
+    private void addFraming(Channel channel, @Nullable Caller peer) {
         channel.pipeline()
                 .addLast(
                         new DelayedAcks(),
@@ -256,20 +299,31 @@ final class TcpTransport implements Transport, AutoCloseable {
     }
 
     private final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
-        private int from;
+        /** Null until the hello. */
+        private @Nullable Caller from;
 
-        Inbound(int from) {
+        Inbound(@Nullable Caller from) {
             this.from = from;
         }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
             var frame = ByteBufUtil.getBytes(buffer);
-            if (from != UNKNOWN) {
-                receiver.receive(from, frame);
+            if (from != null) {
+                receiver.receive(from.node, frame);
             } else if (context.channel().isOpen()) {
                 greet(Hello.in(frame), context.channel());
             }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            // A new connection is still on the accepting thread.
+            var link = from != null && ticker(from.line).loop().inEventLoop() ? sharedWith(from) : null;
+            if (link != null) {
+                link.onHeard();
+            }
+            context.fireChannelReadComplete();
         }
 
         @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the old connection to close.
@@ -281,18 +335,19 @@ final class TcpTransport implements Transport, AutoCloseable {
                 channel.close();
                 return;
             }
-            from = hello.from;
+            var caller = new Caller(hello.from, hello.line);
+            from = caller;
             doorway.keep(channel);
             channel.deregister()
                     .addListener(_ -> ticker(hello.line)
                             .loop()
                             .register(channel)
                             .addListener(_ -> {
-                                var replaced = inbound.put(new Caller(hello.from, hello.line), channel);
+                                var replaced = inbound.put(caller, channel);
                                 if (replaced != null) {
                                     replaced.close();
                                 }
-                                settleWith(hello.from);
+                                settleWith(caller);
                             }));
         }
     }

@@ -25,7 +25,7 @@ final class TimeSlices {
     static final long REPEAT_NANOS = Nanos.seconds(5);
 
     /** These only pass work on. Ratis begins the names of its threads with the member's number. */
-    private static final Pattern RELAYS = Pattern.compile("mesh-\\d.*|front|serve|log-loop.*|\\d+@group.*");
+    private static final Pattern RELAYS = Pattern.compile("check-sockets|front|serve|log-loop.*|\\d+@group.*");
 
     private static final Pattern WORKERS = Pattern.compile("check-\\d+|write|vert\\.x-event.*");
     private static final long RELAY_NANOS = Nanos.micros(100);

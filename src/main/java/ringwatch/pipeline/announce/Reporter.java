@@ -48,7 +48,7 @@ public final class Reporter {
 
     private void wake() {
         isDue.set(true);
-        uplink.wake();
+        uplink.wakeForReport();
     }
 
     private void offer() {

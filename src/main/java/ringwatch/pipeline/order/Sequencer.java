@@ -25,11 +25,6 @@ import ringwatch.pipeline.announce.Announcer;
  * entries are small and prompt when the load is low, and grow with it. Owned by the front loop.
  */
 public final class Sequencer {
-    /** An entry also costs a packet to each node, so a large cluster makes fewer. */
-    private static final long GAP_NANOS_PER_NODE = Nanos.micros(125);
-
-    private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(4);
-
     /** While a large import has the log to itself, an entry waits this long to fill. */
     private static final long BULK_GAP_NANOS = Nanos.millis(15);
 
@@ -74,7 +69,7 @@ public final class Sequencer {
             Ledger ledger,
             ClusterClock clock,
             Presence presence,
-            long leastGapNanos,
+            long gapNanos,
             int maxUnderWay) {
         this.maxUnderWay = maxUnderWay;
         this.loop = loop;
@@ -85,8 +80,7 @@ public final class Sequencer {
         this.format = new EntryFormat(ledger, presence);
         this.stopwatch = new Stopwatch(ledger, presence, loop.nowNanos());
         this.announcer = new Announcer(ledger.placement().copies().size());
-        long gapNanos = Math.min(ledger.placement().members().size() * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS);
-        this.appending = new Coalescer(loop, Math.max(leastGapNanos, gapNanos), this::append);
+        this.appending = new Coalescer(loop, gapNanos, this::append);
         mesh.listen(Releases.Raise.class, loop, (_, raise) -> format.onWish(raise));
         mesh.listen(Uplink.Message.class, Codec.of(Uplink.Message.class), (from, message) -> {
             arrived.add(new Arrived(from, message));

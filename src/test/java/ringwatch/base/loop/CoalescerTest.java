@@ -21,4 +21,17 @@ class CoalescerTest {
 
         assertThat(runs).containsExactly(0L, 10L, 20L, 35L, 46L);
     }
+
+    @Test
+    void aRequestThatCannotWaitEndsTheGapAndBeginsANewOne() {
+        loop.after(0, coalescer::request);
+        loop.after(2, coalescer::request);
+        loop.after(6, coalescer::requestNow);
+        loop.after(8, coalescer::request);
+        loop.after(40, coalescer::requestNow);
+
+        loop.runFor(100);
+
+        assertThat(runs).containsExactly(0L, 6L, 16L, 40L);
+    }
 }

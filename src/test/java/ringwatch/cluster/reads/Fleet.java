@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import ringwatch.base.loop.Loop;
@@ -33,7 +34,12 @@ final class Fleet {
 
     /** Its answer is so many bytes. */
     @WireId(903)
-    record Fill(int bytes) implements Question<byte[]> {}
+    record Fill(int bytes) implements Question<byte[]> {
+        @Override
+        public boolean isBrief() {
+            return false;
+        }
+    }
 
     private record Task(Runnable work, long queuedNanos) {}
 
@@ -41,6 +47,11 @@ final class Fleet {
     final class HeldLoop implements Loop {
         private final ArrayDeque<Task> tasks = new ArrayDeque<>();
         private boolean held;
+
+        /** Each task finds that it has taken so long. */
+        long taskNanos;
+
+        private int looksInTask = -1;
 
         @Override
         public void execute(Runnable task) {
@@ -55,7 +66,7 @@ final class Fleet {
 
         @Override
         public long nowNanos() {
-            return clock.nowNanos();
+            return clock.nowNanos() + (looksInTask >= 0 && looksInTask++ > 0 ? taskNanos : 0);
         }
 
         @Override
@@ -70,7 +81,9 @@ final class Fleet {
 
         private void drain() {
             while (!held && !tasks.isEmpty()) {
+                looksInTask = 0;
                 tasks.remove().work.run();
+                looksInTask = -1;
             }
         }
     }
@@ -78,6 +91,8 @@ final class Fleet {
     final class Node implements Transport {
         final int id;
         final HeldLoop quick = new HeldLoop();
+        final HeldLoop answerOnly = new HeldLoop();
+        final HeldLoop sockets = new HeldLoop();
         final HeldLoop query = new HeldLoop();
         final HeldLoop background = new HeldLoop();
         final Copies copies = new Copies();
@@ -90,7 +105,7 @@ final class Fleet {
         private long lastArrivalNanos;
         private Receiver receiver = (_, _) -> {};
 
-        Node(int id, int quickLoops) {
+        Node(int id, int quickLoops, boolean answersOnSockets) {
             this.id = id;
             var mesh = new Mesh(id, this);
             var presence = new Presence(clock, mesh, ledger, new Leadership(id));
@@ -106,8 +121,11 @@ final class Fleet {
                             .filter(copies.whole()::get)
                             .toArray());
             questions.serve(Fill.class, byte[].class, (_, fill) -> new byte[fill.bytes]);
-            var loops = new Shards.Loops(
-                    clock, quickLoops == 1 ? List.of(quick) : List.of(quick, clock), clock, query, background);
+            var loops = answersOnSockets
+                    ? new Shards.Loops(
+                            clock, Optional.of(sockets), List.of(answerOnly, quick), 1, clock, query, background)
+                    : new Shards.Loops(
+                            clock, quickLoops == 1 ? List.of(quick) : List.of(quick, clock), clock, query, background);
             shards = new Shards(loops, mesh, ledger, presence, copies, questions, id);
             copies.setWhole(ledger.placement().shardsOf(id));
             mesh.open();
@@ -115,6 +133,11 @@ final class Fleet {
                 presence.hear(Statuses.ready(id));
                 presence.tick();
             });
+        }
+
+        void holdQuickLoops(boolean hold) {
+            answerOnly.hold(hold);
+            quick.hold(hold);
         }
 
         void lose(int shard) {
@@ -150,11 +173,19 @@ final class Fleet {
 
     /** With two quick loops on each node, the second is never held up. */
     Fleet(int count, int shards, int quickLoops) {
+        this(count, shards, quickLoops, false);
+    }
+
+    private Fleet(int count, int shards, int quickLoops, boolean answersOnSockets) {
         ledger = Ledgers.of(count, shards);
         nodes = IntStream.range(0, count)
-                .mapToObj(id -> new Node(id, quickLoops))
+                .mapToObj(id -> new Node(id, quickLoops, answersOnSockets))
                 .toList();
         run(100);
+    }
+
+    static Fleet answeringOnSockets(int count, int shards) {
+        return new Fleet(count, shards, 1, true);
     }
 
     void run(long millis) {

@@ -146,6 +146,17 @@ class RouterTest {
     }
 
     @Test
+    void aCheckThatHurriesIsHedgedEarlyWhateverItsAge() {
+        var job = new Job(0);
+        asker.shards.quick().getFirst().reads(job).hurry();
+        home.quick.hold(true);
+        ask(job, Lane.QUICK);
+        fleet.run(7);
+
+        assertThat(waitedMillis).containsExactly(5L);
+    }
+
+    @Test
     void whenAllChecksAreOldOnlyABurstAndThenFourInAHundredAreHedgedEarly() {
         var job = oldJob();
         for (int i = 0; i < 2000; i++) {

@@ -5,6 +5,8 @@ import static java.time.ZoneOffset.UTC;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -151,6 +153,27 @@ class TcpTransportTest {
             long waits = (System.nanoTime() - start) / MILLISECONDS.toNanos(10);
 
             assertThat(sender.counts().packets()).isLessThanOrEqualTo(1 + 5 + waits);
+        }
+    }
+
+    @Test
+    void aQuestionLearnsHowLongItWaitedForItsPacket() throws InterruptedException {
+        var heard = new LinkedBlockingQueue<Integer>();
+        try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher));
+            receiver.listen((_, frame) -> heard.add(new Input(frame).readInt()));
+            var frame = new Output(Integer.BYTES);
+            frame.writeInt(1_000_000);
+            var heldMicros = new ArrayList<Integer>();
+            for (int i = 0; i < 20; i++) {
+                sender.send(higher.id(), frame.toBytes(), Way.QUESTION);
+                heldMicros.add(heard.take() - 1_000_000);
+            }
+
+            assertThat(heldMicros)
+                    .allMatch(micros -> micros >= 0 && micros <= 16_000)
+                    .anyMatch(micros -> micros > 0);
         }
     }
 

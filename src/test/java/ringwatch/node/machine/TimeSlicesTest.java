@@ -19,7 +19,7 @@ class TimeSlicesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "mesh-3-1,100000",
+        "check-sockets,100000",
         "front,100000",
         "2@group-FD7B9E,100000",
         "check-1,700000",

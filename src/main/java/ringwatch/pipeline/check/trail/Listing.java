@@ -14,6 +14,9 @@ import ringwatch.store.Edges;
 record Listing(long position, boolean skipExempt, Question.Lane lane, long[] probes) implements Question<Listed> {
     static final int FIELDS = 9;
 
+    private static final int BRIEF_PROBES = 32;
+    private static final int BRIEF_EDGES = 4096;
+
     /** A listing that the ring check answers, from its {@link DeadEnds} if those know every leg through {@code judged}. */
     @WireId(404)
     record Onward(Listing listing, long judged) implements Question<Listed> {
@@ -21,6 +24,20 @@ record Listing(long position, boolean skipExempt, Question.Lane lane, long[] pro
         public Lane lane() {
             return listing.lane;
         }
+
+        @Override
+        public boolean isBrief() {
+            return listing.isBrief();
+        }
+    }
+
+    @Override
+    public boolean isBrief() {
+        long edges = 0;
+        for (int number = 0; number < size(); number++) {
+            edges += limit(number);
+        }
+        return size() <= BRIEF_PROBES && edges <= BRIEF_EDGES;
     }
 
     int size() {

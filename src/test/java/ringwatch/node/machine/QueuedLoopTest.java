@@ -2,23 +2,79 @@ package ringwatch.node.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ThreadLoopTest {
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class QueuedLoopTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final ThreadLoop loop = ThreadLoop.started("test", failure::complete);
+    private final EventLoopGroup sockets = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    private final QueuedLoop loop;
+
+    QueuedLoopTest(boolean isOnSockets) {
+        loop = isOnSockets
+                ? SocketLoop.started("test", sockets.next(), failure::complete)
+                : ThreadLoop.started("test", failure::complete);
+    }
 
     @AfterEach
     void stop() {
         loop.stop();
         loop.awaitStopped();
+        sockets.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void tasksThatCanWaitKeepTheirOrderAndNoneIsForgotten() {
+        var ran = new ArrayList<Integer>();
+        for (int burst = 0; burst < 20; burst++) {
+            for (int i = 0; i < 100; i++) {
+                int number = 100 * burst + i;
+                Executor giving = i == 50 ? loop : loop::executeSoon;
+                giving.execute(() -> ran.add(number));
+                LockSupport.parkNanos(Nanos.micros(20));
+            }
+            CompletableFuture.runAsync(() -> {}, loop::executeSoon).join();
+        }
+
+        assertThat(ran).hasSize(2000).isSorted();
+    }
+
+    @Test
+    void aLoopThatNeverRunsOutOfTasksLetsTheSocketsThreadDoItsOwn() {
+        loop.execute(this::spin);
+
+        for (int i = 0; i < 200; i++) {
+            assertThat(sockets.schedule(() -> true, 10, TimeUnit.MICROSECONDS)
+                            .syncUninterruptibly()
+                            .getNow())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aTimerThatTheSocketsThreadSetsBetweenTasksRings() {
+        var rang = new CompletableFuture<Boolean>();
+        CompletableFuture.runAsync(() -> {}, loop).join();
+
+        sockets.execute(() -> loop.after(Nanos.millis(1), () -> rang.complete(true)));
+
+        assertThat(rang.join()).isTrue();
     }
 
     @Test
@@ -80,5 +136,9 @@ class ThreadLoopTest {
 
         assertThat(failure.join()).hasMessage("broken");
         assertThat(ran).isEmpty();
+    }
+
+    private void spin() {
+        loop.execute(this::spin);
     }
 }
