@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
@@ -15,8 +16,10 @@ import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.store.Direction;
+import ringwatch.store.Edge;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
+import ringwatch.store.Selection;
 import ringwatch.store.edges.CachedList;
 
 /**
@@ -78,20 +81,25 @@ public final class ListCache {
      * @param mayThin whether the shard may leave out dead ends
      */
     public CachedList.@Nullable View find(Edges.Band band, long above, long through, boolean mayThin) {
-        var list = known.get(band.account(), band.direction());
-        if (list == null) {
-            return null;
-        } else if (mayThin && list.isThinned) {
-            count(Source.THINNED);
+        return find(known.get(band.account(), band.direction()), above, through, mayThin);
+    }
+
+    /** Whether {@link #find} is likely to give a list. It is for planning, and counts nothing. */
+    public boolean has(long account, Direction direction, long through, boolean mayThin) {
+        var list = known.get(account, direction);
+        var copy = list == null || (mayThin && list.isThinned) ? null : list.copy;
+        return copy != null && copy.isWhole() && through <= followedThrough;
+    }
+
+    /** Selects from either list of an account as of a position, or is null if its shard is to be asked. */
+    public @Nullable Function<Selection, List<Edge>> selector(long account, long above, long through) {
+        var lists = known;
+        var out = find(lists.get(account, Direction.OUT), above, through, false);
+        var in = find(lists.get(account, Direction.IN), above, through, false);
+        if (out == null || in == null) {
             return null;
         }
-        list.read.addAndGet(PROBE_EDGES);
-        // Read first: a copy that is still there afterwards has missed none of those notices.
-        boolean isFollowed = through <= followedThrough;
-        var copy = list.copy;
-        var view = copy == null ? null : copy.above(above);
-        count(view == null ? Source.NOT_CACHED : isFollowed ? Source.CACHE : Source.BEHIND);
-        return isFollowed ? view : null;
+        return selection -> (selection.band().direction() == Direction.OUT ? out : in).select(selection, through);
     }
 
     /** A probe that {@link #find} was asked about has found edges, here or at the shard. */
@@ -191,6 +199,22 @@ public final class ListCache {
         list.copy = null;
         followed = new ListTable(
                 followed.all().stream().filter(LargeList::isCached).toList());
+    }
+
+    private CachedList.@Nullable View find(@Nullable LargeList list, long above, long through, boolean mayThin) {
+        if (list == null) {
+            return null;
+        } else if (mayThin && list.isThinned) {
+            count(Source.THINNED);
+            return null;
+        }
+        list.read.addAndGet(PROBE_EDGES);
+        // Read first: a copy that is still there afterwards has missed none of those notices.
+        boolean isFollowed = through <= followedThrough;
+        var copy = list.copy;
+        var view = copy == null ? null : copy.above(above);
+        count(view == null ? Source.NOT_CACHED : isFollowed ? Source.CACHE : Source.BEHIND);
+        return isFollowed ? view : null;
     }
 
     private void follow(Saved saved) {

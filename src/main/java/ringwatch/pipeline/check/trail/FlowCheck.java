@@ -33,10 +33,6 @@ public final class FlowCheck implements Check {
         this(keys, edges, facts, hard, ListCache.none(keys), _ -> true);
     }
 
-    FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, Predicate<Subject> rowMayBeHighRisk) {
-        this(keys, edges, facts, hard, ListCache.none(keys), rowMayBeHighRisk);
-    }
-
     /** The payee's row is read only if {@code rowMayBeHighRisk} says yes, which it may do wrongly. */
     public FlowCheck(
             Keys keys,

@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.trail;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.grade.Activity;
@@ -22,25 +23,31 @@ record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, 
     static final int OWN_LEGS = 2;
 
     Activity.Found in(Edges edges) {
+        return by(selection -> edges.select(selection, position));
+    }
+
+    /** {@code selector} fills a selection from the account's edges at this position. */
+    Activity.Found by(Function<Selection, List<Edge>> selector) {
         var found = new ArrayList<Edge>();
         for (var band : bands) {
             // It takes a doubling of amounts at a time, within which every edge counts against every other.
             for (long most = band.maxAmount(); most >= band.minAmount(); most = leastCountedWith(most) - 1) {
                 var alike = new Edges.Band(
                         band.account(), band.direction(), leastCountedWith(most), most, band.minTime(), band.maxTime());
-                addQuiet(edges, alike, band.minAmount(), found);
+                addQuiet(selector, alike, band.minAmount(), found);
             }
         }
         return new Activity.Found(found);
     }
 
-    private void addQuiet(Edges edges, Edges.Band alike, long minAmount, List<Edge> found) {
+    private void addQuiet(
+            Function<Selection, List<Edge>> selector, Edges.Band alike, long minAmount, List<Edge> found) {
         var nearest = alike.minTime() > time ? Selection.Order.EARLIEST : Selection.Order.LATEST;
-        for (var edge : edges.select(new Selection(alike, nearest, busyLimit + 1, forgottenThrough), position)) {
+        for (var edge : selector.apply(new Selection(alike, nearest, busyLimit + 1, forgottenThrough))) {
             if (edge.amountMinor() < minAmount) {
                 continue;
             }
-            if (!isBusyUpTo(edges, alike.account(), edge)) {
+            if (!isBusyUpTo(selector, alike.account(), edge)) {
                 found.add(edge);
             } else if (leastCountedWith(edge.amountMinor()) == alike.minAmount()) {
                 return; // What counts against this one counts against the rest.
@@ -48,7 +55,7 @@ record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, 
         }
     }
 
-    private boolean isBusyUpTo(Edges edges, long account, Edge edge) {
+    private boolean isBusyUpTo(Function<Selection, List<Edge>> selector, long account, Edge edge) {
         var between = new Activity(
                 account,
                 leastCountedWith(edge.amountMinor()),
@@ -58,7 +65,7 @@ record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, 
                 OWN_LEGS + busyLimit + 1,
                 forgottenThrough,
                 position);
-        return between.in(edges).size() > OWN_LEGS + busyLimit;
+        return between.by(selector).size() > OWN_LEGS + busyLimit;
     }
 
     private long leastCountedWith(long otherAmount) {

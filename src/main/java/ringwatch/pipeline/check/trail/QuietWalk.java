@@ -10,7 +10,9 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Activity;
 import ringwatch.pipeline.check.grade.Standing;
+import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.trail.Trail.Stage;
 import ringwatch.store.Edge;
 import ringwatch.store.Edges;
@@ -31,6 +33,7 @@ final class QuietWalk {
     private static final int PAIRS_IN_A_MOVE = 32;
 
     private final Keys keys;
+    private final ListCache lists;
     private final Subject subject;
     private final Scope scope;
     private final Agenda agenda;
@@ -61,6 +64,7 @@ final class QuietWalk {
     /** Unless it {@code readsEachLeg}, the join may have undone legs. It stops at the first. */
     QuietWalk(
             Keys keys,
+            ListCache lists,
             Subject subject,
             Scope scope,
             Agenda agenda,
@@ -68,6 +72,7 @@ final class QuietWalk {
             boolean readsEachLeg,
             Consumer<Join> onJoin) {
         this.keys = keys;
+        this.lists = lists;
         this.subject = subject;
         this.scope = scope;
         this.agenda = agenda;
@@ -190,10 +195,21 @@ final class QuietWalk {
             }
         }
         if (!bands.isEmpty()) {
-            agenda.ask(
-                    keys.shard(trail.account),
+            ask(
+                    trail.account,
                     questionFor(trail, bands),
                     found -> then.accept(longerTrails(trail, pastSeam, found.edges())));
+        }
+    }
+
+    /** Where the account's lists are cached, the answer comes at once, and the next leg's questions join this round. */
+    private void ask(long account, QuietLegs question, Consumer<Activity.Found> then) {
+        var selector = lists.selector(account, scope.forgottenThrough(), scope.position());
+        if (selector == null) {
+            agenda.ask(keys.shard(account), question, then);
+        } else {
+            agenda.chargeQuestion();
+            then.accept(question.by(selector));
         }
     }
 

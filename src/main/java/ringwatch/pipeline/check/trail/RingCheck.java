@@ -53,7 +53,7 @@ public final class RingCheck implements Check {
         this.shards = new ShardQuestions(keys, edges, facts);
         this.hard = hard;
         this.strongSearch =
-                (subject, agenda) -> new StrongRingSearch(keys, subject, agenda, hard.limits.maxTrails()).walk();
+                (subject, agenda) -> new StrongRingSearch(keys, lists, subject, agenda, hard.limits.maxTrails()).walk();
         this.deadEnds = new DeadEnds(keys, edges, limits);
     }
 

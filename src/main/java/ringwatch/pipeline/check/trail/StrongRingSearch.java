@@ -9,6 +9,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.grade.Standing;
+import ringwatch.pipeline.check.lists.ListCache;
 
 /**
  * Looks for a strong ring. Its first {@link QuietWalk} reads only edges, and nearly always finds nothing or a ring that stands. If the
@@ -16,6 +17,7 @@ import ringwatch.pipeline.check.grade.Standing;
  */
 final class StrongRingSearch {
     private final Keys keys;
+    private final ListCache lists;
     private final Subject subject;
     private final Agenda agenda;
     private final long maxTrails;
@@ -26,8 +28,9 @@ final class StrongRingSearch {
 
     private boolean hasMetUndone;
 
-    StrongRingSearch(Keys keys, Subject subject, Agenda agenda, long maxTrails) {
+    StrongRingSearch(Keys keys, ListCache lists, Subject subject, Agenda agenda, long maxTrails) {
         this.keys = keys;
+        this.lists = lists;
         this.subject = subject;
         this.agenda = agenda;
         this.maxTrails = maxTrails;
@@ -36,7 +39,7 @@ final class StrongRingSearch {
 
     void walk() {
         if (!barred.contains(scope.payer()) && !barred.contains(scope.payee())) {
-            new QuietWalk(keys, subject, scope, agenda, maxTrails, hasMetUndone, this::confirm).begin();
+            new QuietWalk(keys, lists, subject, scope, agenda, maxTrails, hasMetUndone, this::confirm).begin();
         }
     }
 

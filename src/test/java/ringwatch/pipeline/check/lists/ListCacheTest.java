@@ -17,10 +17,12 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.write.Writes;
 import ringwatch.store.Direction;
+import ringwatch.store.Edge;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.Edges;
 import ringwatch.store.Memory;
 import ringwatch.store.MemoryDisk;
+import ringwatch.store.Selection;
 import ringwatch.store.edges.RunEdgeStore;
 
 final class ListCacheTest {
@@ -297,6 +299,16 @@ final class ListCacheTest {
                         .slice(band, Integer.MAX_VALUE, position)
                         .above(above)
                         .edges());
+        var selector = cluster.node.cache.selector(band.account(), above, position);
+        if (selector != null) {
+            var order = random.nextBoolean() ? Selection.Order.EARLIEST : Selection.Order.LATEST;
+            int most = random.nextInt(1, 9);
+            assertThat(selector.apply(new Selection(band, order, most, above)))
+                    .extracting(Edge::timeMicros)
+                    .isEqualTo(cluster.shards.select(new Selection(band, order, most, above), position).stream()
+                            .map(Edge::timeMicros)
+                            .toList());
+        }
         return 1;
     }
 }

@@ -69,7 +69,7 @@ final class AgreementTest {
                 .mapToLong(seed -> {
                     var trial = new Trial(seed, new Keys(seed, 4));
                     trial.cachesLists = true;
-                    trial.isGraded = seed % 5 == 0;
+                    trial.isGraded = seed % 5 < 2;
                     trial.keptPositions = seed % 2 == 0 ? 20L + seed % 160 : Long.MAX_VALUE;
                     trial.addGraph(Stream.iterate(0, n -> n + 1).map(n -> "A" + n), true);
                     trial.compare(_ -> true);
@@ -78,7 +78,7 @@ final class AgreementTest {
                 .sum();
 
         assertThat(hits).isGreaterThan(50L * GRAPHS);
-        assertThat(seen).containsKey("RING of 8 at 4");
+        assertThat(seen).containsKeys("RING of 8 at 4", "strong RING of 5 at 3", "weak RING of 5 at 3");
     }
 
     /** Peers and files may bring any leg that was ever announced: a later one, a forgotten one, one of an exempt account. */
