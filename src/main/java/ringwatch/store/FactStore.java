@@ -36,6 +36,9 @@ public interface FactStore extends Facts {
     /** Forgets all of a shard. */
     void drop(int shard);
 
+    /** It holds until the next call. May wait for the disk. */
+    default void compact(Compaction when) {}
+
     /** A store without files has nothing to verify. */
     default Scrub scrub() {
         return OptionalLong::empty;

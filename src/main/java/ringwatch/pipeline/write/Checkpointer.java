@@ -12,6 +12,7 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.pipeline.retention.Eraser;
+import ringwatch.store.Compaction;
 import ringwatch.store.Disk;
 
 /**
@@ -84,8 +85,10 @@ public final class Checkpointer {
     private volatile boolean quiet = true;
     private volatile boolean hasTurn;
     private volatile boolean mergeWaits;
+    private volatile Compaction compaction = Compaction.WHEN_DUE;
 
     // Owned by the front loop.
+    private final CompactionTurns compactionTurns = new CompactionTurns();
     private UpkeepTurns turns;
     private long placementVersion;
     private long logAheadMicros;
@@ -191,6 +194,7 @@ public final class Checkpointer {
             wantedSoon = piledBytes > 0 && now - piledNanos >= PILE_REST_NANOS;
             startedNanos += since;
             var state = ledger.state();
+            compaction = compactionTurns.next(turns, logMicros(now), state.lastPosition() - liveTransfers);
             queue.add(() -> freeze(state));
         } else if (mergeWaits && (hasTurn || quiet)) {
             mergeWaits = false;
@@ -219,7 +223,11 @@ public final class Checkpointer {
             liveNanos = now;
         }
         quiet = now - liveNanos >= QUIET_NANOS;
-        hasTurn = turns.mayBegin(NANOSECONDS.toMicros(now) + logAheadMicros);
+        hasTurn = turns.mayBegin(logMicros(now));
+    }
+
+    private long logMicros(long now) {
+        return NANOSECONDS.toMicros(now) + logAheadMicros;
     }
 
     private UpkeepTurns turnsIn(Placement placement) {
@@ -235,6 +243,7 @@ public final class Checkpointer {
 
     private void store(Checkpoint checkpoint) {
         alsoSave.run();
+        stores.facts().compact(compaction);
         checkpoint.writeTo(disk, stores.facts());
         stores.edges().onCheckpointed();
         eraser.onCheckpointed(checkpoint.ledger().erasable());

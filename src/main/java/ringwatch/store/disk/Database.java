@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -19,6 +20,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 import ringwatch.base.model.Invariant;
+import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.DiskWaits;
 import ringwatch.store.WouldWait;
@@ -48,6 +50,8 @@ final class Database implements AutoCloseable {
 
     /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
     private final ReadWriteLock open = new ReentrantReadWriteLock();
+
+    private Compaction compaction = Compaction.WHEN_DUE;
 
     Database(Path folder, long memoryBytes) {
         this.folder = folder;
@@ -82,6 +86,20 @@ final class Database implements AutoCloseable {
             db.flush(options, families);
         }
         mark.raise(sequence);
+    }
+
+    /** RocksDB writes a file of its options at each change. */
+    synchronized void compact(Compaction when) throws RocksDBException {
+        if (when != compaction) {
+            for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
+                db.setOptions(
+                        handle(family),
+                        MutableColumnFamilyOptions.builder()
+                                .setLevel0FileNumCompactionTrigger(RocksSettings.filesToMerge(when))
+                                .build());
+            }
+            compaction = when;
+        }
     }
 
     long unflushedBytes() throws RocksDBException {

@@ -8,6 +8,7 @@ import com.esotericsoftware.kryo.io.Input;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import ringwatch.base.model.Invariant;
@@ -80,15 +82,31 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     private final Column column;
 
     /** Guarded by the write buffer's lock. */
-    private final @Nullable SeenIds seen;
+    private final SeenIds seen;
 
     /** Likewise. */
     private final MissedIds missed = new MissedIds();
 
-    IdIndex(Column column, @Nullable SeenIds seen, int limit, Executor background) {
+    /** Likewise: whether the filter also has the ids of earlier starts. */
+    private boolean hasSeenAll;
+
+    private final Consumer<IdIndex> onUnfiltered;
+
+    /** @param onUnfiltered runs under the lock for each look-up that the filter could not help with */
+    IdIndex(Column column, SeenIds seen, int limit, Executor background, Consumer<IdIndex> onUnfiltered) {
         super(limit, background);
         this.column = column;
         this.seen = seen;
+        this.onUnfiltered = onUnfiltered;
+    }
+
+    /** For ids that an earlier start stored. */
+    synchronized void see(LongList places) {
+        places.forEach(seen::add);
+    }
+
+    synchronized void onSeenAll() {
+        hasSeenAll = true;
     }
 
     @Override
@@ -98,7 +116,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         long place = placeOf(fact.shard(), fact.key());
         long position = FactKey.number(fact.key());
         boolean wasMissed = missed.onAdded(generation, place);
-        boolean isNew = (seen != null && seen.add(place)) || wasMissed;
+        boolean isNew = (seen.add(place) && hasSeenAll) || wasMissed;
         if (!fill(1).add(generation, place, position, isNew)) {
             var _ = fill(OTHER_WEIGHT);
         }
@@ -112,7 +130,9 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         long added;
         // In the order that a fact moves, so that none is missed.
         synchronized (this) {
-            if (seen != null && !seen.mayHave(place)) {
+            if (!hasSeenAll) {
+                onUnfiltered.accept(this);
+            } else if (!seen.mayHave(place)) {
                 return;
             }
             addBuffered(filling(), generation, place, positions);
@@ -189,7 +209,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         }
     }
 
-    private static long placeOf(int shard, byte[] key) {
+    static long placeOf(int shard, byte[] key) {
         long place = shard;
         for (int i = Integer.BYTES; i < STEM_BYTES; i++) {
             place = place << Byte.SIZE | Byte.toUnsignedInt(key[i]);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.FactStore;
 import ringwatch.store.Scrub;
@@ -154,6 +155,11 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     @Override
     public boolean reclaim() {
         return database.call(deletions::reclaimOneRange);
+    }
+
+    @Override
+    public void compact(Compaction when) {
+        database.step(() -> database.compact(when));
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBufferManager;
+import ringwatch.store.Compaction;
 
 /** How RocksDB is tuned for facts. It owns the native objects that say so. */
 final class RocksSettings implements AutoCloseable {
@@ -35,9 +36,6 @@ final class RocksSettings implements AutoCloseable {
     /** A random key is rewritten about half this many times at each level. */
     private static final int RANDOM_KEYS_FANOUT = 5;
 
-    /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
-    private static final int FILES_TO_MERGE = 16;
-
     private static final double MEMTABLE_FILTER_SHARE = 0.02;
 
     private final List<AbstractNativeReference> owned = new ArrayList<>();
@@ -50,6 +48,15 @@ final class RocksSettings implements AutoCloseable {
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         this.memoryBytes = memoryBytes;
         cache = own(new LRUCache(memoryBytes));
+    }
+
+    /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
+    static int filesToMerge(Compaction when) {
+        return switch (when) {
+            case PUT_OFF -> 28;
+            case WHEN_DUE -> 16;
+            case NOW -> 4;
+        };
     }
 
     <T extends AbstractNativeReference> T own(T object) {
@@ -131,7 +138,7 @@ final class RocksSettings implements AutoCloseable {
         return own(options)
                 .setWriteBufferSize(memoryBytes / 4)
                 .setMaxWriteBufferNumber(6)
-                .setLevel0FileNumCompactionTrigger(FILES_TO_MERGE)
+                .setLevel0FileNumCompactionTrigger(filesToMerge(Compaction.WHEN_DUE))
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(80)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
@@ -156,6 +157,11 @@ public class SplitFactStore implements FactStore {
         var fresh = empty(shard);
         fresh.contents.hasChanged = true;
         dropped.add(shards.getAndSet(shard, fresh));
+    }
+
+    @Override
+    public void compact(Compaction when) {
+        keyed.compact(when);
     }
 
     @Override

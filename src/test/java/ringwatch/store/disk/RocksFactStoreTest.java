@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -13,14 +14,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
+import ringwatch.store.Ids;
 import ringwatch.store.Table;
 
 class RocksFactStoreTest {
@@ -115,6 +119,73 @@ class RocksFactStoreTest {
         facts.close();
 
         assertThatThrownBy(() -> facts.get(3, Table.ACTIONS, FactKey.of(1))).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void theIdsOfAnEarlierStartAreFoundBeforeWhileAndAfterTheFilterRecallsThem() throws InterruptedException {
+        try (var facts = open()) {
+            IntStream.range(0, 60_000).forEach(number -> facts.write(id(number, 1)));
+            facts.flush();
+        }
+        try (var facts = open()) {
+            for (int number = 0; number < 30_000; number++) {
+                assertThat(positionsOf(facts, number)).containsExactly(1L);
+                facts.write(id(number, 2));
+            }
+            for (var thread : Thread.getAllStackTraces().keySet()) {
+                if (thread.getName().equals("recall")) {
+                    thread.join();
+                }
+            }
+            IntStream.range(30_000, 60_000).forEach(number -> facts.write(id(number, 2)));
+            facts.flush();
+
+            IntStream.range(0, 60_000)
+                    .forEach(number -> assertThat(positionsOf(facts, number)).containsExactly(1L, 2L));
+            assertThat(positionsOf(facts, 60_000)).isEmpty();
+        }
+    }
+
+    @Test
+    void flushesAreMergedOnlyWhenTheirTurnComes() throws IOException, InterruptedException {
+        try (var facts = open()) {
+            facts.compact(Compaction.PUT_OFF);
+            for (int flush = 0; flush < 20; flush++) {
+                facts.write(id(0, flush + 1));
+                facts.write(id(1, flush + 1));
+                facts.flush();
+            }
+            assertThat(files(".sst")).hasSizeGreaterThan(20);
+
+            facts.compact(Compaction.NOW);
+
+            for (int looks = 0; looks < 1_500 && files(".sst").size() > 2; looks++) {
+                Thread.sleep(20);
+            }
+            assertThat(files(".sst")).hasSize(2);
+        }
+    }
+
+    private static List<Fact> id(int number, long position) {
+        return List.of(new Fact(shardOf(number), Table.IDS, FactKey.of(stem(number), position), FactKey.NONE));
+    }
+
+    private static List<Long> positionsOf(RocksFactStore facts, int number) {
+        var positions = new ArrayList<Long>();
+        facts.scan(
+                shardOf(number), Table.IDS, stem(number), FactKey.NONE, (key, _) -> positions.add(FactKey.number(key)));
+        return positions;
+    }
+
+    private static int shardOf(int number) {
+        return number % 3 == 0 ? 0 : 255;
+    }
+
+    private static byte[] stem(int number) {
+        return ByteBuffer.allocate(Ids.STEM_BYTES)
+                .putInt(number % 2)
+                .putInt(number)
+                .array();
     }
 
     private RocksFactStore open() {
