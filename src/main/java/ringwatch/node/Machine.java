@@ -68,6 +68,11 @@ public interface Machine {
         return 96 << 20;
     }
 
+    /** Whether history goes in parcels. They cost each node its cached lists and dead ends, which only a large import with the cluster to itself can afford. */
+    default boolean wantsParcels(boolean isLargeImportAlone) {
+        return isLargeImportAlone;
+    }
+
     default ShardPages.Size pageSize() {
         return ShardPages.Size.USUAL;
     }

@@ -1,6 +1,7 @@
 package ringwatch.node;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Releases;
+import ringwatch.cluster.parcel.Packer;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.cluster.uplink.Proposer;
@@ -29,6 +31,9 @@ import ringwatch.serve.query.Read;
 
 /** Passes an operator's wishes to the parts of a node. */
 final class NodeControls implements Controls {
+    /** Each is a trip through the log, so together they take a few seconds. */
+    private static final int SNAPSHOT_TRIES = 200;
+
     private final ClusterConfig config;
     private final Keyring keyring;
     private final Inquiries inquiries;
@@ -38,6 +43,7 @@ final class NodeControls implements Controls {
     private final Proposer proposer;
     private final Supplier<Map<Integer, Long>> clockOffsets;
     private final Holds holds;
+    private final Packer packer;
 
     NodeControls(
             ClusterConfig config,
@@ -48,8 +54,10 @@ final class NodeControls implements Controls {
             PlacementController placementController,
             Proposer proposer,
             Holds holds,
+            Packer packer,
             Supplier<Map<Integer, Long>> clockOffsets) {
         this.holds = holds;
+        this.packer = packer;
         this.proposer = proposer;
         this.clockOffsets = clockOffsets;
         this.log = log;
@@ -63,8 +71,29 @@ final class NodeControls implements Controls {
     @Override
     public CompletableFuture<Read<Snapshot>> snapshot() {
         holds.renew();
-        return inquiries.ofLedger(
-                ledger -> Snapshot.of(config.withAdminTokenHash(keyring.adminTokenHash()), ledger.state()));
+        return snapshot(SNAPSHOT_TRIES);
+    }
+
+    /** A snapshot has all unannounced rows in it, so it waits for a moment at which none lies in a parcel. */
+    private CompletableFuture<Read<Snapshot>> snapshot(int tries) {
+        return inquiries
+                .ofLedger(ledger -> Optional.of(ledger)
+                        .filter(_ -> ledger.parcels().areAllAnnounced())
+                        .map(_ -> Snapshot.of(config.withAdminTokenHash(keyring.adminTokenHash()), ledger.state())))
+                .thenCompose(read -> switch (read) {
+                    case Read.Found<Optional<Snapshot>>(var taken)
+                    when taken.isPresent() -> CompletableFuture.completedFuture(new Read.Found<>(taken.get()));
+                    case Read.Unavailable<?>(String cause) ->
+                        CompletableFuture.completedFuture(new Read.Unavailable<>(cause));
+                    default -> snapshotLater(tries - 1);
+                });
+    }
+
+    private CompletableFuture<Read<Snapshot>> snapshotLater(int tries) {
+        packer.pauseAll();
+        return tries > 0
+                ? snapshot(tries)
+                : CompletableFuture.completedFuture(new Read.Unavailable<>("Imported rows wait for their notice"));
     }
 
     @Override

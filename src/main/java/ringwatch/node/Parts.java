@@ -20,6 +20,7 @@ import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.parcel.ParcelPost;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.reads.Questions;
 import ringwatch.cluster.reads.Shards;
@@ -122,6 +123,7 @@ final class Parts {
     final Backtester backtester;
     final Follower follower;
     final FeedServer feedServer;
+    final ParcelPost parcels;
     final PrometheusRegistry metrics = new PrometheusRegistry();
     final Traffic traffic;
     final Gauges gauges;
@@ -210,6 +212,21 @@ final class Parts {
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
         feedServer = new FeedServer(serveLoop, mesh, machine.log(), follower.recent());
+        parcels = new ParcelPost(
+                new ParcelPost.Node(
+                        front,
+                        machine.loop("parcels"),
+                        machine.loop("keep"),
+                        mesh,
+                        ledger,
+                        presence,
+                        keys,
+                        machine.disk(),
+                        machine.incarnation(),
+                        machine.maxBacklogBytes()),
+                mules,
+                () -> machine.wantsParcels(follower.isBulk()),
+                storage.queue::wake);
         var broadcast = new Broadcast(mesh, ledger, follower::feeder, feedServer::readers);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox, clock);
         handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp);
@@ -230,7 +247,7 @@ final class Parts {
                 writeLoops,
                 storage.queue,
                 writer,
-                new Checkpointer.Pace(machine.checkpointEvery(), machine.recentBytesToSeal()));
+                new Checkpointer.Pace(machine.checkpointEvery(), machine.recentBytesToSeal(), machine.heap()));
         checkpointer.alsoSave(mules::save);
 
         upgrade = new Upgrade(
@@ -247,7 +264,7 @@ final class Parts {
                 front,
                 ledger,
                 outbox,
-                new Amendments(front, ledger, outbox, comingFlags, keyring::adminTokenHash),
+                new Amendments(front, ledger, outbox, comingFlags, parcels.packer(), keyring::adminTokenHash),
                 new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
                 new Admission(
                         front,
@@ -291,6 +308,7 @@ final class Parts {
                 placementController,
                 new Proposer(uplink),
                 holds,
+                parcels.packer(),
                 () -> clock.offsetsMicros(front.nowNanos()));
         readiness = new Readiness(
                 id,
@@ -302,6 +320,7 @@ final class Parts {
                 writer,
                 checkpointer,
                 placementController,
+                parcels,
                 checks);
 
         updateStatus();

@@ -47,8 +47,10 @@ final class Pipeline {
 
     void apply(Envelope.Opened entry) {
         var changes = ledger.apply(entry);
-        parts.storage.queue.add(() -> {
-            parts.writer.write(entry.index(), changes);
+        var portions = parts.parcels.order(changes);
+        parts.storage.queue.add(portions::hasCome, () -> {
+            parts.writer.fetchNothingBefore(portions.releasedThrough());
+            parts.writer.write(entry.index(), portions.fill(changes));
             parts.follower.release(entry);
         });
         observe(entry, changes);

@@ -7,6 +7,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.parcel.ParcelPost;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.check.Check;
@@ -29,6 +30,7 @@ final class Readiness {
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
     private final PlacementController placement;
+    private final ParcelPost parcels;
     private final List<Check> checks;
     private final SeatWatch seatWatch;
     private int barriersLeft;
@@ -46,7 +48,9 @@ final class Readiness {
             GraphWriter writer,
             Checkpointer checkpointer,
             PlacementController placement,
+            ParcelPost parcels,
             List<Check> checks) {
+        this.parcels = parcels;
         this.placement = placement;
         this.checkpointer = checkpointer;
         this.barriersLeft = BARRIERS_PER_CHECK_LOOP * machine.checkLoops();
@@ -102,6 +106,8 @@ final class Readiness {
             // Once it is ready, an operator may count on it as one of the three disks.
             checkpointer.hurry();
             return "This node is forcing its shards to disk";
+        } else if (!parcels.isComplete()) {
+            return "This node is fetching the imported rows that it was to keep";
         } else if (!hasBeenReady && !machine.log().hasRemembered()) {
             return "This node is noting on disk how far the log has come";
         } else if (!hasBeenReady && !(machine.isWarm() && checks.stream().allMatch(Check::isWarm))) {

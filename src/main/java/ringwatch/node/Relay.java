@@ -11,6 +11,7 @@ import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.pipeline.write.Scrubber;
 import ringwatch.serve.casework.Expiry;
 
@@ -112,7 +113,10 @@ final class Relay implements Follower.Listener {
         begun = true;
         var state = ledger.state();
         pipeline.tellChecks(state.announcedThrough(), List.of());
-        parts.storage.queue.add(() -> parts.writer.begin(state, wholeShards));
+        var unannounced = SavedEvents.unannouncedIn(state);
+        var portions = parts.parcels.begin(unannounced, wholeShards);
+        parts.storage.queue.add(
+                portions::hasCome, () -> parts.writer.begin(state, wholeShards, portions.fill(unannounced)));
         parts.outbox.barrier(() -> {
             pipeline.onCaughtUp();
             parts.handOver.onCaughtUp();
@@ -138,6 +142,9 @@ final class Relay implements Follower.Listener {
     }
 
     private void tick() {
+        if (parts.outbox.isInTouch()) {
+            parts.parcels.tick();
+        }
         boolean wasReady = parts.presence.isUp(parts.id);
         parts.updateStatus();
         if (parts.presence.isUp(parts.id) != wasReady) {

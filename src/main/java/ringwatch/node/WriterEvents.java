@@ -3,6 +3,7 @@ package ringwatch.node;
 import java.util.List;
 import java.util.function.Consumer;
 import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.cluster.reads.Shards;
@@ -46,6 +47,9 @@ final class WriterEvents implements GraphWriter.Listener {
     @Override
     public void onAnnounced(long index, long through, List<Saved> events) {
         Consumer<Consumer<Reads>> background = work -> shards.slow().run(new Job(index), work);
+        if (SavedEvents.lacksLegs(events)) {
+            lists.invalidate();
+        }
         lists.onAnnounced(through, events, work -> shards.background().run(new Job(index), work));
         checks.forEach(check -> check.onAnnounced(through, events, background));
         var cutoff = cutoffs.at(through);

@@ -46,6 +46,10 @@ final class Host {
     boolean stopping;
     boolean heapIsFull;
     boolean isCold;
+
+    /** Even one row of history goes in a parcel, and even beside live transfers. */
+    boolean parcelsAll;
+
     long edgeMemoryBytes = Long.MAX_VALUE;
     ShardPages.Size pageSize = ShardPages.Size.USUAL;
     CacheLimits cacheLimits = CacheLimits.DEFAULT;

@@ -13,10 +13,9 @@ import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 
-/** Graph nodes pass a large import on to each other. Long names make it large with few rows. */
+/** Graph nodes pass a large import of reference data on to each other. Long names make it large with few rows. */
 class RelayedImportTest {
     private static final int MEMBERS = 5;
     private static final int GRAPH_NODES = 16;
@@ -99,7 +98,7 @@ class RelayedImportTest {
     private void importFor(Duration duration) {
         for (long i = 0; i < duration.dividedBy(CHUNK_GAP); i++) {
             var rows = Stream.generate(this::row).limit(CHUNK_ROWS).toList();
-            var chunk = new Chunk("history", chunks++);
+            var chunk = new Chunk("accounts", chunks++);
             cluster.clients.save(graph.get(1 + chunks % 7), chunk, rows);
             cluster.runFor(CHUNK_GAP);
         }
@@ -107,8 +106,7 @@ class RelayedImportTest {
 
     private Event row() {
         var plain = cluster.world.harmless();
-        return new Event.History(new Transfer(
-                plain.id(), lengthened(plain.payer()), lengthened(plain.payee()), plain.amountMinor(), 1, false, null));
+        return new Event.Account(lengthened(plain.payer()), lengthened(plain.payee()), null, null);
     }
 
     private static Name lengthened(Name account) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -13,6 +14,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Events;
+import ringwatch.cluster.ledger.Parcel;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.Controls;
 import ringwatch.serve.backup.Cursor;
@@ -62,6 +65,10 @@ final class SimulatedBackup {
         return source.log
                 .read(0, snapshot().ledger().index(), Integer.MAX_VALUE)
                 .entries();
+    }
+
+    Map<Parcel, List<Events.History>> parcels() {
+        return source.witness.parcels;
     }
 
     void restoreOnto(List<Host> hosts, ClusterConfig config) {

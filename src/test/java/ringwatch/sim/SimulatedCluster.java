@@ -79,6 +79,7 @@ final class SimulatedCluster {
                 new NoticesComeFirst(scheduler, witness),
                 new AlertsAreInTime(scheduler, witness, health, hosts),
                 new ThreeDisksHoldEachShard(witness, hosts, config),
+                new ThreeDisksKeepEachParcel(witness, hosts),
                 new AnySiteMayBeLost(witness, log, hosts, config),
                 new CatchesUpFirst(hosts),
                 new NoWorkFails(hosts),
@@ -89,6 +90,7 @@ final class SimulatedCluster {
                 new RecordsAreReadable(scheduler, witness, hosts));
         if (backup != null) {
             backup.restoreOnto(hosts, config);
+            witness.parcels.putAll(backup.parcels());
             witness.inherit(backup.pastConfig(), backup.past(), config);
             witness.saved.forEach(
                     saved -> onSeen(new Seen.Sent(List.of(RefusedIsNotSaved.asSent(saved.event())), null)));

@@ -86,6 +86,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public boolean wantsParcels(boolean isLargeImportAlone) {
+        return isLargeImportAlone || host.parcelsAll;
+    }
+
+    @Override
     public boolean isWarm() {
         return !host.isCold;
     }

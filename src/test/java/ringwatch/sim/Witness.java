@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Alert;
@@ -27,8 +28,10 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Alerted;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Parcel;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.Rows;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -81,6 +84,12 @@ final class Witness {
     /** For each recorded alert, what the notices before it covered. */
     final Map<Long, Long> announcedAtAlert = new HashMap<>();
 
+    /** The chunks of each parcel that the log has cited. */
+    final Map<Parcel, List<Events.History>> parcels = new HashMap<>();
+
+    /** Reads a parcel that the log cites for the first time. */
+    Function<Parcel, List<Events.History>> onParcel = _ -> List.of();
+
     long liveTransfers;
     long trimmedThrough;
     Runnable onPlaced = () -> {};
@@ -112,7 +121,8 @@ final class Witness {
         var asNodesSeeIt = new ReplicatedLog.Entry(entry.index() + indexShift, entry.term(), entry.bytes());
         for (var change : ledger.apply(Envelope.open(asNodesSeeIt))) {
             switch (change) {
-                case Change.Accepted accepted -> accepted.events().forEach(this::onSaved);
+                case Change.Accepted accepted ->
+                    accepted.events().withPortions(this::rowsOf).forEach(this::onSaved);
                 case Change.Announced notice -> {
                     announcedThrough = notice.through();
                     for (long position : notice.voids()) {
@@ -176,6 +186,10 @@ final class Witness {
 
     boolean isMovingShards() {
         return placement().copies().stream().anyMatch(nodes -> nodes.size() != Placement.COPIES);
+    }
+
+    private Events rowsOf(Events.Parcelled handle) {
+        return parcels.computeIfAbsent(handle.parcel(), onParcel).get(handle.chunk());
     }
 
     private void onSaved(Saved event) {

@@ -26,7 +26,7 @@ final class BulkTraffic {
     void onEntry(Envelope.Opened entry) {
         for (var proposal : entry.proposals()) {
             if (proposal instanceof Proposal.Amended amended && amended.batch().chunk() != null) {
-                bytes += entry.bytes();
+                bytes += entry.bytes() + entry.parcelledBytes();
                 return;
             }
         }

@@ -24,6 +24,18 @@ public record Envelope(int version, long wallMicros, List<byte[]> proposals) {
             this(Formats.NEWEST, index, term, wallMicros, proposals, bytes);
         }
 
+        /** About how much history it cites in parcels. */
+        public long parcelledBytes() {
+            long cited = 0;
+            for (var proposal : proposals) {
+                if (proposal instanceof Proposal.Amended amended
+                        && amended.batch().events() instanceof Events.Parcelled handle) {
+                    cited += handle.bytes();
+                }
+            }
+            return cited;
+        }
+
         /** Empty in the formats before 3. */
         Optional<Proposal.Uptime> uptime() {
             return !proposals.isEmpty() && proposals.getLast() instanceof Proposal.Uptime uptime

@@ -1,13 +1,20 @@
 package ringwatch.cluster.ledger;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Codec;
 
@@ -21,9 +28,25 @@ public sealed interface Events {
 
     Event get(int index);
 
+    default boolean isHistory() {
+        return this instanceof History || this instanceof Portion || this instanceof Parcelled;
+    }
+
+    /** A view that {@link #of} and {@link #packed} turn back into these, with no work. */
+    default List<Event> asList() {
+        return this instanceof Plain(var plain) ? plain : new PackedList(this);
+    }
+
+    /** In the form that they are in. */
+    static Events of(List<Event> events) {
+        return events instanceof PackedList list ? list.events : new Plain(events);
+    }
+
     /** Packs them, unless the ledger has to look at one. */
     static Events packed(List<Event> events) {
-        if (events.isEmpty() || !events.stream().allMatch(Events::isBulk)) {
+        if (events instanceof PackedList list) {
+            return list.events;
+        } else if (events.isEmpty() || !events.stream().allMatch(Events::isBulk)) {
             return new Plain(events);
         } else if (events.stream().allMatch(Event.History.class::isInstance)) {
             return History.of(events.stream()
@@ -120,7 +143,7 @@ public sealed interface Events {
         }
 
         /** Of each transfer's id, payer and payee. */
-        long[] keys(Keys keys) {
+        public long[] keys(Keys keys) {
             long[] ofIds = ids.keys(keys, size);
             long[] ofAccounts = accounts.keys(keys, 2 * size);
             var all = new long[LiveBatches.NAMES * size];
@@ -129,6 +152,31 @@ public sealed interface Events {
                 System.arraycopy(ofAccounts, 2 * i, all, LiveBatches.NAMES * i + 1, 2);
             }
             return all;
+        }
+
+        /** The rows whose ids may be UUIDs in mixed case. */
+        public BitSet mixedIds() {
+            return ids.mixedIds(size);
+        }
+
+        /** About. */
+        public int bytes() {
+            return ids.bytes()
+                    + accounts.bytes()
+                    + amounts.bytes().length
+                    + times.bytes().length
+                    + countryNumbers.bytes().length;
+        }
+
+        private History select(int[] rows) {
+            return new History(
+                    rows.length,
+                    ids.select(rows, 1),
+                    accounts.select(rows, 2),
+                    amounts.select(rows),
+                    times.select(rows),
+                    countries,
+                    countryNumbers.select(rows));
         }
 
         private static String countryOf(Transfer transfer) {
@@ -161,7 +209,7 @@ public sealed interface Events {
      * @param kinds those that occur
      */
     record Accounts(int size, NameColumn accounts, NameColumn customers, List<Kind> kinds, NumberColumn kindNumbers)
-            implements Events {
+            implements Events, ReferenceRows {
         private static final Name NO_CUSTOMER = Name.of("");
 
         record Kind(
@@ -191,10 +239,28 @@ public sealed interface Events {
             return new Event.Account(
                     accounts.get(index), kind.hasCustomer ? customers.get(index) : null, kind.bank, kind.country);
         }
+
+        @Override
+        public IntPredicate naming(Keys keys, LongPredicate key) {
+            long[] ofAccounts = accounts.keys(keys, size);
+            long[] ofCustomers = customers.keys(keys, size);
+            return row -> key.test(ofAccounts[row]) || key.test(ofCustomers[row]);
+        }
+
+        @Override
+        public IntPredicate inCountry(Predicate<String> country) {
+            var passes = new BitSet();
+            for (int i = 0; i < kinds.size(); i++) {
+                var name = kinds.get(i).country;
+                passes.set(i, name != null && country.test(name));
+            }
+            return row -> passes.get((int) kindNumbers.get(row));
+        }
     }
 
     /** Rows of identifiers, field by field. */
-    record Identifiers(int size, NameColumn customers, NameList identifiers, NumberColumn removals) implements Events {
+    record Identifiers(int size, NameColumn customers, NameList identifiers, NumberColumn removals)
+            implements Events, ReferenceRows {
         static Identifiers of(List<Event.Identifier> rows) {
             return new Identifiers(
                     rows.size(),
@@ -206,6 +272,74 @@ public sealed interface Events {
         @Override
         public Event get(int index) {
             return new Event.Identifier(customers.get(index), identifiers.get(index), removals.get(index) == 1);
+        }
+
+        @Override
+        public IntPredicate naming(Keys keys, LongPredicate key) {
+            long[] ofCustomers = customers.keys(keys, size);
+            return row -> key.test(ofCustomers[row]) || key.test(identifiers.key(keys, row));
+        }
+
+        @Override
+        public IntPredicate inCountry(Predicate<String> country) {
+            return _ -> false;
+        }
+    }
+
+    /**
+     * Some rows of a chunk of history. Its size is the chunk's, and asking for a row that it lacks is a bug.
+     *
+     * @param places the index that each of the rows has in the chunk, rising
+     */
+    @Since(4)
+    record Portion(int size, NumberColumn places, History rows) implements Events {
+        public static Portion of(History chunk, int[] places) {
+            return new Portion(
+                    chunk.size,
+                    NumberColumn.of(Arrays.stream(places).asLongStream().toArray()),
+                    chunk.select(places));
+        }
+
+        @Override
+        public Event get(int index) {
+            int row = rowsBelow(index);
+            Invariant.check(row < rows.size && places.get(row) == index, "a node reads only its portion", index);
+            return rows.get(row);
+        }
+
+        /** How many of its rows stand before an index of the chunk. */
+        int rowsBelow(int index) {
+            int low = index < size ? 0 : rows.size;
+            int high = index > 0 ? rows.size : 0;
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                if (places.get(middle) < index) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
+    }
+
+    /**
+     * The handle of a chunk of history that lies in a parcel.
+     *
+     * @param chunk its number in the parcel
+     * @param bytes about what it takes there
+     * @param shown the rows that every node must see: those of all who were mules at some time through {@code mulesThrough}
+     */
+    @Since(4)
+    record Parcelled(Parcel parcel, int chunk, int bytes, long mulesThrough, Portion shown) implements Events {
+        @Override
+        public int size() {
+            return shown.size;
+        }
+
+        @Override
+        public Event get(int index) {
+            return shown.get(index);
         }
     }
 }

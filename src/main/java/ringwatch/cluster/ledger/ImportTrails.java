@@ -85,7 +85,7 @@ final class ImportTrails {
     }
 
     private static boolean hasReferenceData(Events events) {
-        return !(events instanceof Events.History)
+        return !events.isHistory()
                 && IntStream.range(0, events.size()).mapToObj(events::get).anyMatch(Event::isReferenceData);
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Invariant;
@@ -42,6 +43,7 @@ public final class Ledger {
     private Repeats repeats;
     private FormatHistory formats;
     private Preconditions preconditions;
+    private volatile Parcels parcels;
     private volatile Policy policy;
     private Aging aging;
     private Cutoff announcedCutoff;
@@ -65,7 +67,8 @@ public final class Ledger {
         announcedThrough = state.announcedThrough();
         placementIndex = state.placementIndex();
         unannounced = new Unannounced();
-        unannounced.add(SavedEvents.of(state.unannounced()));
+        unannounced.add(SavedEvents.unannouncedIn(state));
+        parcels = new Parcels(state.parcels());
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
         formats = new FormatHistory(state);
@@ -88,7 +91,7 @@ public final class Ledger {
                 lastPosition,
                 stamps.lastMicros(),
                 announcedThrough,
-                unannounced.all(),
+                unannounced.all().withoutHandles(),
                 owed.state(),
                 repeats.state(),
                 policy,
@@ -100,7 +103,8 @@ public final class Ledger {
                 formats.state(),
                 preconditions.state(),
                 approvals.state(),
-                backups);
+                backups,
+                parcels.state(unannounced.all().handles()));
     }
 
     public List<Change> apply(Envelope.Opened entry) {
@@ -148,6 +152,7 @@ public final class Ledger {
                 case Proposal.Uptime _ -> {} // It has aged the ledger already.
                 case Proposal.Trim(long throughIndex) -> {
                     trimmedThrough = Math.max(trimmedThrough, throughIndex);
+                    parcels.onTrimmed(throughIndex);
                     changes.add(new Change.Trimmed(throughIndex));
                 }
             }
@@ -261,7 +266,24 @@ public final class Ledger {
     }
 
     public boolean holds(Precondition precondition, Events events, @Nullable Chunk chunk) {
-        return preconditions.holds(precondition, events, chunk, policy.cutoff());
+        return preconditions.holds(precondition, events, chunk, policy.cutoff())
+                && (!(events instanceof Events.Parcelled handle)
+                        || (parcels.admits(handle.parcel(), placement) && knowsAllMules(handle.mulesThrough())));
+    }
+
+    /** Any thread may ask it how far they are released. */
+    public Parcels parcels() {
+        return parcels;
+    }
+
+    /** Whether a handle would count now, from a node that knows the flags through a position. */
+    public boolean takesParcels(long mulesThrough) {
+        return format >= 4 && parcels.hasRoom() && knowsAllMules(mulesThrough);
+    }
+
+    /** Ledgers that were stored in earlier formats do not know their last flag. */
+    private boolean knowsAllMules(long through) {
+        return through >= Math.max(parcels.lastFlagPosition(), savedBefore(4));
     }
 
     /** Why no such batch is saved now. The token must be in force, or null for that of the cluster's folder. */
@@ -413,6 +435,7 @@ public final class Ledger {
         var events = SavedEvents.of(lastPosition + 1, taken);
         repeats.trails().note(taken, batch.chunk(), lastPosition);
         lastPosition += events.size();
+        events.forEachHandle((handle, last) -> parcels.onSaved(handle.parcel(), last));
         preconditions.note(writes.apply(taken), batch.chunk(), events, lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));
         unannounced.add(events);
@@ -445,6 +468,7 @@ public final class Ledger {
                 backups = Stream.concat(Stream.of(id), backups.stream())
                         .limit(KEPT_BACKUPS)
                         .toList();
+            case Event.Flagged flagged when flagged.flag() == Flag.MULE -> parcels.onFlagged(saved.position());
             case Event.RetentionChanged(var retention) -> aging.set(retention);
             case Event.ImportBegan(var digest, long position, var dialect) ->
                 repeats.begin(digest, Math.min(position, saved.position()), dialect);
@@ -466,6 +490,7 @@ public final class Ledger {
                         .filter(position -> position >= from)
                         .toArray();
         announcedThrough = notice.through();
+        parcels.onAnnounced(announcedThrough, index);
         var events = unannounced.takeThrough(announcedThrough, voids);
         events.forEachPlain(saved -> {
             if (saved.event() instanceof Event.Forgot(var cutoff)) {

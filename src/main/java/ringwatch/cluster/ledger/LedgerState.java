@@ -25,6 +25,7 @@ import ringwatch.cluster.log.RestoredLog;
  * @param kept the events that are not announced. Before format 4, others precede them: see {@link Preconditions}
  * @param savedBeforeFormats see {@link FormatHistory}
  * @param preconditions null before format 4, and before the first entry
+ * @param parcels null where the preconditions are. Their unannounced rows are not among {@code kept}
  * @param backups the ids of the last few that were begun
  */
 public record LedgerState(
@@ -45,7 +46,8 @@ public record LedgerState(
         @Since(4) long[] savedBeforeFormats,
         @Since(4) Preconditions.@Nullable State preconditions,
         @Since(4) List<Approvals.Entry> approvals,
-        @Since(4) List<String> backups) {
+        @Since(4) List<String> backups,
+        @Since(4) Parcels.@Nullable State parcels) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
@@ -103,7 +105,8 @@ public record LedgerState(
                 FormatHistory.beginningIn(config.firstFormat()),
                 null,
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     public List<Saved> unannounced() {
@@ -160,7 +163,8 @@ public record LedgerState(
                 savedBeforeFormats,
                 newPreconditions,
                 approvals,
-                backups);
+                backups,
+                parcels);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh, and whose tokens are disabled. */
@@ -188,6 +192,7 @@ public record LedgerState(
                 savedBeforeFormats,
                 preconditions,
                 approvals,
-                backups);
+                backups,
+                parcels == null ? null : parcels.restored());
     }
 }

@@ -45,6 +45,35 @@ record NameColumn(List<Stem> stems, NumberColumn stemNumbers, int width, byte[] 
         return new NameColumn(stems, NumberColumn.of(numbers), width, fillings);
     }
 
+    /** Of names that stand in rows of {@code perRow}, those of some rows. It has only the stems that they need. */
+    NameColumn select(int[] rows, int perRow) {
+        var kept = new ArrayList<Stem>();
+        var numberOf = new int[stems.size()];
+        var numbers = new long[rows.length * perRow];
+        var selected = new byte[numbers.length * width];
+        for (int i = 0, at = 0; i < rows.length; i++) {
+            System.arraycopy(fillings, rows[i] * perRow * width, selected, at * width, perRow * width);
+            for (int name = rows[i] * perRow, end = at + perRow; at < end; name++) {
+                int stem = (int) stemNumbers.get(name);
+                if (numberOf[stem] == 0) {
+                    kept.add(stems.get(stem));
+                    numberOf[stem] = kept.size();
+                }
+                numbers[at++] = numberOf[stem] - 1L;
+            }
+        }
+        return new NameColumn(kept, NumberColumn.of(numbers), width, selected);
+    }
+
+    /** About. */
+    int bytes() {
+        int bytes = stemNumbers.bytes().length + fillings.length;
+        for (var stem : stems) {
+            bytes += stem.blank.length + Integer.BYTES;
+        }
+        return bytes;
+    }
+
     Name get(int index) {
         var stem = stems.get((int) stemNumbers.get(index));
         var packed = stem.blank.clone();

@@ -3,6 +3,7 @@ package ringwatch.cluster.ledger;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
+import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 
 /** Names that may have little in common, one after another. */
@@ -15,6 +16,11 @@ record NameList(NumberColumn ends, byte[] packed) {
             ends[i] = packed.size();
         }
         return new NameList(NumberColumn.of(ends), packed.toByteArray());
+    }
+
+    long key(Keys keys, int index) {
+        int from = index == 0 ? 0 : (int) ends.get(index - 1);
+        return keys.key(packed, from, (int) ends.get(index) - from);
     }
 
     Name get(int index) {

@@ -25,6 +25,15 @@ record NumberColumn(long lowest, int width, byte[] bytes) {
         return new NumberColumn(range.getMin(), width, bytes);
     }
 
+    /** The numbers at these indexes. */
+    NumberColumn select(int[] indexes) {
+        var selected = new byte[indexes.length * width + Long.BYTES];
+        for (int i = 0; i < indexes.length; i++) {
+            WORD.set(selected, i * width, get(indexes[i]) - lowest);
+        }
+        return new NumberColumn(lowest, width, selected);
+    }
+
     long get(int index) {
         return width == 0 ? lowest : lowest + ((long) WORD.get(bytes, index * width) & (-1L >>> -(width * Byte.SIZE)));
     }

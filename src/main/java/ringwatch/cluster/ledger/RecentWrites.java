@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,15 @@ public final class RecentWrites {
      */
     public record Batch(int lane, long source, long through, long[] writes) {}
 
+    /** A batch in its lane. The hashes of an import's rows are worked out only if someone asks, as hardly anyone does. */
+    private record Kept(long source, long through, int count, Supplier<long[]> writes) {}
+
     private final List<Lane> lanes =
             IntStream.range(0, 2 * IMPORTED).mapToObj(Lane::new).toList();
 
     RecentWrites(List<Batch> state) {
-        state.forEach(batch -> lanes.get(batch.lane).add(batch));
+        state.forEach(batch -> lanes.get(batch.lane)
+                .add(new Kept(batch.source, batch.through, batch.writes.length / WriteSet.WIDTH, batch::writes)));
     }
 
     /** A chunk is not held against those of its own file, which import orders itself. */
@@ -58,13 +63,14 @@ public final class RecentWrites {
         var claims = WriteSet.claimsOf(events, precondition.reads());
         return changed.stream()
                 .allMatch(lane ->
-                        lane.allows(lane.number % IMPORTED == ROWS ? claims.rows : claims.others, source, readAt));
+                        lane.allows(lane.number % IMPORTED == ROWS ? claims.rows() : claims.others, source, readAt));
     }
 
     void note(WriteSet writes, @Nullable Chunk chunk, long lastPosition) {
         int first = chunk == null ? 0 : IMPORTED;
-        lanes.get(first + ROWS).add(writes.rows, sourceOf(chunk), lastPosition);
-        lanes.get(first + OTHERS).add(writes.others, sourceOf(chunk), lastPosition);
+        lanes.get(first + ROWS).add(writes.rowCount(), writes::rowWrites, sourceOf(chunk), lastPosition);
+        lanes.get(first + OTHERS)
+                .add(writes.others.size() / WriteSet.WIDTH, writes::otherWrites, sourceOf(chunk), lastPosition);
     }
 
     void forgetThrough(LongSupplier position) {
@@ -85,10 +91,10 @@ public final class RecentWrites {
 
     private static final class Lane {
         private final int number;
-        private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+        private final ArrayDeque<Kept> batches = new ArrayDeque<>();
 
         /** The last forgotten batch of each of the last two sources. So no file's own flood counts against it. */
-        private final ArrayDeque<Batch> forgotten = new ArrayDeque<>();
+        private final ArrayDeque<Kept> forgotten = new ArrayDeque<>();
 
         private int count;
 
@@ -105,25 +111,25 @@ public final class RecentWrites {
             return othersAbove(forgotten, position, source).findAny().isPresent();
         }
 
-        private static Stream<Batch> othersAbove(Deque<Batch> batches, long position, long source) {
+        private static Stream<Kept> othersAbove(Deque<Kept> batches, long position, long source) {
             return batches.reversed().stream()
                     .takeWhile(batch -> batch.through > position)
                     .filter(batch -> source == NO_FILE || batch.source != source);
         }
 
-        void add(LongArrayList writes, long source, long through) {
-            if (!writes.isEmpty()) {
-                add(new Batch(number, source, through, writes.toLongArray()));
+        void add(int writes, Supplier<long[]> hashes, long source, long through) {
+            if (writes > 0) {
+                add(new Kept(source, through, writes, hashes));
             }
         }
 
-        void add(Batch batch) {
-            if (batch.writes.length == 0) {
+        void add(Kept batch) {
+            if (batch.count == 0) {
                 forgotten.add(batch);
                 return;
             }
             batches.add(batch);
-            count += batch.writes.length / WriteSet.WIDTH;
+            count += batch.count;
             while (count > KEPT_WRITES) {
                 forgetOldest();
             }
@@ -131,9 +137,9 @@ public final class RecentWrites {
 
         void forgetOldest() {
             var oldest = batches.remove();
-            count -= oldest.writes.length / WriteSet.WIDTH;
+            count -= oldest.count;
             forgotten.removeIf(batch -> batch.source == oldest.source);
-            forgotten.add(new Batch(number, oldest.source, oldest.through, new long[0]));
+            forgotten.add(new Kept(oldest.source, oldest.through, 0, () -> new long[0]));
             if (forgotten.size() > 2) {
                 forgotten.remove();
             }
@@ -145,7 +151,7 @@ public final class RecentWrites {
                 return true;
             }
             for (var batch : othersAbove(batches, readAt, source).toList()) {
-                long[] saved = batch.writes;
+                long[] saved = batch.writes.get();
                 for (int i = 0; i < saved.length; i += WriteSet.WIDTH) {
                     if (batch.through - saved[i + 2] > readAt
                             && wanted.getOrDefault(saved[i], saved[i + 1]) != saved[i + 1]) {
@@ -157,7 +163,8 @@ public final class RecentWrites {
         }
 
         Stream<Batch> state() {
-            return Stream.concat(forgotten.stream(), batches.stream());
+            return Stream.concat(forgotten.stream(), batches.stream())
+                    .map(batch -> new Batch(number, batch.source, batch.through, batch.writes.get()));
         }
     }
 }

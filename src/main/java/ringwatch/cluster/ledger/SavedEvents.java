@@ -4,18 +4,34 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 
-/** Events at rising positions, which stay in the form that the log gave them until each is read. Immutable. */
+/**
+ * Events at rising positions, which stay in the form that the log gave them until each is read. Immutable.
+ *
+ * <p>Of history that came {@linkplain #lacksLegs beside the log}, a node has only some rows. The others count towards the size, but
+ * sifting passes over them, and {@link #get} stops the node.
+ */
 public final class SavedEvents extends AbstractList<Saved> {
     /** Tells from its keys whether a transfer is worth unpacking. */
     public interface Sieve {
         boolean mayMatter(long id, long payer, long payee);
+
+        /** The same for the rows of an imported chunk, by their indexes. It is asked just before they are visited. */
+        default IntPredicate among(ReferenceRows rows) {
+            return _ -> true;
+        }
     }
 
     /** Takes a past transfer between two accounts, with keys for its names. */
@@ -27,21 +43,32 @@ public final class SavedEvents extends AbstractList<Saved> {
     static final class Batch {
         final Events events;
 
+        /** Those that are here: all of them, unless there is a portion. */
+        private final Events rows;
+
+        private final Events.@Nullable Portion portion;
+
         /** Two threads may work them out at once, to the same result. */
         private volatile long @Nullable [] keys;
 
         Batch(Events events) {
             this.events = events;
+            portion = switch (events) {
+                case Events.Portion own -> own;
+                case Events.Parcelled handle -> handle.shown();
+                default -> null;
+            };
+            rows = portion == null ? events : portion.rows();
         }
 
         /** Of each transfer's id, payer and payee. There are none unless the events are packed transfers. */
         long[] keys(Keys hash) {
             var known = keys;
             if (known == null) {
-                known = switch (events) {
+                known = switch (rows) {
                     case Events.Live live -> LiveBatches.keys(live.packed(), live.offsets(), hash);
                     case Events.History history -> history.keys(hash);
-                    case Events.Plain _, Events.Encoded _, Events.Accounts _, Events.Identifiers _ -> new long[0];
+                    default -> new long[0];
                 };
                 keys = known;
             }
@@ -50,15 +77,19 @@ public final class SavedEvents extends AbstractList<Saved> {
 
         BitSet mixedIds() {
             var some = new BitSet(0);
-            return switch (events) {
+            return switch (rows) {
                 case Events.Live live -> LiveBatches.mixedIds(live.packed(), live.offsets());
-                case Events.History history -> history.ids().mixedIds(history.size());
+                case Events.History history -> history.mixedIds();
                 case Events.Accounts _, Events.Identifiers _ -> some;
-                case Events.Plain _, Events.Encoded _ -> {
-                    some.set(0, events.size());
+                default -> {
+                    some.set(0, rows.size());
                     yield some;
                 }
             };
+        }
+
+        private int rowsBelow(int index) {
+            return portion == null ? index : portion.rowsBelow(index);
         }
     }
 
@@ -68,8 +99,25 @@ public final class SavedEvents extends AbstractList<Saved> {
             return new Saved(base + index, batch.events.get(index));
         }
 
+        /** The batch's rows that are here count from 0, and this stretch has those from this one on. */
+        int firstRow() {
+            return batch.rowsBelow(from);
+        }
+
+        int endRow() {
+            return batch.rowsBelow(to);
+        }
+
+        long positionOfRow(int row) {
+            return base + (batch.portion == null ? row : batch.portion.places().get(row));
+        }
+
+        Saved row(int row) {
+            return new Saved(positionOfRow(row), batch.rows.get(row));
+        }
+
         boolean isReferenceData() {
-            return batch.events instanceof Events.Accounts || batch.events instanceof Events.Identifiers;
+            return batch.events instanceof ReferenceRows;
         }
 
         long firstPosition() {
@@ -111,6 +159,30 @@ public final class SavedEvents extends AbstractList<Saved> {
                 new Events.Plain(events.stream().map(Saved::event).toList()));
     }
 
+    /** What a ledger has not announced. */
+    public static SavedEvents unannouncedIn(LedgerState state) {
+        var stretches = new ArrayList<Stretch>();
+        var events = state.unannounced();
+        for (int from = 0, to = 1; from < events.size(); to++) {
+            if (to == events.size()
+                    || events.get(to).position() != events.get(to - 1).position() + 1) {
+                stretches.addAll(of(events.subList(from, to)).stretches);
+                from = to;
+            }
+        }
+        for (var waiting : state.parcels() == null
+                ? List.<Parcels.Waiting>of()
+                : state.parcels().unannounced()) {
+            stretches.add(new Stretch(
+                    waiting.base(),
+                    new Batch(waiting.rows()),
+                    waiting.from(),
+                    waiting.rows().size()));
+        }
+        stretches.sort(Comparator.comparingLong(Stretch::firstPosition));
+        return new SavedEvents(stretches);
+    }
+
     static SavedEvents of(long firstPosition, Events events) {
         return of(firstPosition, new Batch(events));
     }
@@ -122,6 +194,13 @@ public final class SavedEvents extends AbstractList<Saved> {
     /** There must be one. */
     public long firstPosition() {
         return stretches.getFirst().firstPosition();
+    }
+
+    /** The same, also if this node lacks that event. */
+    public static long firstPositionOf(List<Saved> events) {
+        return events instanceof SavedEvents packed
+                ? packed.firstPosition()
+                : events.getFirst().position();
     }
 
     /** Whether the first is part of an import. */
@@ -164,11 +243,17 @@ public final class SavedEvents extends AbstractList<Saved> {
             return;
         }
         for (var stretch : packed.stretches) {
+            if (stretch.batch.events instanceof ReferenceRows rows) {
+                IntStream.range(stretch.from, stretch.to)
+                        .filter(sieve.among(rows))
+                        .forEach(i -> action.accept(stretch.get(i)));
+                continue;
+            }
             long[] known = stretch.batch.keys(keys);
-            for (int i = stretch.from; i < stretch.to; i++) {
+            for (int i = stretch.firstRow(), end = stretch.endRow(); i < end; i++) {
                 int at = LiveBatches.NAMES * i;
                 if (known.length == 0 || sieve.mayMatter(known[at], known[at + 1], known[at + 2])) {
-                    action.accept(stretch.get(i));
+                    action.accept(stretch.row(i));
                 }
             }
         }
@@ -178,29 +263,30 @@ public final class SavedEvents extends AbstractList<Saved> {
     public void siftMixedIds(Consumer<Saved> action) {
         for (var stretch : stretches) {
             var found = stretch.batch.mixedIds();
-            for (int i = found.nextSetBit(stretch.from); i >= 0 && i < stretch.to; i = found.nextSetBit(i + 1)) {
-                action.accept(stretch.get(i));
+            int end = stretch.endRow();
+            for (int i = found.nextSetBit(stretch.firstRow()); i >= 0 && i < end; i = found.nextSetBit(i + 1)) {
+                action.accept(stretch.row(i));
             }
         }
     }
 
     /** Whether all are past transfers in columns. */
     public boolean isHistory() {
-        return stretches.stream().allMatch(stretch -> stretch.batch.events instanceof Events.History);
+        return stretches.stream().allMatch(stretch -> stretch.batch.events.isHistory());
     }
 
     /** Visits the legs among them in order, and makes no object for any. They must be {@linkplain #isHistory history}. */
     public void forEachLeg(Keys keys, Sieve sieve, Legs legs) {
         for (var stretch : stretches) {
-            var history = (Events.History) stretch.batch.events;
+            var history = (Events.History) stretch.batch.rows;
             long[] known = stretch.batch.keys(keys);
-            for (int i = stretch.from; i < stretch.to; i++) {
+            for (int i = stretch.firstRow(), end = stretch.endRow(); i < end; i++) {
                 long id = known[LiveBatches.NAMES * i];
                 long payer = known[LiveBatches.NAMES * i + 1];
                 long payee = known[LiveBatches.NAMES * i + 2];
                 if (sieve.mayMatter(id, payer, payee) && (payer != payee || history.isLeg(i))) {
                     legs.add(
-                            stretch.base + i,
+                            stretch.positionOfRow(i),
                             id,
                             payer,
                             payee,
@@ -217,6 +303,76 @@ public final class SavedEvents extends AbstractList<Saved> {
             return;
         }
         sift(events, keys, sieve, action);
+    }
+
+    /**
+     * Whether some are history of which this node has only a part: on the writer's thread the rows that touch its shards, and on the
+     * front loop those of mules. Whatever is kept true by following every leg must then be forgotten.
+     */
+    public static boolean lacksLegs(List<Saved> events) {
+        if (events instanceof SavedEvents packed) {
+            for (var stretch : packed.stretches) {
+                if (stretch.batch.portion != null) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** The position of the last of them that is among {@link ReferenceRows}, which a sieve may pass over, or 0. */
+    public static long lastReferenceRowIn(List<Saved> events) {
+        long last = 0;
+        if (events instanceof SavedEvents packed) {
+            for (var stretch : packed.stretches) {
+                last = stretch.isReferenceData() ? stretch.lastPosition() : last;
+            }
+        }
+        return last;
+    }
+
+    /** Whether a handle still stands where a writer needs its portion. */
+    public boolean lacksPortion() {
+        for (var stretch : stretches) {
+            if (stretch.batch.events instanceof Events.Parcelled) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Visits each in order, with the last position of its chunk. */
+    public void forEachHandle(ObjLongConsumer<Events.Parcelled> action) {
+        for (var stretch : stretches) {
+            if (stretch.batch.events instanceof Events.Parcelled handle) {
+                action.accept(handle, stretch.base + handle.size() - 1);
+            }
+        }
+    }
+
+    /** With something else in the place of each handle, in order. */
+    public SavedEvents withPortions(Function<Events.Parcelled, Events> portionOf) {
+        var filled = new ArrayList<>(stretches);
+        filled.replaceAll(stretch -> stretch.batch.events instanceof Events.Parcelled handle
+                ? new Stretch(stretch.base, new Batch(portionOf.apply(handle)), stretch.from, stretch.to)
+                : stretch);
+        return new SavedEvents(filled);
+    }
+
+    /** Those that came in the log. */
+    SavedEvents withoutHandles() {
+        return new SavedEvents(stretches.stream()
+                .filter(stretch -> !(stretch.batch.events instanceof Events.Parcelled))
+                .toList());
+    }
+
+    /** The others, if no chunk is cut at its end. */
+    List<Parcels.Waiting> handles() {
+        return stretches.stream()
+                .flatMap(stretch -> stretch.batch.events instanceof Events.Parcelled handle
+                        ? Stream.of(new Parcels.Waiting(stretch.base, stretch.from, handle))
+                        : Stream.empty())
+                .toList();
     }
 
     List<Stretch> stretches() {

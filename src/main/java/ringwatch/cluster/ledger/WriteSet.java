@@ -51,7 +51,7 @@ final class WriteSet {
     }
 
     /** Of accounts, identifiers and outcomes, which come by the million. */
-    final LongArrayList rows = new LongArrayList();
+    private final LongArrayList rows = new LongArrayList();
 
     final LongArrayList others = new LongArrayList();
 
@@ -59,16 +59,17 @@ final class WriteSet {
     private int eventsAfter;
     private boolean isReading;
 
+    /** Imported rows, each of which makes one write once that is asked for. */
+    private @Nullable Events unhashed;
+
     private WriteSet() {}
 
     static WriteSet of(Events events) {
         var writes = new WriteSet();
-        for (int i = 0; i < events.size() && !(events instanceof Events.History); i++) {
-            writes.eventsAfter = events.size() - 1 - i;
-            writes.add(events.get(i));
-            if (events instanceof Events.Plain(var plain) && plain.get(i) instanceof Event.Condition condition) {
-                writes.addResolution(condition, plain.subList(i + 1, plain.size()));
-            }
+        if (events instanceof ReferenceRows) {
+            writes.unhashed = events;
+        } else if (!events.isHistory()) {
+            writes.addAll(events);
         }
         return writes;
     }
@@ -96,6 +97,7 @@ final class WriteSet {
     /** With what it read, only to be compared with others: a read conflicts with every write of its thing. */
     static WriteSet claimsOf(Events events, List<Thing> reads) {
         var claims = of(events);
+        var _ = claims.rows();
         claims.isReading = true;
         reads.forEach(claims::put);
         if (events instanceof Events.Plain(var plain) && reads.contains(new Thing.Removed())) {
@@ -118,6 +120,42 @@ final class WriteSet {
             }
         }
         return values;
+    }
+
+    int rowCount() {
+        return unhashed == null ? rows.size() / WIDTH : unhashed.size();
+    }
+
+    LongArrayList rows() {
+        if (unhashed != null) {
+            addAll(unhashed);
+            unhashed = null;
+        }
+        return rows;
+    }
+
+    /** Once nothing more is added. */
+    long[] rowWrites() {
+        return allOf(rows());
+    }
+
+    long[] otherWrites() {
+        return allOf(others);
+    }
+
+    private static long[] allOf(LongArrayList writes) {
+        writes.trim();
+        return writes.elements();
+    }
+
+    private void addAll(Events events) {
+        for (int i = 0; i < events.size(); i++) {
+            eventsAfter = events.size() - 1 - i;
+            add(events.get(i));
+            if (events instanceof Events.Plain(var plain) && plain.get(i) instanceof Event.Condition condition) {
+                addResolution(condition, plain.subList(i + 1, plain.size()));
+            }
+        }
     }
 
     private void add(Event event) {

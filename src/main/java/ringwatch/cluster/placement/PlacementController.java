@@ -87,7 +87,12 @@ public final class PlacementController {
     }
 
     public void onApplied(Envelope.Opened entry) {
-        logBytes += entry.bytes();
+        // Parcels are pinned as the log is. Each graph node keeps about this part of them.
+        logBytes += entry.bytes()
+                + entry.parcelledBytes()
+                        * Placement.COPIES
+                        / Math.max(
+                                Placement.COPIES, ledger.placement().members().size());
     }
 
     /** From any thread: the node is not waited for, until it is heard from again. */
@@ -246,6 +251,11 @@ public final class PlacementController {
         @Override
         public Set<Integer> declaredLost() {
             return declaredLost;
+        }
+
+        @Override
+        public boolean keepsParcels(int node) {
+            return !isGone(node) && !ledger.parcels().keptBy(node).isEmpty();
         }
 
         @Override

@@ -47,6 +47,11 @@ final class Rebalance {
 
         boolean hasOnDisk(int node, int shard);
 
+        /** It is one of the three disks of some imported rows, and is still waited for. */
+        default boolean keepsParcels(int node) {
+            return false;
+        }
+
         /** By its last word, if any, its disk and the log give the whole shard. */
         boolean mayHold(int node, int shard);
 
@@ -113,6 +118,7 @@ final class Rebalance {
         return current.retired().contains(node)
                 && current.shardsOf(node).isEmpty()
                 && !current.seats().contains(node)
+                && !state.keepsParcels(node)
                 && reseating.haveSeatsMoved()
                 && (isLogOnly(node) || !current.lendsCopies());
     }

@@ -37,13 +37,15 @@ public final class LogTail {
         if (events.isEmpty()) {
             return;
         }
-        var first = events.getFirst();
-        if (first.position() != lastPosition + 1) {
-            floor = first.position() - 1;
+        long first = SavedEvents.firstPositionOf(events);
+        if (first != lastPosition + 1) {
+            floor = first - 1;
         }
-        lastPosition = first.position() + events.size() - 1;
-        if (isAllLive(events)) {
-            indexes.add(new LegIndex(keys, events, first.position()));
+        lastPosition = first + events.size() - 1;
+        if (SavedEvents.lacksLegs(events)) {
+            floor = lastPosition;
+        } else if (isAllLive(events)) {
+            indexes.add(new LegIndex(keys, events, first));
             indexes.getLast().noteIn(last);
         } else if (events.size() > MAX_INSPECTED || events.stream().anyMatch(LogTail::bearsOnSearches)) {
             floor = lastPosition;

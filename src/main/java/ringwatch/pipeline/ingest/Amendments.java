@@ -18,6 +18,7 @@ import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.parcel.Packer;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.cluster.uplink.Waking;
 import ringwatch.pipeline.check.mule.ComingFlags;
@@ -49,16 +50,24 @@ public final class Amendments {
     private final Ledger ledger;
     private final Outbox outbox;
     private final ComingFlags flags;
+    private final Packer packer;
     private final Supplier<String> folderTokenHash;
     private final Set<Pending> open = new LinkedHashSet<>();
     private final Waking waking;
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
-    public Amendments(Loop loop, Ledger ledger, Outbox outbox, ComingFlags flags, Supplier<String> folderTokenHash) {
+    public Amendments(
+            Loop loop,
+            Ledger ledger,
+            Outbox outbox,
+            ComingFlags flags,
+            Packer packer,
+            Supplier<String> folderTokenHash) {
         this.loop = loop;
         this.ledger = ledger;
         this.outbox = outbox;
         this.flags = flags;
+        this.packer = packer;
         this.folderTokenHash = folderTokenHash;
         waking = new Waking(loop.nowNanos());
     }
@@ -73,6 +82,11 @@ public final class Amendments {
     /** For a chunk, before {@link #load}. */
     void prepare(Amendment rows, Runnable then) {
         flags.prepare(rows.events(), then);
+    }
+
+    /** It gives a chunk of history the handle that {@link #load} can take in its place. */
+    Packer packer() {
+        return packer;
     }
 
     /** {@code onSaved} gets no events if the chunk was saved before. */
@@ -160,10 +174,10 @@ public final class Amendments {
                 return Optional.of(new Receipt.Refused("This node was paused, so the request may be out of date"));
             } else if (!amendment.author().isWaiting().getAsBoolean()) {
                 return Optional.of(new Receipt.Refused("Its sender has hung up"));
-            } else if (!ledger.holds(precondition, new Events.Plain(amendment.events()), chunk)) {
+            } else if (!ledger.holds(precondition, Events.of(amendment.events()), chunk)) {
                 return Optional.of(new Receipt.Outdated());
             }
-            return ledger.objectionTo(new Events.Plain(amendment.events()), chunk, loggedToken)
+            return ledger.objectionTo(Events.of(amendment.events()), chunk, loggedToken)
                     .map(Receipt.Objected::new);
         }
 

@@ -14,16 +14,23 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.SavedEvents;
+import ringwatch.cluster.parcel.Packer;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.sink.TransferLookup;
 
-/** Saves the chunks of imports in the order that they came, as fast as the slowest writer takes them. Owned by the front loop. */
+/**
+ * Saves the chunks of imports about in the order that they came, as fast as the slowest writer takes them. History goes in parcels
+ * while the {@link Packer} is open. A chunk whose parcel fails goes through the log, as all else does. Owned by the front loop.
+ */
 final class ImportQueue {
-    private static final int MAX_WAITING = 64;
+    private static final int MAX_WAITING = 128;
     private static final int MAX_UNDER_WAY = 16;
+    private static final int MAX_UNDER_WAY_IN_PARCELS = 128;
 
     /** Beside live traffic, one chunk goes at a time, and then the writers rest this many times as long as it took. */
     private static final int REST_FACTOR = 2;
@@ -49,6 +56,7 @@ final class ImportQueue {
         final List<Event> events;
         final CompletableFuture<Receipt> result;
         final long cameNanos;
+        final int bytes;
         final Job job = new Job(0);
 
         /** The rows that may have lost their ids to other transfers. */
@@ -59,12 +67,24 @@ final class ImportQueue {
         boolean isSent;
         boolean isSaved;
 
+        /** Null unless it is history, and has not been tried in a parcel in vain. */
+        Events.@Nullable History history;
+
+        boolean isInParcel;
+        boolean isBeingPacked;
+
         Load(Chunk chunk, Amendment rows, CompletableFuture<Receipt> result, long cameNanos) {
             this.chunk = chunk;
             this.rows = rows;
             this.events = rows.events();
             this.result = result;
             this.cameNanos = cameNanos;
+            history = Events.packed(events) instanceof Events.History packed ? packed : null;
+            bytes = history == null ? 0 : history.bytes();
+        }
+
+        boolean isSlow(long nowNanos) {
+            return nowNanos - sentNanos >= (isSaved || isBeingPacked ? SLOW_NOTICE_NANOS : SLOW_SAVE_NANOS);
         }
 
         long lastPosition() {
@@ -78,6 +98,7 @@ final class ImportQueue {
     private final Amendments amendments;
     private final Headroom headroom;
     private final TransferLookup lookup;
+    private final Packer packer;
     private final ArrayDeque<Load> waiting = new ArrayDeque<>();
     private final List<Load> underWay = new ArrayList<>();
     private long restUntilNanos;
@@ -94,11 +115,12 @@ final class ImportQueue {
         this.amendments = amendments;
         this.headroom = headroom;
         this.lookup = lookup;
+        this.packer = amendments.packer();
         this.restUntilNanos = loop.nowNanos();
     }
 
     void add(Chunk chunk, Amendment rows, CompletableFuture<Receipt> result) {
-        if (waiting.size() == MAX_WAITING) {
+        if (waiting.size() >= MAX_WAITING) {
             result.complete(new Receipt.Refused("Too many chunks are waiting"));
         } else {
             waiting.add(new Load(chunk, rows, result, loop.nowNanos()));
@@ -157,8 +179,9 @@ final class ImportQueue {
     }
 
     private void sendMore() {
-        while (!waiting.isEmpty() && hasRoom()) {
+        while (!waiting.isEmpty() && hasRoom(goesInParcel(waiting.element()))) {
             var load = waiting.remove();
+            load.isInParcel = goesInParcel(load);
             load.sentNanos = loop.nowNanos();
             underWay.add(load);
             if (headroom.hasLiveTraffic()) {
@@ -169,18 +192,52 @@ final class ImportQueue {
         }
     }
 
+    private boolean goesInParcel(Load load) {
+        return load.history != null && packer.isOpen();
+    }
+
     private void send(Load load) {
-        if (underWay.contains(load)) {
-            load.sentNanos = loop.nowNanos();
-            load.isSent = true;
-            amendments.load(load.chunk, load.rows, saved -> onSaved(load, saved), receipt -> finish(load, receipt));
+        load.isSent = true;
+        if (load.isInParcel && load.history != null) {
+            load.isBeingPacked = true;
+            packer.add(load.history, handle -> {
+                load.isBeingPacked = false;
+                handle.ifPresentOrElse(
+                        rows -> offer(load, new Amendment(rows.asList(), load.rows.author())),
+                        () -> sendThroughTheLog(load));
+            });
+        } else {
+            offer(load, load.rows);
         }
     }
 
-    private boolean hasRoom() {
+    private void offer(Load load, Amendment rows) {
+        if (underWay.contains(load)) {
+            load.sentNanos = loop.nowNanos();
+            amendments.load(load.chunk, rows, saved -> onSaved(load, saved), receipt -> {
+                if (load.isInParcel && receipt instanceof Receipt.Outdated) {
+                    sendThroughTheLog(load);
+                } else {
+                    finish(load, receipt);
+                }
+            });
+        }
+    }
+
+    /** It is certainly not saved yet. It waits its turn again, since the log takes fewer chunks at once. */
+    private void sendThroughTheLog(Load load) {
+        if (underWay.remove(load)) {
+            load.history = null;
+            load.isSent = false;
+            waiting.addFirst(load);
+            sendMore();
+        }
+    }
+
+    private boolean hasRoom(boolean inParcel) {
         boolean isTurn = headroom.hasLiveTraffic()
                 ? underWay.isEmpty() && loop.nowNanos() - restUntilNanos >= 0 && writersAreCurrent()
-                : underWay.isEmpty() || keepsUp();
+                : underWay.isEmpty() || keepsUp(inParcel);
         return isTurn
                 && (backlogs == null || !backlogs.anyTooLong())
                 && headroom.refusal().isEmpty();
@@ -191,20 +248,29 @@ final class ImportQueue {
     }
 
     /** A chunk that still waits for the reading of mules' neighbours must not be overtaken. */
-    private boolean keepsUp() {
+    private boolean keepsUp(boolean inParcel) {
         long now = loop.nowNanos();
-        return underWay.size() < MAX_UNDER_WAY
-                && underWay.stream().allMatch(load -> load.isSent)
+        int alike = 0;
+        long parcelledBytes = 0;
+        for (var load : underWay) {
+            if (!load.isSent || load.isSlow(now)) {
+                return false;
+            }
+            alike += load.isInParcel == inParcel ? 1 : 0;
+            parcelledBytes += load.isInParcel ? load.bytes : 0;
+        }
+        boolean hasPlace = inParcel
+                ? alike < MAX_UNDER_WAY_IN_PARCELS && parcelledBytes < packer.maxBytesUnderWay()
+                : alike < MAX_UNDER_WAY;
+        return hasPlace
                 && outbox.unsavedBytes()
-                        < UNSAVED_BYTES_OF_ALL / ledger.placement().members().size()
-                && underWay.stream()
-                        .allMatch(load -> now - load.sentNanos < (load.isSaved ? SLOW_NOTICE_NANOS : SLOW_SAVE_NANOS));
+                        < UNSAVED_BYTES_OF_ALL / ledger.placement().members().size();
     }
 
     private void onSaved(Load load, List<Saved> saved) {
         load.isSaved = true;
         if (!saved.isEmpty()) {
-            load.firstPosition = saved.getFirst().position();
+            load.firstPosition = SavedEvents.firstPositionOf(saved);
             sendMore();
             return;
         }

@@ -15,6 +15,7 @@ import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Outcomes;
+import ringwatch.cluster.ledger.ReferenceRows;
 import ringwatch.cluster.ledger.Rows;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.ledger.Unannounced;
@@ -70,6 +71,7 @@ public final class GraphWriter {
     private final RuleVersions ruleVersions = new RuleVersions();
     private final Unannounced unannounced = new Unannounced();
     private final List<FactStore.Fact> batch = new ArrayList<>();
+    private final SavedEvents.Sieve ownRows = new OwnRows();
     private long heldThrough;
     private long announcedThrough;
     private boolean open;
@@ -91,6 +93,11 @@ public final class GraphWriter {
 
     /** The stores hold the given shards whole, through the ledger's announced position. */
     public void begin(LedgerState state, BitSet whole) {
+        begin(state, whole, SavedEvents.unannouncedIn(state));
+    }
+
+    /** The same, with portions in the place of the ledger's handles. */
+    public void begin(LedgerState state, BitSet whole, SavedEvents unannouncedEvents) {
         holdings.begin(whole, state.index() > 0, keys.shards());
         announcedThrough = state.announcedThrough();
         heldThrough = announcedThrough;
@@ -101,7 +108,7 @@ public final class GraphWriter {
                             UnnamedResolutions.factsOf(keys, facts, shard, announcedThrough, state.announcedCutoff())));
         }
         edges.announce(announcedThrough, new long[0]);
-        save(SavedEvents.of(state.unannounced()));
+        save(unannouncedEvents);
         holdings.assign(state.placement().shardsOf(self), heldThrough, this::publish);
         listener.onAnnounced(state.index(), announcedThrough, List.of());
         finish(state.index());
@@ -139,6 +146,11 @@ public final class GraphWriter {
         }
     }
 
+    /** Portions may be lost through this position, and each that is would begin a shard's fetch anew. */
+    public void fetchNothingBefore(long position) {
+        rebuilder.waitFor(position);
+    }
+
     /** From any thread: since this start, it has once been up to date with all its shards whole. */
     public boolean hasCaughtUp() {
         return caughtUp;
@@ -159,15 +171,19 @@ public final class GraphWriter {
             heldThrough += events.size();
             unannounced.add(events);
             events.siftMixedIds(saved -> MixedIds.factOf(keys, saved).ifPresent(this::addIfHeld));
-            if (events.isHistory()) {
+            if (events.lacksPortion()) {
+                // Their transfers come with the shards, but a cutoff among them does not.
+                holdings.forfeit(heldThrough, this::publish);
+                SavedEvents.sift(events, keys, (_, _, _) -> false, this::saveUnlessTransfer);
+            } else if (events.isHistory()) {
                 events.forEachLeg(
                         keys,
                         (_, payer, payee) -> holds(payer) || holds(payee),
-                        Writes.legsInto(keys, edges, holdings::holds));
+                        Writes.legsThrough(
+                                keys, SavedEvents.lacksLegs(events) ? edges::pile : edges::add, holdings::holds));
                 SavedEvents.sift(events, keys, (id, _, _) -> holds(id), saved -> rule(saved, holdings::isWhole));
             } else {
-                SavedEvents.sift(
-                        events, keys, (id, payer, payee) -> holds(id) || holds(payer) || holds(payee), this::save);
+                SavedEvents.sift(events, keys, ownRows, this::save);
             }
         }
     }
@@ -179,6 +195,12 @@ public final class GraphWriter {
     private void addIfHeld(FactStore.Fact fact) {
         if (holdings.holds(fact.shard())) {
             batch.add(fact);
+        }
+    }
+
+    private void saveUnlessTransfer(Saved saved) {
+        if (!(saved.event() instanceof Event.Payment)) {
+            save(saved);
         }
     }
 
@@ -228,17 +250,18 @@ public final class GraphWriter {
         announcedThrough = notice.through();
         edges.announce(announcedThrough, notice.voids());
         rulings.onAnnounced(announcedThrough);
-        unannounced.takeThrough(announcedThrough, notice.voids());
+        // Unlike the notice's, these have this node's portions.
+        var events = unannounced.takeThrough(announcedThrough, notice.voids());
         SavedEvents.siftTransfers(
-                notice.events(),
+                events,
                 keys,
                 (_, payer, payee) -> payer == payee,
                 saved -> SelfPayers.factOf(keys, saved).ifPresent(this::addIfHeld));
         if (!holdings.isAllWhole()) {
-            SavedEvents.siftTransfers(notice.events(), keys, (id, _, _) -> holds(id), this::takeRulingFromNotice);
+            SavedEvents.siftTransfers(events, keys, (id, _, _) -> holds(id), this::takeRulingFromNotice);
         }
         cutoffs.onAnnounced(announcedThrough);
-        listener.onAnnounced(index, announcedThrough, notice.events());
+        listener.onAnnounced(index, announcedThrough, events);
     }
 
     /** A copy that is being rebuilt lacks the earlier ids, and so cannot rule for itself. */
@@ -306,7 +329,11 @@ public final class GraphWriter {
     }
 
     private void onRebuilt(int shard) {
-        unannounced.all().forEach(saved -> rule(saved, other -> other == shard));
+        SavedEvents.siftTransfers(
+                unannounced.all(),
+                keys,
+                (id, _, _) -> keys.shard(id) == shard,
+                saved -> rule(saved, other -> other == shard));
         writeFacts();
         holdings.onRebuilt(shard);
         publish();
@@ -326,6 +353,18 @@ public final class GraphWriter {
         if (open && !holdings.whole().isEmpty()) {
             listener.onHeld(
                     new Uplink.Held(holdings.whole().toLongArray(), announcedThrough, heldThrough, rulings.voids()));
+        }
+    }
+
+    private final class OwnRows implements SavedEvents.Sieve {
+        @Override
+        public boolean mayMatter(long id, long payer, long payee) {
+            return holds(id) || holds(payer) || holds(payee);
+        }
+
+        @Override
+        public IntPredicate among(ReferenceRows rows) {
+            return rows.naming(keys, GraphWriter.this::holds);
         }
     }
 }

@@ -58,6 +58,23 @@ final class Holdings {
         });
     }
 
+    /**
+     * Some rows through a position cannot be had, so every shard is fetched through there like a new one. The facts stay. They are
+     * all true, and a restart from the last checkpoint counts on them.
+     */
+    void forfeit(long lastPosition, Runnable beforeDropping) {
+        whole.clear();
+        durable.clear();
+        sealing.clear();
+        forgetFetched(held);
+        beforeDropping.run();
+        held.stream().forEach(shard -> {
+            rebuilder.cancel(shard);
+            edges.drop(shard);
+            rebuilder.add(shard, lastPosition);
+        });
+    }
+
     void onRebuilt(int shard) {
         whole.set(shard);
         fetched.set(shard);

@@ -34,6 +34,7 @@ public final class Rebuilder {
 
     private long index;
     private long announcedThrough;
+    private long notBefore;
 
     Rebuilder(GraphWriter.Stores stores, Loops loops, IntConsumer onRebuilt) {
         this.stores = stores;
@@ -43,6 +44,11 @@ public final class Rebuilder {
 
     void add(int shard, long throughPosition) {
         waiting.put(shard, throughPosition);
+    }
+
+    /** No fetch begins until this position is announced. */
+    void waitFor(long position) {
+        notBefore = Math.max(notBefore, position);
     }
 
     void cancel(int shard) {
@@ -67,7 +73,7 @@ public final class Rebuilder {
             var next = all.next();
             int shard = next.getKey();
             long position = next.getValue();
-            if (position <= announcedThrough) {
+            if (Math.max(position, notBefore) <= announcedThrough) {
                 all.remove();
                 var job = new Job(index);
                 var fetch = new ShardFetch(

@@ -8,7 +8,7 @@ import ringwatch.base.loop.Loop;
 
 /** The writer's work, in the order of the log. The front loop adds to it, and the follower bounds it. */
 public final class WriteQueue {
-    private record Task(long addedNanos, Runnable work) {}
+    private record Task(long addedNanos, BooleanSupplier canBegin, Runnable work) {}
 
     private final Loop loop;
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
@@ -21,7 +21,17 @@ public final class WriteQueue {
     }
 
     public void add(Runnable work) {
-        tasks.add(new Task(loop.nowNanos(), work));
+        add(() -> true, work);
+    }
+
+    /** The work, and all after it, waits for a condition. That is tested on the write loop, and again at each {@link #wake}. */
+    public void add(BooleanSupplier canBegin, Runnable work) {
+        tasks.add(new Task(loop.nowNanos(), canBegin, work));
+        working.request();
+    }
+
+    /** From any thread. */
+    public void wake() {
         working.request();
     }
 
@@ -39,7 +49,7 @@ public final class WriteQueue {
 
     private void work() {
         var next = tasks.peek();
-        if (next != null && !mustWait.getAsBoolean()) {
+        if (next != null && !mustWait.getAsBoolean() && next.canBegin.getAsBoolean()) {
             next.work.run();
             tasks.remove();
             working.request();

@@ -12,6 +12,7 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Precondition;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
@@ -127,7 +128,7 @@ final class ImportRoutes {
     /** The ledger saves what is left only if nothing has contradicted it since the shards were read. */
     private CompletionStage<Reply> sift(Call call, Chunk chunk, List<Event> events) {
         if (events.stream().noneMatch(Event::isReferenceData)) {
-            return save(call, chunk, new Amendment(events, call.author()), List.of());
+            return save(call, chunk, new Amendment(packed(events), call.author()), List.of());
         } else if (!events.stream().allMatch(Event::isReferenceData)) {
             throw new Problem(400, "body: got history and reference data in one chunk, expected one or the other");
         }
@@ -139,7 +140,7 @@ final class ImportRoutes {
                                 save(
                                         call,
                                         chunk,
-                                        new Amendment(rows, call.author(), Precondition.at(position)),
+                                        new Amendment(packed(rows), call.author(), Precondition.at(position)),
                                         overtaken);
                             case Read.Missing<?> _ ->
                                 throw new Problem(
@@ -147,6 +148,11 @@ final class ImportRoutes {
                             case Read.Unavailable<?>(String cause) -> throw Problem.unavailable(cause);
                         },
                         call.executor());
+    }
+
+    /** On this thread, which spares the front loop. The collector then has a few arrays to copy while the chunk waits, and not its rows. */
+    private static List<Event> packed(List<Event> rows) {
+        return Events.packed(rows).asList();
     }
 
     private List<Event> eventsOf(Call call) {

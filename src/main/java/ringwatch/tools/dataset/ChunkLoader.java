@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.base.input.ImportChunk;
@@ -35,7 +36,12 @@ public final class ChunkLoader {
     private static final int MAX_PREPARING = 16;
 
     /** How far the newest chunk may be ahead of the oldest unanswered one, so that one slow answer holds up no others. */
-    static final int MAX_AHEAD = 4 * ChunkWindow.WIDEST;
+    static final int MAX_AHEAD = 2 * ChunkWindow.WIDEST;
+
+    /** A chunk's rows take up to this much of the heap until it is answered. */
+    private static final int CHUNK_HEAP_BYTES = 1 << 20;
+
+    private static final int AHEAD = Math.clamp(Runtime.getRuntime().maxMemory() / 2 / CHUNK_HEAP_BYTES, 64, MAX_AHEAD);
 
     private static final Codec<ImportChunk> CODEC = Codec.of(ImportChunk.class);
     private static final Hasher64 HASH = Hashing.komihash5_0();
@@ -63,12 +69,13 @@ public final class ChunkLoader {
     private record UnderWay(Prepared chunk, CompletableFuture<LeftOut> leftOut) {}
 
     private final RingwatchClient client;
-    private final SavedChunks saved;
     private final Deque<CompletableFuture<Prepared>> preparing = new ArrayDeque<>();
     private final Deque<UnderWay> underWay = new ArrayDeque<>();
     private final LongOpenHashSet keysUnderWay = new LongOpenHashSet();
     private final ChunkWindow window = new ChunkWindow();
     private String query = "";
+    private SavedChunks saved;
+    private IntUnaryOperator numberInFile = number -> number;
     private int nextNumber;
 
     /** Equal digests, SHA-256 in hex, must mean equal sequences of events. */
@@ -85,6 +92,12 @@ public final class ChunkLoader {
     ChunkLoader named(String fileName) {
         query = "?name=" + Call.encode(fileName);
         return this;
+    }
+
+    /** Before all else: this is one of several loaders that take a file's chunks in turns. It numbers its own from 0. */
+    public void loadOnly(long first, int step) {
+        saved = saved.every(first, step);
+        numberInFile = number -> Math.toIntExact(first + (long) number * step);
     }
 
     /** The position above which a run that starts now is to undo nothing. */
@@ -178,7 +191,7 @@ public final class ChunkLoader {
     }
 
     private void send(Prepared chunk) {
-        while (underWay.size() >= MAX_AHEAD
+        while (underWay.size() >= AHEAD
                 || (!underWay.isEmpty() && underWay.getFirst().leftOut().isDone())) {
             settleOldest();
         }
@@ -194,7 +207,7 @@ public final class ChunkLoader {
     private CompletableFuture<LeftOut> put(Prepared chunk) {
         window.take();
         long sentNanos = System.nanoTime();
-        return client.call(put(saved, chunk.number(), query, chunk.body()))
+        return client.call(put(saved, numberInFile.applyAsInt(chunk.number()), query, chunk.body()))
                 .whenComplete((_, _) -> window.onAnswered(System.nanoTime() - sentNanos))
                 .thenApply(reply -> new LeftOut(numbers(reply, "conflicts"), numbers(reply, "overtaken")));
     }

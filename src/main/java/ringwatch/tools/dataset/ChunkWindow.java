@@ -8,7 +8,7 @@ import ringwatch.base.loop.Nanos;
  * on their resends. So the window starts small, and keeps about a second of work waiting. Any thread may call.
  */
 final class ChunkWindow {
-    static final int WIDEST = 128;
+    static final int WIDEST = 512;
 
     private static final int NARROWEST = 2;
     private static final long QUICK_NANOS = Nanos.seconds(1);
@@ -17,7 +17,7 @@ final class ChunkWindow {
      * Once it has met a slow answer, a window grows by a fixed step for each windowful of quick ones, and shrinks by a share of
      * itself for a windowful of slow ones. As in TCP, that evens out the windows of several loaders.
      */
-    private static final double STEP_UP = 2;
+    private static final double STEP_UP = 6;
 
     private static final double SHARE_DOWN = 0.25;
 

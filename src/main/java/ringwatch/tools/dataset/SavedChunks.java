@@ -3,6 +3,7 @@ package ringwatch.tools.dataset;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
 
@@ -26,6 +27,15 @@ public record SavedChunks(String digest, NavigableSet<Integer> numbers, Optional
     /** Whether the cluster has ever heard of it. */
     public boolean exists() {
         return began.isPresent() || !numbers.isEmpty();
+    }
+
+    /** Those from one number on, in steps, numbered afresh. */
+    SavedChunks every(long first, int step) {
+        var some = numbers.stream()
+                .filter(number -> number % step == first)
+                .map(number -> number / step)
+                .collect(Collectors.toCollection(TreeSet::new));
+        return new SavedChunks(digest, some, began, dialect);
     }
 
     /** A run that was cut short may not have heard the conflicts of its last chunks. Sending them again tells. */

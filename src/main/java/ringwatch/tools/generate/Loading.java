@@ -42,11 +42,13 @@ public final class Loading {
 
     /** Returns once the share is saved. */
     public static void load(RingwatchClient client, Meridian meridian, Part part, Share share, PrintWriter progress) {
+        // All shares are one file to the cluster, which would else hold the rows of each against those of the others.
         var name = "meridian %d %d %s %s %s in chunks of %d"
-                .formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, share, CHUNK_EVENTS);
+                .formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, Share.WHOLE, CHUNK_EVENTS);
         var loading = new Loading(meridian, part, share, progress);
         var loader = new ChunkLoader(
                 client, HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))));
+        loader.loadOnly(share.piece(0), share.of());
         if (meridian.size(part) > 0 && meridian.event(part, 0).isReferenceData()) {
             loader.loadReferenceData(loading.chunks, loading::chunk, loading::onLoaded);
         } else {

@@ -339,7 +339,8 @@ class RespellingTest {
                 first.savedBeforeFormats(),
                 first.preconditions(),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     /** Counts the calls that change something. The store in memory refuses a key's second value, which RocksDB takes. */

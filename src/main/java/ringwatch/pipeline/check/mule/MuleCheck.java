@@ -10,6 +10,7 @@ import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.cluster.parcel.Packer;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
@@ -29,7 +30,7 @@ import ringwatch.store.Facts;
  *
  * <p>It keeps the {@code background} of the last notice, and calls it later from any thread.
  */
-public final class MuleCheck implements Check {
+public final class MuleCheck implements Check, Packer.Mules {
     private final Keys keys;
     private final Edges edges;
     private final Facts facts;
@@ -106,6 +107,16 @@ public final class MuleCheck implements Check {
     @Override
     public boolean isWarm() {
         return filters.isWarm();
+    }
+
+    @Override
+    public long knownThrough() {
+        return filters.flagsThrough();
+    }
+
+    @Override
+    public boolean mayBeMule(long key) {
+        return filters.table().mayBeMule(key);
     }
 
     /** Whether the event is worth {@linkplain #prepare preparing}. */

@@ -119,7 +119,11 @@ final class DeadEnds implements Thinner {
 
     synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         latest = new Notice(through, background);
-        if (!thinnings.isEmpty()) {
+        if (SavedEvents.lacksLegs(events)) {
+            // A new scan would be thrown away at the next notice. Searches will ask for one.
+            listed.clear();
+            forget();
+        } else if (!thinnings.isEmpty()) {
             sift(events, this::mayMatter, leg -> thinnings.forEach(thinning -> thinning.onAnnounced(leg)));
         }
         if (underway != null) {

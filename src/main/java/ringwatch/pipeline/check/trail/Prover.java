@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
+import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.store.Edges;
 
@@ -58,6 +59,10 @@ final class Prover {
 
     void onAnnounced(long through, List<Saved> events) {
         announced = through;
+        if (SavedEvents.lacksLegs(events)) {
+            proven.clear();
+            growing.clear();
+        }
         var regions = regions();
         for (int i = 0; i < events.size() && !regions.isEmpty(); i++) {
             if (events.get(i).event() instanceof Event.Payment payment) {

@@ -133,6 +133,10 @@ public final class AccountTable {
         });
     }
 
+    boolean tracks(String country) {
+        return tracked.contains(country);
+    }
+
     boolean has(String part) {
         return loaded.contains(part);
     }

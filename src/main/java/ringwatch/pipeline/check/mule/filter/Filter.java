@@ -182,6 +182,17 @@ public final class Filter {
         }
     }
 
+    /** Such a mule is then read again when its flag comes. */
+    void expectNoFlag() {
+        while (expected.removeOneBefore(Long.MAX_VALUE)) {
+            onMuleGone(context.notices().through);
+        }
+    }
+
+    boolean isEmpty() {
+        return graph.log.end() == 0 && wide.isEmpty();
+    }
+
     void advance() {
         long longAgo = context.notices().count
                 - (long) IDLE_SPANS_EXPECTED * context.limits().idleNotices();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapAccount;
@@ -13,6 +14,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.cluster.ledger.ReferenceRows;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Reads;
 
@@ -38,10 +40,12 @@ public final class Filters {
     private final HeapAccount.Holding memory;
     private final Notices notices = new Notices(this);
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
+    private final SavedEvents.Sieve bearsOnFilters = new Following();
     private final Consumer<Saved> follow = this::follow;
     private final Consumer<Saved> prefetch = this::prefetch;
     private volatile LinkGraph.Context context;
     private AccountLoader loader;
+    private volatile boolean hasReadAhead;
     /** Lowest floor first. Each change makes a new array. */
     private volatile Filter[] filters = {};
 
@@ -66,6 +70,12 @@ public final class Filters {
     /** Whether {@link #table} knows all mules at a position. */
     public boolean hasFlags(long position) {
         return start >= 0 && position <= notices.through && table().has(AccountTable.MULES);
+    }
+
+    /** The position through which {@link #table} knows all mules, or -1. */
+    public long flagsThrough() {
+        long through = notices.through;
+        return hasFlags(through) ? through : -1;
     }
 
     public AccountTable table() {
@@ -115,7 +125,12 @@ public final class Filters {
         if (start < 0) {
             begin(through);
         }
-        SavedEvents.sift(events, keys, touchesMule, follow);
+        if (SavedEvents.lacksLegs(events)) {
+            // The legs of mules are here, but not those of accounts whose flags are still on their way.
+            Stream.of(filters).forEach(Filter::expectNoFlag);
+        }
+        SavedEvents.sift(events, keys, bearsOnFilters, follow);
+        notices.lastReference = Math.max(notices.lastReference, SavedEvents.lastReferenceRowIn(events));
         notices.isCurrent = through >= notices.through;
         notices.through = Math.max(through, notices.through);
         notices.count = notices.count + 1;
@@ -223,6 +238,7 @@ public final class Filters {
                 && flag == Flag.MULE
                 && !remove
                 && filters.length > 0) {
+            hasReadAhead = true;
             notices.change(() -> context.prefetch().start(filters[filters.length - 1].graph, Level.MULE, mule));
         }
     }
@@ -342,5 +358,19 @@ public final class Filters {
 
     private AccountLoader newLoader() {
         return new AccountLoader(keys, notices, table(), files.isPresent(), () -> reachBack(start));
+    }
+
+    /** Before the first mule, as in a first import, a row of reference data matters only for its country. */
+    private final class Following implements SavedEvents.Sieve {
+        @Override
+        public boolean mayMatter(long id, long payer, long payee) {
+            return touchesMule.mayMatter(id, payer, payee);
+        }
+
+        @Override
+        public IntPredicate among(ReferenceRows rows) {
+            boolean followsNames = hasReadAhead || !Stream.of(filters).allMatch(Filter::isEmpty);
+            return followsNames ? _ -> true : rows.inCountry(table()::tracks);
+        }
     }
 }

@@ -1,0 +1,93 @@
+# Importing beside the log
+
+## The problem
+
+Full size took 32 minutes however many machines there were. Every row went through the leader and reached every node, though a node of 33 stores
+a part of only one row in four. [Relays](relaying-an-import.md) had moved the limit from the log's followers to the graph nodes, at 2.7 µs a row on each.
+The target is 10 minutes, which leaves a node of four cores about 1,800 s of processor for 136 million transfers, 273 million edges and 64 million facts of reference data.
+
+## Roofline
+
+`RowCosts` times each step in one thread, for 33 nodes. One run of 150 chunks on seed 5, on a machine at a load of 30:
+
+| ns for each row | History | Accounts | Identifiers |
+| --- | ---: | ---: | ---: |
+| The loader generates and encodes it | 855 | 242 | 247 |
+| A node decodes and checks it | 1,319 | 844 | 7,261 |
+| It packs it in columns | 402 | 199 | 153 |
+| It seals and hashes it | 126 | | |
+| It cuts all 33 portions | 504 | | |
+| All 33 writers decode and hash theirs | 573 | | |
+| Bytes: from the loader; in a parcel; in all portions | 60; 39; 349 | 35 | 39 |
+
+| For one node of 33, at full size | Before, s | With parcels, s |
+| --- | ---: | ---: |
+| Tunnels, at 6 ns a byte at each end | 700 | 250 |
+| Hashing and sifting rows, most of them other nodes' | 220 | 30 |
+| Checking and routing its part of the chunks | 80 | 110 |
+| Edges, from `PileBenchmark` | 360 | 220 |
+| Transfers and ids, with RocksDB's threads | 1,000 | 1,000 |
+
+These are products of the figures above and in [the earlier entry](a-nodes-share-of-an-import.md), not runs. They say that routing alone cannot reach the target:
+what a node does with its own rows is most of what is left. The loaders need 1.5 µs a row with their tunnels, which is six cores for eight minutes.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the rows in the log, and feed each node its part | The leader carries 50 MB a second, so 58 GB take 20 minutes |
+| Sort each shard once, and adopt whole files under a manifest | The least work for edges. But positions are reserved for minutes, so no live transfer can be announced meanwhile. Ids need a shuffle of their own before edges can be sorted, a crash loses the whole pass or needs a second kind of checkpoint, and each store needs a second way in. Cut into pieces to cure that, it becomes the chosen design with large seals. Not built |
+| Split each chunk by shard, and force each piece to its shard's three disks | 290 bytes a row go to disk. A chunk waits for the slowest of 33 syncs, and a copy that is down needs a stand-in. Pieces follow the placement, so a move between staging and commit needs rules. Not built |
+| **Force the whole chunk to any three disks, and let each writer fetch its rows** | 117 bytes a row go to disk. Fetching is one mechanism for a writer that is current, a straggler and a replay, and the reader paces it. The payload stays whole, so an archive can copy it. It costs two more transfers of each row, which is 21 s a node |
+
+A portion is a subset of the chunk's rows, in the same columns. Sending ready edges and leaving out other shards' ids would take 8.6 bytes for each row of the import
+where this takes 9.7 and its stems, but the writer would need a second path. So rulings, voids, notices and checkpoints did not change at all.
+
+We had wanted parcels to replace the path through the log for history. They cannot: dead ends and cached lists stay true only by seeing every leg, and beside live
+traffic they are worth more than the import's speed. So the log's path, which reference data needs anyway, is also the answer to every failure of a parcel.
+
+### The mule filter
+
+| Option | Why not, or why |
+| --- | --- |
+| Build it anew afterwards | Minutes at full size, in which checks wait |
+| Read each mule's new edges from its shard | It needs a second notion of how far the filter is complete |
+| Each node names its mules when it fetches | The filter lives on the front loop, which must never wait for a portion |
+| **The handle carries the rows of all who were ever mules** | The filter is as it was. The ledger refuses a handle if a flag lies above what its packer knew, and flags that are on their way are read again |
+
+### A replay that meets a released parcel
+
+The log is trimmed by the segment, and handles are small. So an empty node can still replay from the first entry when the parcels are long gone.
+Calling that damage would loop: the node sets its files aside, starts empty, and replays again. So the writer gives up its shards in place, and fetches them like new ones.
+It drops only their edges. The last checkpoint still names the facts, and a restart that did get the portion would otherwise take a gutted shard for whole.
+
+## Piles
+
+With routing gone, sealing and merging on one thread came next. `PileBenchmark` imports two full-size shards, with seals as a node of 22 has them. One run each, side by side, on seed 5:
+
+| ns an edge | Adding | Sealing | Merging | Merging afterwards |
+| --- | ---: | ---: | ---: | ---: |
+| Indexed lists, sealed at 96 MiB | 169 | 474 | 665 | 122 |
+| Piles, at 96 MiB | 36 | 281 | 659 | 39 |
+| Piles, at 288 MiB | 36 | 277 | 507 | 153 |
+
+A node has eleven times these heads, so indexing misses the cache more there: `ImportBenchmark` showed 470 ns for adding.
+Merging five runs at once would save about one pass more of three, by our count, for a tenth more memory at the end. We left it.
+
+## Reference data
+
+It is 350 million rows and 7 GB, which the log carries in under three minutes. What held it at five was that every node unpacked every row three times.
+
+| Who unpacked it | Now |
+| --- | --- |
+| The ledger, for the hashes that preconditions need | It works them out when someone asks, or a checkpoint stores them |
+| The mule filter | Before the first mule it looks only at rows in high-risk countries |
+| The writer | It hashes the columns, and unpacks its own rows |
+| The ledger again, since each part of `generate` was a file of its own, whose rows were held against the others' last 262,144 | All parts are one file |
+
+Parcels would gain little more, and a precondition cannot be judged against rows that the ledger has not seen.
+
+## What the tests caught
+
+The model of the edge store failed at once: a pile sorted void edges behind their equals, where a slice counts on their keeping their places.
+One of the first 60 simulated runs stopped a node, whose rebuilt shard went over all unannounced rows, those that it lacked too. We had made that an error rather than a skip for this reason.
