@@ -180,6 +180,8 @@ abstract class ImportStory {
         var steps = path.split("/", -1);
         if (path.equals("/v1/retention")) {
             call.answer(200, "{\"records_forgotten_through\":" + forgottenThrough + "}");
+        } else if (path.equals("/v1/rules")) {
+            call.answer(200, "{\"second_approval_from\":null}");
         } else if (!steps[2].equals("imports")) {
             call.answer(readable.containsKey(path) ? 200 : 404, readable.getOrDefault(path, "{}"));
         } else if (steps.length == 3 && call.body().length() == 0) {
