@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -158,6 +159,11 @@ public final class BenchCommand implements Callable<Integer> {
         var meter = new CostMeter(() -> Scrape.of(dir.folder()), warmUp, seconds, atRate);
         var report = trial.run(delay, approvals, second -> {
             if (withCosts) {
+                if (second.number() == warmUp / 2) {
+                    // A first scrape makes this process compile much of its code anew, so it must not be one that
+                    // counts.
+                    var _ = CompletableFuture.supplyAsync(() -> Scrape.of(dir.folder()));
+                }
                 meter.onSecond(second.number(), trial.isSending());
             }
             series.println(second.csv(atRate));

@@ -46,14 +46,14 @@ public record Schedule(long firstBlock, Share share, double rate, int lines, Dur
         return wholeRequests(warmUpTurns());
     }
 
-    /** When the request that carries this turn is due, from the start of the run. */
+    /**
+     * When the request that carries this turn is due, from the start of the run. It has no branch, since compiled code is thrown away
+     * when it first takes a new one, and that would be just as the measuring begins.
+     */
     long dueNanos(int turn) {
-        int first = turn - turn % lines;
-        double nanosAtFullRate = first / ownRate() * NANOS_PER_SECOND;
-        return (long)
-                (first < warmUpTurns()
-                        ? Math.sqrt(2 * nanosAtFullRate * warmUp.toNanos())
-                        : nanosAtFullRate + warmUp.toNanos() / 2.0);
+        double nanosAtFullRate = (turn - turn % lines) / ownRate() * NANOS_PER_SECOND;
+        double ofWarmUp = Math.min(nanosAtFullRate, warmUp.toNanos() / 2.0);
+        return (long) (Math.sqrt(2 * ofWarmUp * warmUp.toNanos()) + nanosAtFullRate - ofWarmUp);
     }
 
     long liveIndex(int turn) {

@@ -28,6 +28,7 @@ final class Sender {
     private final Requests requests;
     private final Answers answers;
     private final Schedule schedule;
+    private final int firstMeasuredTurn;
     private final long startNanos;
     private final Faults errors;
 
@@ -36,6 +37,7 @@ final class Sender {
 
     // Guarded by this.
     private final Figures measured = new Figures();
+    private final Figures[] stages = {measured, new Figures()};
     private Figures thisSecond = new Figures();
     private volatile int answered;
 
@@ -46,6 +48,7 @@ final class Sender {
         this.requests = requests;
         this.answers = answers;
         this.schedule = answers.schedule;
+        this.firstMeasuredTurn = schedule.firstMeasuredTurn();
         this.startNanos = startNanos;
         this.errors = errors;
     }
@@ -184,7 +187,8 @@ final class Sender {
         answered += schedule.lines();
     }
 
+    /** With no branch, for the reason that {@link Schedule#dueNanos} gives. */
     private List<Figures> figuresOf(int turn) {
-        return turn < schedule.firstMeasuredTurn() ? List.of(thisSecond) : List.of(thisSecond, measured);
+        return List.of(thisSecond, stages[(turn - firstMeasuredTurn) >>> (Integer.SIZE - 1)]);
     }
 }
