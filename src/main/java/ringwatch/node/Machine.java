@@ -25,6 +25,11 @@ public interface Machine {
     /** How many loops should run checks that have a deadline. */
     int checkLoops();
 
+    /** How many reads for checks may wait for the disk at once. */
+    default int diskLoops() {
+        return 1;
+    }
+
     Transport transport();
 
     ReplicatedLog log();

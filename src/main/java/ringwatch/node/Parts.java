@@ -176,7 +176,10 @@ final class Parts {
                 answerOnly,
                 slowLoop,
                 machine.loop("query"),
-                machine.loop("background"));
+                machine.loop("background"),
+                IntStream.range(0, machine.diskLoops())
+                        .mapToObj(i -> machine.loop("disk-" + i))
+                        .toList());
         var questions = questions(stores, kept, allChecks, accounts, readers, onlyKeepsLog);
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 

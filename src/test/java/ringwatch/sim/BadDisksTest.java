@@ -191,6 +191,19 @@ class BadDisksTest {
     }
 
     @Test
+    void evidenceThatIsInNoCacheIsReadBesideTheChecks() {
+        var ring = cluster.openRing(8);
+        cluster.flood(200, ofSeconds(1));
+        cluster.awaitTrim();
+        cluster.hosts.forEach(host -> host.drive.facts.files.setCached(false));
+
+        assertTheRingCloses(ring);
+
+        assertThat(cluster.hosts).anyMatch(host -> host.drive.facts.files.misses() > 0);
+        assertThat(cluster.rows()).noneMatch(Row::timedOut);
+    }
+
+    @Test
     void aSlowDiskOnAFollowerCausesNoTimeout() {
         faults.slowDisk(cluster.followers().getFirst(), Nanos.millis(500), Nanos.millis(50));
 

@@ -21,6 +21,7 @@ public final class MemorySegments implements SegmentDisk {
     private Runnable beforeChange = () -> {};
     private boolean isCached = true;
     private long reads;
+    private long misses;
 
     @Override
     public synchronized File create(String name) {
@@ -60,6 +61,11 @@ public final class MemorySegments implements SegmentDisk {
 
     public synchronized long reads() {
         return reads;
+    }
+
+    /** Reads that were refused since they would have waited. */
+    public synchronized long misses() {
+        return misses;
     }
 
     public synchronized long bytes() {
@@ -152,6 +158,7 @@ public final class MemorySegments implements SegmentDisk {
         @Override
         public byte @Nullable [] readIfCached(long offset, int length) {
             synchronized (MemorySegments.this) {
+                misses += isCached ? 0 : 1;
                 return isCached && !isClosed ? read(offset, length) : null;
             }
         }

@@ -2,11 +2,11 @@ package ringwatch.cluster.reads;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -15,34 +15,65 @@ import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Replies;
 import ringwatch.cluster.reads.Questions.Slots;
-import ringwatch.store.Erased;
 
 /**
  * Answers questions from this node's copies. A message waits until the writer has seen the asker's notice, so a copy that is
  * behind is slow or says so, but never says "no edges". Every message gets one reply. Owned by one loop.
  */
 final class Responder {
-    /** A message that has waited this long for the writer is handed back, so that its asker can turn to another copy. */
+    /** A message that has waited this long for the writer or the disk is handed back, so that its asker can turn to another copy. */
     private static final long PARK_NANOS = Nanos.millis(40);
 
     private record Visit(int from, Asks asks, BooleanSupplier isLastDesk, long sinceNanos) {}
 
+    /** A message that waits for the disk. Its reply comes from the loop that reads, or from this one if that takes too long. */
+    private final class Errand {
+        final Visit visit;
+        final AtomicBoolean isTaken = new AtomicBoolean();
+        volatile boolean hasReplied;
+
+        Errand(Visit visit) {
+            this.visit = visit;
+        }
+
+        void run(Answering answering) {
+            if (!isTaken.get()) {
+                answering.answerTheRest();
+                end(false, answering.answers());
+            }
+        }
+
+        void handBack() {
+            end(true, Slots.NONE);
+        }
+
+        private void end(boolean behind, Slots answers) {
+            if (!isTaken.getAndSet(true)) {
+                reply(visit, behind, answers);
+                hasReplied = true;
+            }
+        }
+    }
+
     private final Loop loop;
     private final Mesh mesh;
     private final Copies copies;
+    private final DiskReads disk;
     private final FailureLog failureLog;
     private final LongConsumer onAnswered;
     private final ArrayDeque<Visit> parked = new ArrayDeque<>();
+    private final ArrayDeque<Errand> errands = new ArrayDeque<>();
     private final Coalescer resuming;
     private final Coalescer expiring;
     private volatile boolean anyParked;
 
-    Responder(Loop loop, Mesh mesh, Copies copies, FailureLog failureLog, LongConsumer onAnswered) {
+    Responder(Loop loop, Mesh mesh, Copies copies, DiskReads disk, FailureLog failureLog, LongConsumer onAnswered) {
         this.onAnswered = onAnswered;
         this.failureLog = failureLog;
         this.loop = loop;
         this.mesh = mesh;
         this.copies = copies;
+        this.disk = disk;
         this.resuming = new Coalescer(loop, 0, this::resume);
         this.expiring = new Coalescer(loop, PARK_NANOS / 2, this::resume);
         copies.onWritten(() -> {
@@ -58,7 +89,7 @@ final class Responder {
         loop.execute(() -> {
             // A reminder must not overtake what is parked.
             if (asks.questions().size() > 0 && copies.writtenIndex() >= asks.index()) {
-                reply(visit, false, answer(asks));
+                answer(visit);
             } else {
                 parked.add(visit);
                 anyParked = true;
@@ -71,10 +102,11 @@ final class Responder {
         return loop.equals(other);
     }
 
-    /** For this loop's own router. If the message has to wait for the writer, its reply comes the usual way. */
+    /** For this loop's own router. If the message has to wait for the writer or the disk, its reply comes the usual way. */
     void answerNow(Asks asks, Consumer<Replies> then) {
         if (copies.writtenIndex() >= asks.index()) {
-            then.accept(new Replies(asks.label(), false, 0, answer(asks), 0));
+            answerAtOnce(new Visit(mesh.self(), asks, () -> true, loop.nowNanos()))
+                    .ifPresent(answers -> then.accept(new Replies(asks.label(), false, 0, answers, 0)));
         } else {
             take(mesh.self(), asks, () -> true);
         }
@@ -83,61 +115,58 @@ final class Responder {
     private void resume() {
         long written = copies.writtenIndex();
         long now = loop.nowNanos();
+        errands.stream()
+                .filter(errand -> now - errand.visit.sinceNanos >= PARK_NANOS)
+                .forEach(Errand::handBack);
+        errands.removeIf(errand -> errand.hasReplied);
         for (int left = parked.size(); left > 0; left--) {
             var visit = parked.remove();
             boolean behind = written < visit.asks.index();
-            if (behind && now - visit.sinceNanos < PARK_NANOS) {
+            if ((behind && now - visit.sinceNanos < PARK_NANOS) || isAboutAnErrand(visit)) {
                 parked.add(visit);
             } else if (visit.isLastDesk.getAsBoolean()) {
-                reply(visit, behind, behind ? Slots.NONE : answer(visit.asks));
+                if (behind) {
+                    reply(visit, true, Slots.NONE);
+                } else {
+                    answer(visit);
+                }
             }
         }
         anyParked = !parked.isEmpty();
-        if (anyParked) {
+        if (anyParked || !errands.isEmpty()) {
             expiring.request();
         }
     }
 
-    /** If the shards changed meanwhile, one may have been dropped under the read, so neither answers nor failures count. */
-    @SuppressWarnings("ReferenceEquality") // Each change makes a new set.
-    private Slots answer(Asks asks) {
-        var whole = copies.whole();
-        var missing = BitSet.valueOf(asks.needs());
-        missing.andNot(whole);
-        if (!missing.isEmpty()) {
-            return Slots.NONE;
-        }
-        var questions = asks.questions();
-        var answers = new Slots(questions.kinds(), new Object[questions.size()]);
-        for (int i = 0; i < questions.size(); i++) {
-            var question = questions.values()[i];
-            if (question != null) {
-                answers.values()[i] = answer(questions.kinds()[i], asks.shards()[i], question, whole);
-            }
-        }
-        return copies.whole() == whole ? answers : Slots.NONE;
+    private boolean isAboutAnErrand(Visit visit) {
+        var label = visit.asks.label().urgent();
+        return errands.stream()
+                .anyMatch(errand -> errand.visit.asks.label().urgent().equals(label));
     }
 
-    /** A question that fails gets no answer, so its asker tries other copies. */
-    private @Nullable Object answer(Questions.Kind kind, int shard, Object question, BitSet whole) {
-        try {
-            var handler = kind.handler();
-            return handler == null ? null : handler.answer(shard, question);
-        } catch (RuntimeException | StackOverflowError failure) {
-            onFailure(failure, whole);
-            return null;
-        }
+    private void answer(Visit visit) {
+        answerAtOnce(visit).ifPresent(answers -> reply(visit, false, answers));
     }
 
-    /** What is erased is no fault: the check has its verdict by now, and a query will be told to try again. */
-    @SuppressWarnings("ReferenceEquality") // Each change makes a new set.
-    private void onFailure(Throwable failure, BitSet whole) {
-        if (!(failure instanceof Erased) && copies.whole() == whole) {
-            failureLog.survive(FailureLog.Work.QUESTION, failure);
+    /** Empty if a check's question needs the disk. Then another loop goes on with it, and replies. */
+    private Optional<Slots> answerAtOnce(Visit visit) {
+        var answering = new Answering(visit.asks, copies, failureLog);
+        boolean mayWait = visit.asks.label().lane() != Question.Lane.QUICK;
+        if (mayWait ? answering.answerTheRest() : answering.answerFromMemory()) {
+            return Optional.of(answering.answers());
         }
+        var errand = new Errand(visit);
+        if (disk.offer(() -> errand.run(answering))) {
+            errands.removeIf(earlier -> earlier.hasReplied);
+            errands.add(errand);
+            expiring.request();
+        } else {
+            errand.handBack();
+        }
+        return Optional.empty();
     }
 
-    /** An answer that cannot be written must not take the others with it. */
+    /** From any thread. An answer that cannot be written must not take the others with it. */
     private void reply(Visit visit, boolean behind, Slots answers) {
         int to = visit.from;
         var replies = new Replies(visit.asks.label(), behind, loop.queueDelayNanos(), answers, visit.asks.heldMicros());

@@ -51,6 +51,7 @@ public final class Shards {
      * The loops that ask and answer. The front loop only asks. The first {@code answerOnly} quick ones run no checks.
      *
      * @param sockets the one that quick questions arrive on, which spares those that only answer their wake-ups
+     * @param disk those that go on with a quick question which needs the disk
      */
     public record Loops(
             Loop front,
@@ -59,9 +60,10 @@ public final class Shards {
             int answerOnly,
             Loop slow,
             Loop query,
-            Loop background) {
+            Loop background,
+            List<Loop> disk) {
         public Loops(Loop front, List<Loop> quick, Loop slow, Loop query, Loop background) {
-            this(front, Optional.empty(), quick, 0, slow, query, background);
+            this(front, Optional.empty(), quick, 0, slow, query, background, List.of(slow));
         }
     }
 
@@ -74,6 +76,7 @@ public final class Shards {
     private final Map<Sent, LongAdder> sent = new EnumMap<>(Sent.class);
     private final LongAdder questionsSent = new LongAdder();
     private final FailureLog failureLog;
+    private final DiskReads diskReads;
 
     /** Those of the quick loops, then of the slow one, the query one, the front one and the background one. */
     private final List<Router> routers = new ArrayList<>();
@@ -96,6 +99,7 @@ public final class Shards {
         this.presence = presence;
         this.questions = questions;
         this.failureLog = new FailureLog(loops.front::nowNanos);
+        this.diskReads = new DiskReads(loops.disk);
         this.quickLoops = loops.quick.size();
         this.answerOnly = loops.answerOnly;
         this.groups = new Groups(ledger.placement(), mesh.self());
@@ -146,6 +150,11 @@ public final class Shards {
     /** From any thread: how many questions were in them. */
     public long questionsSent() {
         return questionsSent.sum();
+    }
+
+    /** From any thread: how many messages of checks have waited for this node's disk. */
+    public long diskWaits() {
+        return diskReads.count();
     }
 
     /** The listener gets nanoseconds, on any thread. */
@@ -207,7 +216,7 @@ public final class Shards {
     }
 
     private Responder responderOn(Loop loop, Copies copies) {
-        return new Responder(loop, mesh, copies, failureLog, nanos -> count(Wait.RESPONDER, nanos));
+        return new Responder(loop, mesh, copies, diskReads, failureLog, nanos -> count(Wait.RESPONDER, nanos));
     }
 
     /**

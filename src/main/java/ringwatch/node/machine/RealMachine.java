@@ -34,6 +34,10 @@ import ringwatch.store.disk.NativeMemory;
 public final class RealMachine implements Machine, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int CORES_TO_SPARE = 4;
+
+    /** At a millisecond a read, they keep up with some thousand a second. Only as many wake as are needed. */
+    private static final int DISK_LOOPS = 8;
+
     private static final long HEAP_BYTES = HeapBudget.HEAP_BYTES;
 
     private static final long FACT_BYTES = HEAP_BYTES / 4;
@@ -119,6 +123,11 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public int checkLoops() {
         return Math.clamp(CORES / 2, 1, 16);
+    }
+
+    @Override
+    public int diskLoops() {
+        return DISK_LOOPS;
     }
 
     @Override

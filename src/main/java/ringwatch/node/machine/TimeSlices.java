@@ -27,7 +27,7 @@ final class TimeSlices {
     /** These only pass work on. Ratis begins the names of its threads with the member's number. */
     private static final Pattern RELAYS = Pattern.compile("check-sockets|front|serve|log-loop.*|\\d+@group.*");
 
-    private static final Pattern WORKERS = Pattern.compile("check-\\d+|write|vert\\.x-event.*");
+    private static final Pattern WORKERS = Pattern.compile("(check|disk)-\\d+|write|vert\\.x-event.*");
     private static final long RELAY_NANOS = Nanos.micros(100);
     private static final long WORKER_NANOS = Nanos.micros(700);
 

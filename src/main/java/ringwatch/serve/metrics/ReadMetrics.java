@@ -27,6 +27,11 @@ public final class ReadMetrics {
                 .help("Questions in those messages")
                 .callback(counter -> counter.call((double) shards.questionsSent()))
                 .register(registry);
+        CounterWithCallback.builder()
+                .name("ringwatch_disk_waits")
+                .help("Messages of checks' questions whose answers this node had to read from its disk")
+                .callback(counter -> counter.call((double) shards.diskWaits()))
+                .register(registry);
         var seconds = Histogram.builder()
                 .name("ringwatch_question_seconds")
                 .help("Time that messages of checks' questions to other nodes took, whole and in parts")

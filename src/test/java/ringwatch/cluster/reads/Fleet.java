@@ -22,6 +22,8 @@ import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Statuses;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.cluster.reads.Question.Lane;
+import ringwatch.store.DiskWaits;
+import ringwatch.store.WouldWait;
 
 /** Nodes that do nothing but ask and answer, on one clock. */
 final class Fleet {
@@ -40,6 +42,10 @@ final class Fleet {
             return false;
         }
     }
+
+    /** Its answer is on the disk. */
+    @WireId(909)
+    record Fetch(int number) implements Question<Integer> {}
 
     private record Task(Runnable work, long queuedNanos) {}
 
@@ -95,6 +101,7 @@ final class Fleet {
         final HeldLoop sockets = new HeldLoop();
         final HeldLoop query = new HeldLoop();
         final HeldLoop background = new HeldLoop();
+        final List<HeldLoop> disk = List.of(new HeldLoop(), new HeldLoop());
         final Copies copies = new Copies();
         final Shards shards;
 
@@ -121,11 +128,23 @@ final class Fleet {
                             .filter(copies.whole()::get)
                             .toArray());
             questions.serve(Fill.class, byte[].class, (_, fill) -> new byte[fill.bytes]);
-            var loops = answersOnSockets
-                    ? new Shards.Loops(
-                            clock, Optional.of(sockets), List.of(answerOnly, quick), 1, clock, query, background)
-                    : new Shards.Loops(
-                            clock, quickLoops == 1 ? List.of(quick) : List.of(quick, clock), clock, query, background);
+            questions.serve(Fetch.class, Integer.class, (_, fetch) -> {
+                if (DiskWaits.areRefused()) {
+                    throw new WouldWait();
+                }
+                worked.add(fetch.number);
+                return fetch.number;
+            });
+            List<Loop> checking = quickLoops == 1 ? List.of(quick) : List.of(quick, clock);
+            var loops = new Shards.Loops(
+                    clock,
+                    answersOnSockets ? Optional.of(sockets) : Optional.empty(),
+                    answersOnSockets ? List.of(answerOnly, quick) : checking,
+                    answersOnSockets ? 1 : 0,
+                    clock,
+                    query,
+                    background,
+                    List.copyOf(disk));
             shards = new Shards(loops, mesh, ledger, presence, copies, questions, id);
             copies.setWhole(ledger.placement().shardsOf(id));
             mesh.open();

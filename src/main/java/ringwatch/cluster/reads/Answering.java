@@ -1,0 +1,72 @@
+package ringwatch.cluster.reads;
+
+import java.util.BitSet;
+import ringwatch.cluster.reads.Questions.Asks;
+import ringwatch.cluster.reads.Questions.Slots;
+import ringwatch.store.DiskWaits;
+import ringwatch.store.Erased;
+import ringwatch.store.WouldWait;
+
+/** Works out the answers to one message, on one thread at a time. */
+@SuppressWarnings("ReferenceEquality") // Each change of the whole shards makes a new set.
+final class Answering {
+    private final Asks asks;
+    private final Copies copies;
+    private final FailureLog failureLog;
+    private final BitSet whole;
+    private final Slots answers;
+
+    /** The questions that have neither an answer nor failed. */
+    private final BitSet left = new BitSet();
+
+    Answering(Asks asks, Copies copies, FailureLog failureLog) {
+        this.asks = asks;
+        this.copies = copies;
+        this.failureLog = failureLog;
+        whole = copies.whole();
+        var missing = BitSet.valueOf(asks.needs());
+        missing.andNot(whole);
+        var questions = asks.questions();
+        answers = missing.isEmpty() ? new Slots(questions.kinds(), new Object[questions.size()]) : Slots.NONE;
+        left.set(0, answers.size());
+    }
+
+    /** Answers the questions that need no wait for the disk, and returns whether that was all. */
+    boolean answerFromMemory() {
+        return left.isEmpty() || DiskWaits.refusedIn(this::answerTheRest);
+    }
+
+    /** Returns true, unless waits are refused. */
+    boolean answerTheRest() {
+        for (int i = left.nextSetBit(0); i >= 0; i = left.nextSetBit(i + 1)) {
+            left.set(i, !answer(i));
+        }
+        return left.isEmpty();
+    }
+
+    /** If the shards changed meanwhile, one may have been dropped under the read, so neither answers nor failures count. */
+    Slots answers() {
+        return copies.whole() == whole ? answers : Slots.NONE;
+    }
+
+    /**
+     * A question that fails gets no answer, so its asker tries other copies. What is erased is no fault: the check has its verdict by
+     * now, and a query will be told to try again.
+     */
+    private boolean answer(int slot) {
+        var question = asks.questions().values()[slot];
+        var handler = question == null ? null : answers.kinds()[slot].handler();
+        try {
+            if (question != null && handler != null) {
+                answers.values()[slot] = handler.answer(asks.shards()[slot], question);
+            }
+        } catch (WouldWait _) {
+            return false;
+        } catch (RuntimeException | StackOverflowError failure) {
+            if (!(failure instanceof Erased) && copies.whole() == whole) {
+                failureLog.survive(FailureLog.Work.QUESTION, failure);
+            }
+        }
+        return true;
+    }
+}
