@@ -47,10 +47,11 @@ final class WriterEvents implements GraphWriter.Listener {
     @Override
     public void onAnnounced(long index, long through, List<Saved> events) {
         Consumer<Consumer<Reads>> background = work -> shards.slow().run(new Job(index), work);
-        if (SavedEvents.lacksLegs(events)) {
-            lists.invalidate();
-        }
-        lists.onAnnounced(through, events, work -> shards.background().run(new Job(index), work));
+        lists.onAnnounced(
+                through,
+                events,
+                SavedEvents.lacksLegs(events),
+                work -> shards.background().run(new Job(index), work));
         checks.forEach(check -> check.onAnnounced(through, events, background));
         var cutoff = cutoffs.at(through);
         if (cutoff.edges() > forgottenThrough) {

@@ -17,6 +17,7 @@ class CachedListsTest {
     private static final long SEEDS = Long.getLong("seeds", 12);
 
     private final LongAdder hits = new LongAdder();
+    private boolean parcelsAll;
 
     @Test
     void everyPromiseHoldsUnderFaults() {
@@ -34,10 +35,21 @@ class CachedListsTest {
         assertThat(hits.sum()).isPositive();
     }
 
+    /** A node then hears only of the imported rows that touch its own shards. */
+    @Test
+    void everyPromiseHoldsWhileHistoryComesBesideTheLog() {
+        parcelsAll = true;
+
+        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS, seed -> run(seed, 0, Mischief::play)))
+                .isEmpty();
+        assertThat(hits.sum()).isPositive();
+    }
+
     private void run(long seed, int latecomers, Consumer<Mischief> story) {
         var shape = new Shape(9, 0, 12, ofMillis(300), seed % 4 == 0 ? ofSeconds(1) : ofMinutes(10));
         var cluster = new SimulatedCluster(seed, _ -> shape.withLatecomers(latecomers));
         cluster.hosts.forEach(host -> host.cacheLimits = CachingNode.TINY);
+        cluster.hosts.forEach(host -> host.parcelsAll = parcelsAll);
         var _ = Seeds.play(seed, cluster, mischief -> {
             cluster.save(Stream.generate(cluster.world::past).limit(60).toList());
             cluster.runFor(ofSeconds(1));

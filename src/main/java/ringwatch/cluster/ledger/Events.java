@@ -138,10 +138,6 @@ public sealed interface Events {
                     country.isEmpty() ? null : country));
         }
 
-        boolean isLeg(int index) {
-            return !accounts.get(2 * index).equals(accounts.get(2 * index + 1));
-        }
-
         /** Of each transfer's id, payer and payee. */
         public long[] keys(Keys keys) {
             long[] ofIds = ids.keys(keys, size);

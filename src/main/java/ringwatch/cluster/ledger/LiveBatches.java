@@ -17,6 +17,7 @@ import ringwatch.base.wire.FormatTag;
  */
 final class LiveBatches {
     private static final Codec<Transfer> TRANSFER = Codec.of(Transfer.class);
+    private static final Codec<Long> NUMBER = Codec.of(Long.class);
 
     /** A transfer's bytes begin, after any {@link FormatTag}, with its id, its payer and its payee. */
     static final int NAMES = 3;
@@ -58,6 +59,21 @@ final class LiveBatches {
         var in = new Input(packed, offset, packed.length - offset);
         FormatTag.pass(in);
         return new Name(in.readBytes(in.readVarInt(true)));
+    }
+
+    /** What follows a transfer's names. */
+    record Terms(long amountMinor, long timeMicros) {}
+
+    /** The stamp is the transfer's time if it needed one. */
+    static Terms terms(byte[] packed, int offset, long stampMicros) {
+        var in = new Input(packed, offset, packed.length - offset);
+        FormatTag.pass(in);
+        for (int name = 0; name < NAMES; name++) {
+            in.skip(in.readVarInt(true));
+        }
+        long amountMinor = NUMBER.read(in);
+        long timeMicros = NUMBER.read(in);
+        return new Terms(amountMinor, in.readBoolean() ? stampMicros : timeMicros);
     }
 
     /** The keys of each transfer's {@link #NAMES}. */

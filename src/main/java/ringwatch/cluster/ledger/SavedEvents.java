@@ -14,6 +14,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 
@@ -34,7 +35,7 @@ public final class SavedEvents extends AbstractList<Saved> {
         }
     }
 
-    /** Takes a past transfer between two accounts, with keys for its names. */
+    /** Takes a transfer between two accounts, with keys for its names. */
     public interface Legs {
         void add(long position, long id, long payer, long payee, long amountMinor, long timeMicros);
     }
@@ -73,6 +74,16 @@ public final class SavedEvents extends AbstractList<Saved> {
                 keys = known;
             }
             return known;
+        }
+
+        /** Of a row that has keys. */
+        private LiveBatches.Terms terms(int row) {
+            if (rows instanceof Events.Live live) {
+                return LiveBatches.terms(live.packed(), live.offsets()[row], live.stamps()[row]);
+            }
+            var history = (Events.History) rows;
+            return new LiveBatches.Terms(
+                    history.amounts().get(row), history.times().get(row));
         }
 
         BitSet mixedIds() {
@@ -275,24 +286,46 @@ public final class SavedEvents extends AbstractList<Saved> {
         return stretches.stream().allMatch(stretch -> stretch.batch.events.isHistory());
     }
 
-    /** Visits the legs among them in order, and makes no object for any. They must be {@linkplain #isHistory history}. */
+    /** Visits the legs among them that the sieve lets through, in order, and makes no object for a packed one. */
     public void forEachLeg(Keys keys, Sieve sieve, Legs legs) {
         for (var stretch : stretches) {
-            var history = (Events.History) stretch.batch.rows;
-            long[] known = stretch.batch.keys(keys);
-            for (int i = stretch.firstRow(), end = stretch.endRow(); i < end; i++) {
-                long id = known[LiveBatches.NAMES * i];
-                long payer = known[LiveBatches.NAMES * i + 1];
-                long payee = known[LiveBatches.NAMES * i + 2];
-                if (sieve.mayMatter(id, payer, payee) && (payer != payee || history.isLeg(i))) {
-                    legs.add(
-                            stretch.positionOfRow(i),
-                            id,
-                            payer,
-                            payee,
-                            history.amounts().get(i),
-                            history.times().get(i));
-                }
+            if (!stretch.isReferenceData()) {
+                forEachLeg(stretch, keys, sieve, legs);
+            }
+        }
+    }
+
+    /** The same, for events in any form. From any thread. */
+    public static void forEachLeg(List<Saved> events, Keys keys, Sieve sieve, Legs legs) {
+        if (events instanceof SavedEvents packed) {
+            packed.forEachLeg(keys, sieve, legs);
+        } else {
+            events.forEach(saved -> giveIfLeg(saved, keys, sieve, legs));
+        }
+    }
+
+    private static void forEachLeg(Stretch stretch, Keys keys, Sieve sieve, Legs legs) {
+        long[] known = stretch.batch.keys(keys);
+        for (int i = stretch.firstRow(), end = stretch.endRow(); i < end; i++) {
+            int at = LiveBatches.NAMES * i;
+            if (known.length == 0 || known[at + 1] == known[at + 2]) {
+                giveIfLeg(stretch.row(i), keys, sieve, legs);
+            } else if (sieve.mayMatter(known[at], known[at + 1], known[at + 2])) {
+                var terms = stretch.batch.terms(i);
+                long position = stretch.positionOfRow(i);
+                legs.add(position, known[at], known[at + 1], known[at + 2], terms.amountMinor(), terms.timeMicros());
+            }
+        }
+    }
+
+    private static void giveIfLeg(Saved saved, Keys keys, Sieve sieve, Legs legs) {
+        if (saved.event() instanceof Event.Payment payment && payment.transfer().isLeg()) {
+            var transfer = payment.transfer();
+            long id = keys.key(transfer.id());
+            long payer = keys.key(transfer.payer());
+            long payee = keys.key(transfer.payee());
+            if (sieve.mayMatter(id, payer, payee)) {
+                legs.add(saved.position(), id, payer, payee, transfer.amountMinor(), transfer.timeMicros());
             }
         }
     }

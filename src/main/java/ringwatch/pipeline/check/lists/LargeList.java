@@ -13,10 +13,11 @@ final class LargeList {
     /** Since the last survey, in edges. */
     final AtomicLong read = new AtomicLong();
 
-    /** Of that, what its shard should hear of through {@link Thinner#onListed}. */
-    final AtomicLong readInCrowds = new AtomicLong();
+    /** As of the last survey. */
+    volatile Thinner.Status thinning = Thinner.Status.UNTRIED;
 
-    volatile boolean isThinned;
+    /** Whether a probe that has no use for dead ends has met a crowd in it. */
+    volatile boolean hasCrowd;
 
     /** Set while the writer follows the list. Changed under the lock of the {@link ListCache}. */
     volatile @Nullable CachedList copy;
@@ -33,6 +34,11 @@ final class LargeList {
     LargeList(long account, Direction direction) {
         this.account = account;
         this.direction = direction;
+    }
+
+    /** Such probes go to the shard if it thins the list, or needs them in order to find out whether it should. */
+    boolean mayBeThinned() {
+        return thinning == Thinner.Status.THINNED || (hasCrowd && thinning == Thinner.Status.UNTRIED);
     }
 
     boolean isCached() {

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.SavedEvents;
@@ -37,7 +36,7 @@ public final class ListCache {
         NOT_CACHED,
         /** The shard, since this node's writer has not seen the search's notice. */
         BEHIND,
-        /** The shard, which leaves out dead ends. */
+        /** The shard, which leaves out dead ends or has yet to try. */
         THINNED
     }
 
@@ -87,7 +86,7 @@ public final class ListCache {
     /** Whether {@link #find} is likely to give a list. It is for planning, and counts nothing. */
     public boolean has(long account, Direction direction, long through, boolean mayThin) {
         var list = known.get(account, direction);
-        var copy = list == null || (mayThin && list.isThinned) ? null : list.copy;
+        var copy = list == null || (mayThin && list.mayBeThinned()) ? null : list.copy;
         return copy != null && copy.isWhole() && through <= followedThrough;
     }
 
@@ -105,20 +104,30 @@ public final class ListCache {
     /** A probe that {@link #find} was asked about has found edges, here or at the shard. */
     public void onListed(Edges.Band band, Edges.Slice slice, boolean mayThin) {
         var list = known.get(band.account(), band.direction());
-        if (list != null && !(mayThin && list.isThinned)) {
-            int edges = slice.edges().length / Edges.Slice.STRIDE;
-            list.read.addAndGet(edges);
-            if (mayThin && list.isCached() && slice.remaining() >= limits.crowdEdges()) {
-                list.readInCrowds.addAndGet(edges);
+        if (list != null && !(mayThin && list.mayBeThinned())) {
+            list.read.addAndGet(slice.edges().length / Edges.Slice.STRIDE);
+            if (mayThin && !list.hasCrowd && slice.remaining() >= limits.crowdEdges()) {
+                list.hasCrowd = true;
             }
         }
     }
 
-    /** Writer. The events are all that the notice newly covers, without the void ones. */
-    public synchronized void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
+    /**
+     * Writer. The events are those that the notice newly covers, without the void ones.
+     *
+     * @param lacksLegs whether the shards got edges that are not among them. The lists are loaded anew once such notices end. They are dropped
+     *     in this same step, so that none can be begun at the notice before
+     */
+    public synchronized void onAnnounced(
+            long through, List<Saved> events, boolean lacksLegs, Consumer<Consumer<Reads>> background) {
+        if (lacksLegs) {
+            followed.all().forEach(list -> list.copy = null);
+            followed = ListTable.EMPTY;
+            importedRows = Integer.MAX_VALUE;
+        }
         var lists = followed;
         if (!lists.all().isEmpty()) {
-            SavedEvents.siftTransfers(
+            SavedEvents.forEachLeg(
                     events,
                     keys,
                     (_, payer, payee) ->
@@ -135,13 +144,6 @@ public final class ListCache {
     /** Writer. No later transfer's search sees the edges through this position. */
     public void onForgot(long position) {
         forgottenThrough = position;
-    }
-
-    /** Writer, before a notice that gives the shards edges which are not among its events. The lists are loaded anew when such notices end. */
-    public synchronized void invalidate() {
-        followed.all().forEach(list -> list.copy = null);
-        followed = ListTable.EMPTY;
-        importedRows = Integer.MAX_VALUE;
     }
 
     public long probes(Source source) {
@@ -204,7 +206,7 @@ public final class ListCache {
     private CachedList.@Nullable View find(@Nullable LargeList list, long above, long through, boolean mayThin) {
         if (list == null) {
             return null;
-        } else if (mayThin && list.isThinned) {
+        } else if (mayThin && list.mayBeThinned()) {
             count(Source.THINNED);
             return null;
         }
@@ -217,24 +219,19 @@ public final class ListCache {
         return isFollowed ? view : null;
     }
 
-    private void follow(Saved saved) {
-        if (saved.event() instanceof Event.Payment payment && payment.transfer().isLeg()) {
-            var transfer = payment.transfer();
-            long payer = keys.key(transfer.payer());
-            long payee = keys.key(transfer.payee());
-            long ref = Ref.of(saved.position(), keys.shard(transfer.id()));
-            var out = copyOf(payer, Direction.OUT);
-            if (out != null) {
-                out.add(payee, transfer.amountMinor(), transfer.timeMicros(), ref);
-            }
-            var in = copyOf(payee, Direction.IN);
-            if (in != null) {
-                in.add(payer, transfer.amountMinor(), transfer.timeMicros(), ref);
-            }
-            if (++unweighed == WEIGHED_EVERY) {
-                unweighed = 0;
-                shed();
-            }
+    private void follow(long position, long id, long payer, long payee, long amountMinor, long timeMicros) {
+        long ref = Ref.of(position, keys.shard(id));
+        var out = copyOf(payer, Direction.OUT);
+        if (out != null) {
+            out.add(payee, amountMinor, timeMicros, ref);
+        }
+        var in = copyOf(payee, Direction.IN);
+        if (in != null) {
+            in.add(payer, amountMinor, timeMicros, ref);
+        }
+        if (++unweighed == WEIGHED_EVERY) {
+            unweighed = 0;
+            shed();
         }
     }
 

@@ -11,15 +11,13 @@ import ringwatch.store.LargeLists;
 
 /** What a node asks in order to fill its cache of lists, and this node's answers. */
 public final class ListQuestions {
-    /** Asks for the largest accounts of some shards, and tells what was read from the asker's cache of their crowds. */
+    /** Asks for the largest accounts of some shards. */
     @WireId(440)
-    record Survey(int[] shards, int leastEdges, List<Crowd> listed) implements Question.Background<Largest> {}
-
-    record Crowd(long hub, long edges) {}
+    record Survey(int[] shards, int leastEdges) implements Question.Background<Largest> {}
 
     record Largest(List<Account> accounts) {}
 
-    record Account(long key, long outEdges, long inEdges, boolean isThinned) {}
+    record Account(long key, long outEdges, long inEdges, Thinner.Status thinning) {}
 
     @WireId(441)
     record PageOfList(long account, Direction direction, long position, byte[] from, int maxEdges)
@@ -36,14 +34,13 @@ public final class ListQuestions {
     }
 
     private static Largest answer(Survey survey, LargeLists store, Thinner thinner) {
-        survey.listed.forEach(crowd -> thinner.onListed(crowd.hub, crowd.edges));
         var accounts = new ArrayList<Account>();
         for (int shard : survey.shards) {
             for (long key : store.largestAccounts(shard)) {
                 long out = store.degree(key, Direction.OUT);
                 long in = store.degree(key, Direction.IN);
                 if (out + in >= survey.leastEdges) {
-                    accounts.add(new Account(key, out, in, thinner.thins(key)));
+                    accounts.add(new Account(key, out, in, thinner.statusOf(key)));
                 }
             }
         }

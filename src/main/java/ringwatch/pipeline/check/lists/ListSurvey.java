@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.lists.ListQuestions.Account;
-import ringwatch.pipeline.check.lists.ListQuestions.Crowd;
 import ringwatch.pipeline.check.lists.ListQuestions.Survey;
 import ringwatch.store.Direction;
 
@@ -29,14 +28,10 @@ final class ListSurvey {
     /** There must be a shard. A list that was known before is given as the same object. */
     static void take(ListCache cache, int[] shards, Reads reads, Consumer<List<LargeList>> then) {
         var survey = new ListSurvey(cache, shards.length);
-        var crowds = cache.known().all().stream()
-                .map(list -> new Crowd(list.account, list.readInCrowds.getAndSet(0)))
-                .filter(crowd -> crowd.edges() > 0)
-                .toList();
         reads.askGroups(
                 shards,
-                items -> survey.question(
-                        Arrays.stream(items).map(item -> shards[item]).sorted().toArray(), crowds),
+                items -> new Survey(
+                        Arrays.stream(items).map(item -> shards[item]).toArray(), cache.limits.leastEdges()),
                 (items, largest) -> {
                     survey.accounts.addAll(largest.accounts());
                     survey.missing -= items.length;
@@ -44,13 +39,6 @@ final class ListSurvey {
                         then.accept(survey.lists());
                     }
                 });
-    }
-
-    private Survey question(int[] shards, List<Crowd> crowds) {
-        var theirs = crowds.stream()
-                .filter(crowd -> Arrays.binarySearch(shards, cache.keys.shard(crowd.hub())) >= 0)
-                .toList();
-        return new Survey(shards, cache.limits.leastEdges(), theirs);
     }
 
     private List<LargeList> lists() {
@@ -63,7 +51,7 @@ final class ListSurvey {
                         cache.known().get(account.key(), direction), () -> new LargeList(account.key(), direction));
                 list.edges = direction == Direction.OUT ? account.outEdges() : account.inEdges();
                 list.throughput = Math.min(account.outEdges(), account.inEdges());
-                list.isThinned = direction == Direction.OUT && account.isThinned();
+                list.thinning = direction == Direction.OUT ? account.thinning() : Thinner.Status.GIVEN_UP;
                 list.use = list.use * (wereRead ? DECAY : 1) + (double) list.read.getAndSet(0);
                 lists.add(list);
             }

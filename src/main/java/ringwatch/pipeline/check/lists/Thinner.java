@@ -5,8 +5,13 @@ public interface Thinner {
     /** A slice with this many more edges behind it counts towards thinning its list. */
     int CROWD_EDGES = 8192;
 
-    boolean thins(long hub);
+    enum Status {
+        /** It is tried once its shard has given enough slices of crowds. */
+        UNTRIED,
+        THINNED,
+        /** Too many of its payments lead on. */
+        GIVEN_UP
+    }
 
-    /** Searches were given so many more edges of a hub's crowds, and had no use for dead ends. */
-    void onListed(long hub, long edges);
+    Status statusOf(long hub);
 }

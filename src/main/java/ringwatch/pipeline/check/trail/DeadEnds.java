@@ -10,7 +10,6 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Cutoff;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.SavedEvents;
@@ -19,6 +18,7 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.lists.Thinner;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
+import ringwatch.store.Ref;
 
 /**
  * Spares searches the payments of a hub that lead nowhere. A payroll hub pays hundreds of thousands of people of whom
@@ -104,12 +104,14 @@ final class DeadEnds implements Thinner {
     }
 
     @Override
-    public boolean thins(long hub) {
-        return lists.containsKey(hub);
+    public Status statusOf(long hub) {
+        if (lists.containsKey(hub)) {
+            return Status.THINNED;
+        }
+        return listed.getOrDefault(hub, 0L) < 0 ? Status.GIVEN_UP : Status.UNTRIED;
     }
 
-    @Override
-    public void onListed(long hub, long size) {
+    private void onListed(long hub, long size) {
         if (listed.merge(hub, size, Long::sum) >= limits.listedEdges) {
             scanWanted = true;
         } else if (listed.size() > MAX_COUNTED_HUBS) {
@@ -179,19 +181,16 @@ final class DeadEnds implements Thinner {
         return false;
     }
 
-    /** Gives the legs of some payers, and perhaps others. */
     private void sift(List<Saved> events, LongPredicate payers, Consumer<Leg> action) {
-        SavedEvents.siftTransfers(events, keys, (_, payer, _) -> payers.test(payer), saved -> {
-            if (saved.event() instanceof Event.Payment payment
-                    && payment.transfer().isLeg()) {
-                action.accept(Leg.of(keys, saved.position(), payment.transfer()));
-            }
-        });
+        SavedEvents.forEachLeg(
+                events,
+                keys,
+                (_, payer, _) -> payers.test(payer),
+                (position, id, payer, payee, amount, time) ->
+                        action.accept(new Leg(payer, payee, amount, time, Ref.of(position, keys.shard(id)))));
     }
 
-    @SuppressWarnings(
-            "ReferenceEquality") // A scan that was thrown away may be of the same stretch as the one that took its
-    // place.
+    @SuppressWarnings("ReferenceEquality") // The scan may have been thrown away, and another begun.
     private synchronized void onScanned(Underway finished, HubScan scan) {
         if (finished != underway) {
             return;

@@ -34,7 +34,11 @@ public final class CachingNode implements ListKeeper.Host {
     }
 
     public void onAnnounced(long through, List<Saved> events) {
-        cache.onAnnounced(through, events, reads::slowly);
+        onAnnounced(through, events, false);
+    }
+
+    void onAnnounced(long through, List<Saved> events, boolean lacksLegs) {
+        cache.onAnnounced(through, events, lacksLegs, reads::slowly);
     }
 
     /** A tick, and then no more than so many rounds of what is under way. */

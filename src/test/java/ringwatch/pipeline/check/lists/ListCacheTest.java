@@ -34,8 +34,8 @@ final class ListCacheTest {
         final CachingNode node;
         final List<Saved> unannounced = new ArrayList<>();
         long position;
-        boolean thins;
-        long listedInCrowds;
+        boolean lacksLegs;
+        Status thinning = Status.UNTRIED;
 
         Cluster(CacheLimits limits) {
             node = new CachingNode(keys, limits, Memory.HEAP);
@@ -61,7 +61,8 @@ final class ListCacheTest {
             for (long annulled : voids) {
                 unannounced.removeIf(saved -> saved.position() == annulled);
             }
-            node.onAnnounced(position, List.copyOf(unannounced));
+            node.onAnnounced(position, lacksLegs ? List.of() : List.copyOf(unannounced), lacksLegs);
+            lacksLegs = false;
             unannounced.clear();
         }
 
@@ -82,6 +83,13 @@ final class ListCacheTest {
             return node.cache.find(all(account, direction), 0, position, false) != null;
         }
 
+        boolean cachesForOnward(String account) {
+            var band = all(account, OUT);
+            boolean isFound = node.cache.find(band, 0, position, true) != null;
+            assertThat(node.cache.has(band.account(), OUT, position, true)).isEqualTo(isFound);
+            return isFound;
+        }
+
         /** As a search does. */
         void read(String account, Direction direction, int edges, boolean mayThin) {
             var band = all(account, direction);
@@ -89,13 +97,8 @@ final class ListCacheTest {
         }
 
         @Override
-        public boolean thins(long hub) {
-            return thins;
-        }
-
-        @Override
-        public void onListed(long hub, long edges) {
-            listedInCrowds += edges;
+        public Status statusOf(long hub) {
+            return thinning;
         }
     }
 
@@ -181,8 +184,7 @@ final class ListCacheTest {
 
         for (int i = 0; i < 10; i++) {
             cluster.pay("PROVIDER", "UNSEEN", 100, 5);
-            cluster.unannounced.clear();
-            cluster.node.cache.invalidate();
+            cluster.lacksLegs = true;
             cluster.announce();
             cluster.node.step(Integer.MAX_VALUE);
             assertThat(cluster.caches("PROVIDER", OUT)).isFalse();
@@ -216,19 +218,30 @@ final class ListCacheTest {
     }
 
     @Test
-    void theShardHearsOfCrowdsAndAnswersForAListThatItThins() {
+    void probesWithNoUseForDeadEndsGoToTheShardFromTheFirstCrowdUntilItGivesUp() {
         cluster.grow("PAYROLL", 300, 300);
         cluster.settle();
 
-        cluster.read("PAYROLL", OUT, 100, true);
         cluster.read("PAYROLL", OUT, 290, true);
         cluster.read("PAYROLL", OUT, 7, false);
-        cluster.thins = true;
+        assertThat(cluster.cachesForOnward("PAYROLL")).isTrue();
+
+        cluster.read("PAYROLL", OUT, 100, true);
+        assertThat(cluster.cachesForOnward("PAYROLL")).isFalse();
+        assertThat(cluster.caches("PAYROLL", OUT)).isTrue();
+
+        cluster.thinning = Thinner.Status.GIVEN_UP;
+        cluster.settle();
+        assertThat(cluster.cachesForOnward("PAYROLL")).isTrue();
+    }
+
+    @Test
+    void suchProbesOfAThinnedListGoToTheShardAtOnce() {
+        cluster.thinning = Thinner.Status.THINNED;
+        cluster.grow("PAYROLL", 300, 300);
         cluster.settle();
 
-        assertThat(cluster.listedInCrowds).isEqualTo(100);
-        assertThat(cluster.node.cache.find(cluster.all("PAYROLL", OUT), 0, cluster.position, true))
-                .isNull();
+        assertThat(cluster.cachesForOnward("PAYROLL")).isFalse();
         assertThat(cluster.caches("PAYROLL", OUT)).isTrue();
     }
 
@@ -248,10 +261,7 @@ final class ListCacheTest {
                         random.nextInt(times));
             }
             switch (random.nextInt(60)) {
-                case 0 -> {
-                    cluster.unannounced.clear();
-                    cluster.node.cache.invalidate();
-                }
+                case 0 -> cluster.lacksLegs = true;
                 case 1, 2 -> cluster.node.roomBytes = random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(10_000);
                 case 3, 4 -> {
                     forgotten = Math.max(forgotten, cluster.position - 150);
