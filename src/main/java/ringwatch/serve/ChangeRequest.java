@@ -102,7 +102,7 @@ public final class ChangeRequest {
         if (free.isEmpty()) {
             return saveFrom(to);
         }
-        var amendment = new Amendment(free.stream().map(events::get).toList(), author, preconditionAt(through));
+        var amendment = new Amendment(free.stream().map(events::get).toList(), author, preconditionAt(through), true);
         return service.intake()
                 .save(amendment)
                 .thenComposeAsync(

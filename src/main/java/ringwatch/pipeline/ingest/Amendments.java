@@ -72,11 +72,15 @@ public final class Amendments {
         waking = new Waking(loop.nowNanos());
     }
 
-    /** A barrier goes first. Meanwhile a sender that has hung up is noticed, and a node that is cut off offers nothing. */
+    /** A barrier goes first, unless one just has. Meanwhile a sender that has hung up is noticed, and a node that is cut off offers nothing. */
     void save(Amendment amendment, Consumer<Receipt> then) {
         var pending = new Pending(amendment, null, saved -> then.accept(receiptFor(saved)), then);
         open.add(pending);
-        outbox.barrier(pending::prepare);
+        if (amendment.followsBarrier() && outbox.isInTouch()) {
+            pending.prepare();
+        } else {
+            outbox.barrier(pending::prepare);
+        }
     }
 
     /** For a chunk, before {@link #load}. */
