@@ -29,6 +29,9 @@ import ringwatch.cluster.legacy.Proviso;
 
 /** A pure function of the log's entries. Owned by the front loop; the placement, the policy and the tokens may be read anywhere. */
 public final class Ledger {
+    /** Few are smaller, so lists that are sized by it seldom grow. */
+    private static final int SMALL_TRANSFER_BYTES = 52;
+
     private static final int KEPT_BACKUPS = 16;
 
     private Unannounced unannounced;
@@ -385,8 +388,8 @@ public final class Ledger {
         var senders = new LongArrayList();
         var sequences = new LongArrayList();
         var sizes = new IntArrayList();
-        var offsets = new IntArrayList();
-        var times = new LongArrayList();
+        var offsets = new IntArrayList(packed.length / SMALL_TRANSFER_BYTES);
+        var times = new LongArrayList(packed.length / SMALL_TRANSFER_BYTES);
         var unstamped = stamps.refusal();
         for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
             boolean counts = isInTurn(batch.sender, batch.sequence, changes);

@@ -25,6 +25,9 @@ import ringwatch.cluster.ledger.LedgerState.Recorded;
 public final class OwedChecks {
     private static final int TIMEOUT = Rows.bitOf(Reason.TIMEOUT);
 
+    /** With its share of evidence, and a little on the low side. */
+    private static final int USUAL_OUTCOME_BYTES = 32;
+
     /** The entry that is being applied: its time, how far notices reach, and where its changes go. */
     record Moment(long wallMicros, long announcedThrough, List<Change> changes) {}
 
@@ -41,6 +44,8 @@ public final class OwedChecks {
 
     /** The rows of the proposal that is being applied. */
     private @Nullable Rows newRows;
+
+    private int expectedRows;
 
     OwedChecks(LedgerState.Decisions state) {
         liveTransfers = state.liveTransfers();
@@ -154,7 +159,7 @@ public final class OwedChecks {
                 debts.settle(page, position);
             }
         }
-        newRows = null;
+        beginRows(0);
         debts.forEach(from, moment.announcedThrough, (page, position) -> {
             liveTransfers++;
             if (page.state(position) == Debts.TIMED_OUT) {
@@ -164,7 +169,7 @@ public final class OwedChecks {
     }
 
     void onJudged(Outcomes outcome, Moment moment) {
-        newRows = null;
+        beginRows(outcome.packed.length / USUAL_OUTCOME_BYTES);
         while (outcome.next()) {
             long position = outcome.position();
             var page = debts.find(position);
@@ -184,12 +189,12 @@ public final class OwedChecks {
     }
 
     void onOverdue(long through, Moment moment) {
-        newRows = null;
+        beginRows(0);
         debts.forEach(debts.oldestUndecided(), through, (page, position) -> timeOut(page, position, moment));
     }
 
     void onExpired(Set<BatchId> batches, Moment moment) {
-        newRows = null;
+        beginRows(0);
         debts.forEach(debts.oldestUndecided(), Long.MAX_VALUE, (page, position) -> {
             if (batches.contains(page.batch)) {
                 timeOut(page, position, moment);
@@ -268,9 +273,14 @@ public final class OwedChecks {
         }
     }
 
+    private void beginRows(int expected) {
+        newRows = null;
+        expectedRows = expected;
+    }
+
     private void addRow(Page page, long position, int reasons, long atMicros, Moment moment) {
         if (newRows == null) {
-            newRows = new Rows(rows + 1);
+            newRows = new Rows(rows + 1, expectedRows);
             moment.changes.add(newRows);
         }
         rows++;

@@ -26,13 +26,17 @@ public final class Rows implements Change {
             .toList();
 
     private final long firstNumber;
-    private final List<Block> blocks = new ArrayList<>();
-    private final LongArrayList positions = new LongArrayList();
-    private final LongArrayList decidedAtMicros = new LongArrayList();
-    private final IntArrayList reasons = new IntArrayList();
+    private final List<Block> blocks;
+    private final LongArrayList positions;
+    private final LongArrayList decidedAtMicros;
+    private final IntArrayList reasons;
 
-    Rows(long firstNumber) {
+    Rows(long firstNumber, int expected) {
         this.firstNumber = firstNumber;
+        blocks = new ArrayList<>(expected);
+        positions = new LongArrayList(expected);
+        decidedAtMicros = new LongArrayList(expected);
+        reasons = new IntArrayList(expected);
     }
 
     @SuppressWarnings("EnumOrdinal") // The order of the reasons is part of the stored format.
