@@ -1,5 +1,6 @@
 package ringwatch.cluster.mesh;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -175,9 +176,11 @@ public final class Presence {
             var status = peer.status;
             if (member.holdsGraph() && !peer.silent && status != null) {
                 boolean standsStill = peer.heardNanos - peer.keptUpNanos > STANDSTILL_NANOS;
-                Arrays.stream(status.wholeShards())
-                        .filter(shard -> !standsStill || hearsEveryCopy(shard))
-                        .forEach(reached::set);
+                for (int shard : status.wholeShards()) {
+                    if (!standsStill || hearsEveryCopy(shard)) {
+                        reached.set(shard);
+                    }
+                }
             }
         }
         return reached.cardinality() == ledger.placement().copies().size();
@@ -217,9 +220,17 @@ public final class Presence {
 
     /** Of all nodes heard from lately, this one included. */
     public Stream<NodeStatus> statuses() {
-        return members().stream()
-                .filter(member -> awayNanos(member.id()) < STALE_NANOS)
-                .flatMap(member -> lastStatus(member.id()).stream());
+        long now = loop.nowNanos();
+        var members = members();
+        var heard = new ArrayList<NodeStatus>(members.size());
+        for (var member : members) {
+            var peer = peer(member.id());
+            var status = peer.status;
+            if (status != null && now - peer.heardNanos < STALE_NANOS) {
+                heard.add(status);
+            }
+        }
+        return heard.stream();
     }
 
     /**

@@ -235,11 +235,11 @@ public final class Filter {
     }
 
     long bytes() {
-        return graph.log.bytes()
-                + legs.sketchBytes()
-                + wide.values().stream()
-                        .mapToLong(holders -> holders.log.bytes())
-                        .sum();
+        long bytes = graph.log.bytes() + legs.sketchBytes();
+        for (var holders : wide.values()) {
+            bytes += holders.log.bytes();
+        }
+        return bytes;
     }
 
     private void readMule(Name mule, long since) {

@@ -185,8 +185,11 @@ public final class Filters {
 
     /** About how much of the heap all this takes. */
     public long bytes() {
-        return table().log().bytes()
-                + Stream.of(filters).mapToLong(Filter::bytes).sum();
+        long bytes = table().log().bytes();
+        for (var filter : filters) {
+            bytes += filter.bytes();
+        }
+        return bytes;
     }
 
     /** On a thread that may wait for the disk. */
@@ -329,8 +332,8 @@ public final class Filters {
 
     /** Hubs can gain neighbours faster than a filter is built. Out of room, an outgrown one goes at once, and checks wait for the next. */
     private void shed() {
-        while (Stream.of(filters).anyMatch(filter -> filter.legs.haveOutgrownSketches())
-                && bytes() > limits.sharedBytes()) {
+        while (bytes() > limits.sharedBytes()
+                && Stream.of(filters).anyMatch(filter -> filter.legs.haveOutgrownSketches())) {
             dropOldest();
             if (filters.length == 0) {
                 reachBack(notices.through);
