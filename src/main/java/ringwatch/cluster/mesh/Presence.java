@@ -1,7 +1,6 @@
 package ringwatch.cluster.mesh;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
