@@ -3,7 +3,7 @@
 ## The problem
 
 Nine hubs touch a fifth of live transfers, and a list cannot be split. So the groups that hold them answered 1.6 times the mean work, and at full size their check loops were
-twice as busy as the rest. In a profile of eight of 33 machines at 60,000 a second, the three that held a large hub spent 2.5 times as long on slices as the others, and four times as long on the strong search's questions.
+twice as busy as the rest. In a profile of eight of 33 machines at 60,000 a second, three spent about three times as long as the others on slices and on the strong search's questions. We take those to have held a large hub.
 Hubs' answers were also most of the bytes that searches sent.
 
 Unless a row says otherwise, figures are from a working copy of `SearchBenchmark`, on seed 7311 at scale 0.1 with 11 groups, under the graded policy. They are for the 100,000 ring checks after the first 60,000, from one run each.
@@ -22,7 +22,7 @@ The cache asks every shard for its 16 largest accounts, and counts how much its 
 | **Those of which a quarter has lately been read** | 190 | 402 | 1,746 | 25.7 | 4.83 | 10.8 | 394; 331 |
 | Those of which a sixteenth has | 455 | 446 | 1,577 | 20.9 | 4.80 | 10.6 | 428; 244 |
 
-The busiest group fell from 1.60 times the mean to between 1.15 and 1.27 in every row. What is left there follows no hub.
+The busiest group fell from 1.60 times the mean to between 1.15 and 1.27 in every row.
 
 Size alone is a poor guide. The largest lists after the hubs' are merchants' in-lists, which searches seldom read, since a merchant pays few. Its short out-list is probed whenever it is paid.
 At full size there are ten times as many such lists. From the workload's distributions, every list over 100,000 edges would take about 1.8 GB of each node, and every one over 10,000 more than 3.6 GB. A node has 1.7 GiB to spare.
@@ -48,12 +48,22 @@ Use cannot choose before the first transfer, and loading 12 GB into 33 nodes und
 ## Dead ends stay at the shard
 
 A cached list has all of a payroll hub's payments, and listing those costs a search 33,000 probes. To thin them, every node would need the map from payee to payment, up to 280 MB, and would look up every transfer in it.
-So a probe that may be thinned goes to the shard if the last survey said that it thins that list. That is 1.4% as many probes as the cache answers.
+So a probe that may be thinned goes to the shard if the last survey said that it thins that list. That was 1.4% as many probes as the cache answers.
 
-The shard used to learn which hubs to scan from the slices that it gave. It no longer sees those, so each survey tells it how much the asker has read in crowds. That delays the first scan by up to 10 s.
-In the benchmark's first 60,000 checks, that raised the mean of probes from 13.7 to 15.3.
+The shard learns which hubs to scan from the slices that it gives, and the cache hid those from it. At first each survey told it how much the asker had read in crowds (`search: cache the largest lists on every node`).
+That delayed the first thinning by two surveys, which we took to be harmless. It was not. Now such probes go to the shard from the first crowd on, until a survey says that it has given the list up. The price is that a list which was given up is not tried again while it is cached.
 
-The hub's node also unpacked every announced transfer, to see whether it follows a payment. That was a third of its writer's time in the profile above. It now looks up the payer's key first.
+These rows are from the committed `SearchBenchmark`, which judges all three checks of one transfer in eight, in modelled time at 60,000 a second. Its cache has 400 MB, and the second stage ends after only 21 s, so little has been chosen by use.
+
+| | First 61,000: probes; over 130 ms | Next 101,000: probes | Questions | Bytes | Over 110 ms | Over 130 ms |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| No cache | 16.9; 0.077% | 11.5 | 6.10 | 3,820 | 0.376% | 0.043% |
+| Surveys report the crowds | 21.2; 0.102% | 11.8 | 5.69 | 2,133 | 0.358% | 0.040% |
+| **Crowds go to the shard until it gives up** | 16.8; 0.080% | 11.0 | 5.72 | 2,203 | 0.347% | 0.038% |
+
+The last column is about 40 checks, so its differences are noise. The model has no queues, and so cannot show what evening the load gains.
+
+The hub's node also unpacked every announced transfer, to see whether it follows a payment. That was a third of its writer's time in the profile above. It now looks up the payer's key first, and reads the amount and the time where they lie, as the cache does. The first table's times are from before that.
 
 ## The strong search at a hub
 
@@ -70,7 +80,22 @@ A selection now takes the parts in its own order of time, skips those that canno
 
 The guess was a switch in a working copy. For slices it saves nothing, probably because the prefetch has loaded the zone's samples by then.
 
+The walk also asks the cache first, if it has both of the account's lists. That is about 0.11 questions a check, and all went to the hubs' groups. The second table includes it.
+
+## Hot nodes and new transfers
+
+We had meant to make the hubs' nodes take fewer transfers, and built nothing. The client already steers by how fast each node answers: of the eight profiled machines, two got almost none. What is left of the unevenness is about a fifth.
+
 ## How we know that it is exact
 
 `ListCacheTest` compares slices and selections with the shard's while lists are loaded, merged, dropped and erased, with voids and with edges that no notice showed. `AgreementTest` and `HeadStartTest` compare verdicts with the oracle,
-and `CachedListsTest` runs nine simulated nodes under faults, with every account cached and pages of three edges.
+and `CachedListsTest` runs nine simulated nodes under faults, with every account cached and pages of three edges. We broke the code in four ways:
+
+| Break | Caught by |
+| --- | --- |
+| Answer above the last notice followed | `ListCacheTest`, the simulator |
+| Answer a search that needs erased edges | `ListCacheTest`, `AgreementTest` |
+| Answer before the last page | All four |
+| Sift packed notices by the payer alone | The simulator alone, since the others' notices are not packed |
+
+Reading the code found [one race](bugs/checks/a-list-begun-between-two-steps.md) that none of them can show.

@@ -53,6 +53,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Checks and searches
 
+- [A cached list could be begun between two steps, and lack imported edges](checks/a-list-begun-between-two-steps.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](checks/a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](checks/a-check-waits-for-the-next-notice.md)
 - [A flagged hub stopped every check](checks/a-flagged-hub-stops-every-check.md)
