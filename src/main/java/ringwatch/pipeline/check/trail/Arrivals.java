@@ -37,6 +37,10 @@ final class Arrivals {
         return crowd.join(opposite, scope);
     }
 
+    boolean has(long account) {
+        return newest.containsKey(account);
+    }
+
     /** At least the number of trails held. */
     long size() {
         return size;

@@ -50,7 +50,7 @@ final class Bounds {
         long maxAmount = 0;
         long until = trail.cursor;
         long followedBy = 0;
-        for (var reach : reachesOf(trail)) {
+        for (var reach : reachesOf(trail.stage, trail.legs, trail.heading)) {
             if (reach.minAmount <= trail.maxAmount
                     && reach.maxAmount >= trail.minAmount
                     && reach.until > trail.cursor
@@ -69,6 +69,11 @@ final class Bounds {
         return trail.isOpen();
     }
 
+    /** False if {@link #narrow} would close every trail of this kind. */
+    boolean mayAllow(Stage stage, int legs, Heading heading) {
+        return reachesOf(stage, legs, heading).length > 0;
+    }
+
     private Box boxFor(Trail trail, @Nullable Trail gateway) {
         for (var box : boxes) {
             if (box.isFor(trail, gateway)) {
@@ -83,13 +88,13 @@ final class Bounds {
         return boxes.getLast();
     }
 
-    private Reach[] reachesOf(Trail trail) {
-        int slot = trail.stage.ordinal() * Rules.MAX_LEGS + trail.legs;
+    private Reach[] reachesOf(Stage stage, int legs, Heading heading) {
+        int slot = stage.ordinal() * Rules.MAX_LEGS + legs;
         var known = reaches[slot];
         if (known == null) {
             var found = new ArrayList<Reach>(boxes.size());
             for (var box : boxes) {
-                addReach(trail, box, found);
+                addReach(stage, legs, heading, box, found);
             }
             known = found.toArray(new Reach[0]);
             reaches[slot] = known;
@@ -97,15 +102,15 @@ final class Bounds {
         return known;
     }
 
-    private static void addReach(Trail trail, Box box, List<Reach> found) {
-        int gap = Rules.MAX_LEGS - 1 - trail.legs - box.legs;
-        boolean trailNear = trail.stage == Stage.NEAR;
+    private static void addReach(Stage stage, int legs, Heading heading, Box box, List<Reach> found) {
+        int gap = Rules.MAX_LEGS - 1 - legs - box.legs;
+        boolean trailNear = stage == Stage.NEAR;
         boolean boxNear = box.stage == Stage.NEAR;
         if (trailNear && boxNear && gap >= 2) {
             // The seam lies between two legs of the gap, and hides time and amount. At an end, a twin stands for it.
             found.add(new Reach(box, 0, Long.MAX_VALUE, Long.MAX_VALUE));
         } else if (trailNear != boxNear && gap >= 1) {
-            var towardTrail = trail.heading.opposite();
+            var towardTrail = heading.opposite();
             long minAmount = box.minAmount;
             long maxAmount = box.maxAmount;
             for (int leg = 1; leg < gap; leg++) {

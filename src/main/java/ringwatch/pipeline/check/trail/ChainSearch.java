@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +35,7 @@ final class ChainSearch implements Search {
     }
 
     @Override
-    public List<Probe> nextRound(int mostWork) {
+    public List<Probe> nextRound(int mostWork, Predicate<Trail> isCached) {
         if (traced.isEmpty()) {
             return descent.nextRound(mostWork, _ -> true);
         }

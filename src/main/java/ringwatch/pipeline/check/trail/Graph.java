@@ -9,6 +9,11 @@ import ringwatch.store.Edges;
 interface Graph {
     long number(Name account);
 
+    /** Whether a probe of this trail would probably take no round trip. Only speed depends on it. */
+    default boolean isCached(Trail trail) {
+        return false;
+    }
+
     /** Answers the probes, in their order. */
     void list(List<Probe> probes, Consumer<List<Edges.Slice>> then);
 }

@@ -21,6 +21,11 @@ enum Heading {
         return this == FORWARD ? BACKWARD : FORWARD;
     }
 
+    /** Of the lists that hold next legs. */
+    Direction direction() {
+        return this == FORWARD ? Direction.OUT : Direction.IN;
+    }
+
     /** Turns a transfer's time into trail time, and back. */
     long time(long time) {
         return this == FORWARD ? time : -time;

@@ -15,6 +15,11 @@ record KeyedGraph(Keys keys, Reader reader, Ends ends, boolean skipExempt) imple
     }
 
     @Override
+    public boolean isCached(Trail trail) {
+        return !skipExempt && reader.isCached(trail.account, trail.heading.direction(), trail.followedBy != 0);
+    }
+
+    @Override
     public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
         var wanted = new ArrayList<Wanted>(probes.size());
         for (var probe : probes) {

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,13 +51,14 @@ final class ProbeOrder {
     private final ArrayDeque<Grant> granted = new ArrayDeque<>();
     private long budget = FIRST_BUDGET;
     private int plans;
+    private int passes;
 
     long budget() {
         return budget;
     }
 
     /** Returns whether the search is dear or old enough to try {@link Shortcuts} first. */
-    boolean plan(Side forward, Side backward, KnownLegs known) {
+    boolean plan(Side forward, Side backward, KnownLegs known, Predicate<Trail> isCached) {
         long forwardWork = forward.workLeft();
         long backwardWork = backward.workLeft();
         long cheapest = Math.min(forwardWork, backwardWork);
@@ -65,6 +67,24 @@ final class ProbeOrder {
         }
         plan(forward.open, forwardWork, Math.min(allowance(forwardWork, cheapest), MAX_ALLOWANCE));
         plan(backward.open, backwardWork, Math.min(allowance(backwardWork, cheapest), MAX_ALLOWANCE));
+        if (plans > 0 && X.PASSES > 0) {
+            int cached = 0;
+            int fresh = 0;
+            for (var grant : granted) {
+                boolean is = isCached.test(grant.trail);
+                cached += is ? 1 : 0;
+                fresh += is && !grant.trail.isProbed() ? 1 : 0;
+            }
+            if (cached > 0 && passes < X.PASSES && (passes == 0 || fresh > 0)) {
+                boolean isFirst = passes++ == 0;
+                granted.removeIf(grant -> !isCached.test(grant.trail) || (!isFirst && grant.trail.isProbed()));
+                return X.HUNT_FIRST && isFirst && (cheapest > budget || (plans >= THRIFTY_PLANS && Math.max(forwardWork, backwardWork) > FIRST_BUDGET));
+            }
+            if (X.DROP && cached > 0 && cached < granted.size()) {
+                granted.removeIf(grant -> isCached.test(grant.trail) && grant.trail.isProbed());
+            }
+            passes = 0;
+        }
         if (plans++ == 0) {
             putOffTwins(known.isBusy(forward.open.getFirst()) && !known.isBusy(backward.open.getFirst()));
         }
@@ -130,6 +150,8 @@ final class ProbeOrder {
         }
     }
 
+    boolean isCarriedOut() { return granted.isEmpty(); }
+
     private boolean isLate() {
         return plans >= LEAST_BUDGETS.length;
     }
@@ -142,6 +164,8 @@ final class ProbeOrder {
             return budget;
         } else if (isLate()) {
             return work <= budget ? budget : 0;
+        } else if (plans >= THRIFTY_PLANS && plans < X.MEET && cheapest <= X.THIN) {
+            return work <= FIRST_BUDGET ? FIRST_BUDGET : 0;
         } else if (plans >= THRIFTY_PLANS) {
             return Math.max(cheapest, plans >= MEETING_PLAN ? budget / LOPSIDED : FIRST_BUDGET);
         }

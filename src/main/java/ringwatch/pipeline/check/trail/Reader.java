@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import ringwatch.store.Direction;
 import static ringwatch.store.Edges.Slice.STRIDE;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -186,9 +187,13 @@ final class Reader {
     /** Asks each group of shards once, for what is not cached, and gives the slices in the order wanted. At least one must be. */
     void list(List<Wanted> wanted, boolean skipExempt, Consumer<List<Edges.Slice>> then) {
         work += (long) Probe.LOOKUP_WORK * wanted.size();
-        cue(GradingCues::onRound);
         // Only an account's shard knows whether it is exempt.
         new Round(wanted, skipExempt ? null : cache, then).begin(skipExempt);
+    }
+
+    /** Whether a probe of this list would probably need no question. */
+    boolean isCached(long account, Direction direction, boolean onwardOnly) {
+        return cache != null && cache.has(account, direction, position, isAnnounced && onwardOnly);
     }
 
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
@@ -282,6 +287,7 @@ final class Reader {
                 }
             }
             if (hits.size() < slices.length) {
+                cue(GradingCues::onRound);
                 ask(asked, slices.length - hits.size(), skipExempt);
             }
             if (!hits.isEmpty()) {

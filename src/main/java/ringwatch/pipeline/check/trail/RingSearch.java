@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,7 @@ final class RingSearch implements Search {
     private final ProbeOrder schedule = new ProbeOrder();
     private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
+    private StringBuilder trace = X.TRACE ? new StringBuilder() : null; private int remote;
     private int refusalsLeft = MOST_REFUSALS;
     private Optional<Join> join = Optional.empty();
 
@@ -43,14 +45,40 @@ final class RingSearch implements Search {
     }
 
     @Override
-    public List<Probe> nextRound(int mostWork) {
-        var round = join.isEmpty() ? plannedRound(mostWork) : List.<Probe>of();
+    public List<Probe> nextRound(int mostWork, Predicate<Trail> isCached) {
+        var round = join.isEmpty() ? plannedRound(mostWork, isCached) : List.<Probe>of();
         join.ifPresent(ring -> known.learn(ring, scope, schedule.budget() >= HARD_BUDGET));
+        if (X.TRACE) {
+            if (join.isPresent() || round.isEmpty()) {
+                if (remote >= 5) { var sb = new StringBuilder(); join.ifPresent(j -> j.legs().forEach(l -> sb.append(known.isBusy(Trail.root(Heading.FORWARD, new Scope(0,0,0,l.payer(),1,1,1,null))) ? "B" : "q").append(l.amount()/100).append("@").append((scope.time()-l.timeMicros())/86400_000_000L).append(' ')));
+                System.out.println("TRACE a=" + scope.amount() / 100 + " remote " + remote + " found " + sb + trace); }
+            } else {
+                var m = new java.util.TreeMap<String,int[]>(); boolean rem = false;
+                for (var p : round) { var t = p.trail(); boolean c = isCached.test(t); rem |= !c; var k = m.computeIfAbsent((t.heading == Heading.FORWARD ? "F" : "B") + t.legs + t.stage.name().toLowerCase().charAt(0) + (c ? "*" : "") + (t.isProbed() ? "+" : ""), _ -> new int[2]); k[0]++; k[1] += t.isProbed() ? Math.min(p.limit(), t.remaining()) : 0; }
+                remote += rem ? 1 : 0;
+                trace.append("\n   ").append(rem ? "R" : "L").append(" F ").append(forward.open.size()).append('/').append(forward.workLeft()).append(" B ").append(backward.open.size()).append('/').append(backward.workLeft()).append(" :");
+                m.forEach((k, v) -> trace.append(' ').append(k).append('=').append(v[0]).append(v[1] > 0 ? "(" + v[1] + ")" : ""));
+            }
+        }
         return join.isEmpty() ? round : List.of();
     }
 
     @Override
     public void absorb(List<Probe> probes, List<Edges.Slice> slices) {
+        if (X.SIFT && overflow == null) {
+            long ahead = edgesFor(forward, probes, slices);
+            long behind = edgesFor(backward, probes, slices);
+            var first = ahead <= behind ? forward : backward;
+            var second = opposite(first);
+            absorb(first, Math.min(ahead, behind), probes, slices);
+            if (join.isEmpty()) {
+                if (first.open.size() <= Math.max(ahead, behind)) {
+                    second.heed(first.bounds());
+                }
+                absorb(second, Math.max(ahead, behind), probes, slices);
+            }
+            return;
+        }
         var ahead = roomFor(Heading.FORWARD, probes, slices);
         var behind = roomFor(Heading.BACKWARD, probes, slices);
         for (int i = 0; i < probes.size(); i++) {
@@ -68,6 +96,27 @@ final class RingSearch implements Search {
     }
 
     @Override
+    public Heading thinSide(List<Probe> round) {
+        if (X.SPLIT == 0 || overflow != null || !schedule.isCarriedOut()) return null;
+        var thin = forward.workLeft() <= backward.workLeft() ? forward : backward;
+        int own = 0;
+        for (var p : round) own += p.trail().heading == thin.heading ? 1 : 0;
+        return own > 0 && round.size() - own >= X.SPLIT && thin.workLeft() <= X.THIN ? thin.heading : null;
+    }
+
+    @Override
+    public boolean isDecided() {
+        return join.isPresent() || !narrowSides();
+    }
+
+    @Override
+    public List<Probe> nextOf(Heading thin) {
+        var side = thin == Heading.FORWARD ? forward : backward;
+        if (side.workLeft() > X.THIN) return List.of();
+        return side.open.stream().map(t -> Probe.of(t, 2 * Probe.workLeft(t))).toList();
+    }
+
+    @Override
     public long workLeft() {
         return overflow != null ? overflow.descent.workLeft() : Math.min(forward.workLeft(), backward.workLeft());
     }
@@ -77,7 +126,7 @@ final class RingSearch implements Search {
         return join.map(Join::legs);
     }
 
-    private List<Probe> plannedRound(int mostWork) {
+    private List<Probe> plannedRound(int mostWork, Predicate<Trail> isCached) {
         if (overflow == null && forward.trailsHeld() + backward.trailsHeld() > maxTrails) {
             overflow = startOverflow();
         }
@@ -88,7 +137,7 @@ final class RingSearch implements Search {
         if (!round.isEmpty() || !narrowSides()) {
             return round;
         }
-        if (schedule.plan(forward, backward, known)) {
+        if (schedule.plan(forward, backward, known, isCached)) {
             shortcuts = shortcuts == null ? new Shortcuts(known, scope, forward, backward) : shortcuts;
             join = shortcuts.hunt(schedule.budget());
         }
@@ -102,6 +151,42 @@ final class RingSearch implements Search {
         larger.narrow(smaller.bounds());
         smaller.narrow(larger.bounds());
         return !smaller.open.isEmpty();
+    }
+
+    private static int edgesFor(Side side, List<Probe> probes, List<Edges.Slice> slices) {
+        int longs = 0;
+        for (int i = 0; i < probes.size(); i++) {
+            longs += probes.get(i).trail().heading == side.heading ? slices.get(i).edges().length : 0;
+        }
+        return longs / Edges.Slice.STRIDE;
+    }
+
+    private void absorb(Side side, long edges, List<Probe> probes, List<Edges.Slice> slices) {
+        var opposite = opposite(side);
+        var longer = new ObjectArrayList<Trail>();
+        for (int i = 0; i < probes.size() && join.isEmpty(); i++) {
+            var trail = probes.get(i).trail();
+            if (trail.heading != side.heading) {
+                continue;
+            }
+            trail.onListed(slices.get(i));
+            long[] found = slices.get(i).edges();
+            boolean mayGoOn = found.length > 0 && side.mayGoOnAfter(trail);
+            int before = longer.size();
+            for (int at = 0; at < found.length && join.isEmpty(); at += Edges.Slice.STRIDE) {
+                if ((mayGoOn || opposite.hasReached(found[at])) && trail.mayEnter(found[at], scope)) {
+                    var next = trail.then(found[at], found[at + 1], found[at + 2], found[at + 3], scope);
+                    join = opposite.join(next);
+                    longer.add(next);
+                }
+            }
+            if (schedule.budget() >= HARD_BUDGET) {
+                refusalsLeft -= known.onListed(trail, longer.subList(before, longer.size()), scope, refusalsLeft);
+            }
+        }
+        if (join.isEmpty() && !longer.isEmpty()) {
+            side.admitAllowed(longer);
+        }
     }
 
     private static List<Trail> roomFor(Heading heading, List<Probe> probes, List<Edges.Slice> slices) {

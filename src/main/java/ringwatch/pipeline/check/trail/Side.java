@@ -52,6 +52,26 @@ final class Side {
         open(twinsOf(trails), seams);
     }
 
+    void admitAllowed(List<Trail> trails) {
+        trails.removeIf(trail -> !canGoOn(trail) || !(allows(trail) || (hasTwin(trail) && allowed.mayAllow(Stage.SEAM, trail.legs, heading))));
+        admit(trails);
+    }
+
+    boolean hasReached(long account) {
+        return arrivals.has(account);
+    }
+
+    boolean mayGoOnAfter(Trail trail) {
+        var stage = trail.nextStage();
+        return trail.legs < INNER_ACCOUNTS && (allowed == null || allowed.mayAllow(stage, trail.legs + 1, heading)
+            || (stage == Stage.NEAR && mayCrossSeam && allowed.mayAllow(Stage.SEAM, trail.legs + 1, heading)));
+    }
+
+    void heed(Bounds opposite) {
+        mayCrossSeam &= opposite.allowsSeam();
+        allowed = opposite;
+    }
+
     List<Trail> twinsOf(List<Trail> trails) {
         var twins = new ObjectArrayList<Trail>();
         for (var trail : trails) {

@@ -78,6 +78,13 @@ final class Meter {
     private final class Job implements Reads {
         private final double beganAt;
 
+        private boolean isHurried;
+
+        @Override
+        public void hurry() {
+            isHurried = true;
+        }
+
         Job(double beganAt) {
             this.beganAt = beganAt;
         }
@@ -90,7 +97,7 @@ final class Meter {
             questions++;
             probes += size;
             transfersRead += kind.equals("TransferAt") || kind.equals("LegAt") || kind.equals("Standing") ? 1 : 0;
-            double age = now() - beganAt;
+            double age = isHurried ? Double.MAX_VALUE : now() - beganAt;
             urgentQuestions += ModelledTime.isUrgent(age) ? 1 : 0;
             double due = now() + question.delayNanos() / 1e6 + luck.roundTrip(age, size);
             at(due, rounds + 1, kind, () -> {

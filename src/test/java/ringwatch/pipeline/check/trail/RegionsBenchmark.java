@@ -47,12 +47,12 @@ public final class RegionsBenchmark {
         var threads = ManagementFactory.getThreadMXBean();
         long start = threads.getCurrentThreadCpuTime();
         var search = new RingSearch(scope, new KnownLegs(), Bank.LIMITS.maxTrails());
-        var probes = search.nextRound(Probe.MAX_ROUND_WORK);
+        var probes = search.nextRound(Probe.MAX_ROUND_WORK, _ -> false);
         while (!probes.isEmpty() && threads.getCurrentThreadCpuTime() - start <= GIVE_UP_NANOS) {
             search.absorb(
                     probes,
                     probes.stream().map(probe -> list(probe, saved, graph)).toList());
-            probes = search.nextRound(Probe.MAX_ROUND_WORK);
+            probes = search.nextRound(Probe.MAX_ROUND_WORK, _ -> false);
         }
         return threads.getCurrentThreadCpuTime() - start;
     }
