@@ -20,6 +20,9 @@ import ringwatch.cluster.reads.Reads;
  * and each further slice of work waits for its {@linkplain Turns turn}. Owned by the loop of its reads.
  */
 public final class Agenda {
+    /** It begins at the notice, with a quarter of the time gone. The few that need more rounds {@linkplain Reads#hurry hurry}. */
+    private static final int UNHURRIED_ROUNDS = 1;
+
     private static final int WIDENING = 4;
     private static final int MAX_WIDTH = 256;
 
@@ -73,6 +76,7 @@ public final class Agenda {
     private long questions;
     private long moves;
     private int unanswered;
+    private int rounds;
     private int pauses;
     private boolean mustPause;
 
@@ -159,6 +163,9 @@ public final class Agenda {
         if (found != null || (round.isEmpty() && stack.isEmpty() && deferred.isEmpty())) {
             end();
         } else if (!round.isEmpty()) {
+            if (++rounds > UNHURRIED_ROUNDS) {
+                reads.hurry();
+            }
             unanswered = round.size();
             round.forEach(asked -> asked.send(reads, () -> onAnswer(reads)));
         } else if (stack.isEmpty()) {

@@ -101,13 +101,6 @@ public final class ListCache {
         return selection -> (selection.band().direction() == Direction.OUT ? out : in).select(selection, through);
     }
 
-    /** Whether {@link #find} would probably give the list. It counts no probe. */
-    public boolean has(long account, Direction direction, long through, boolean mayThin) {
-        var list = known.get(account, direction);
-        var copy = list == null || (mayThin && list.isThinned) ? null : list.copy;
-        return copy != null && copy.isWhole() && through <= followedThrough;
-    }
-
     /** A probe that {@link #find} was asked about has found edges, here or at the shard. */
     public void onListed(Edges.Band band, Edges.Slice slice, boolean mayThin) {
         var list = known.get(band.account(), band.direction());

@@ -15,14 +15,11 @@ import ringwatch.base.model.Rules;
 final class ProbeOrder {
     private static final int FIRST_BUDGET = 128;
 
-    /** Most searches end within so many plans. Until then a cheap side keeps the other waiting. */
+    /** Most searches end within so many plans. */
     private static final int THRIFTY_PLANS = 2;
 
     /** The least budget of each plan. A search that needs more plans is late, and then only its work matters. */
     private static final int[] LEAST_BUDGETS = {128, 128, 1024, 4096, 12_288, 24_576, 32_768, 32_768};
-
-    /** From this plan on, a cheap side that still lives may last to the eighth leg, so the other moves to meet it. */
-    private static final int MEETING_PLAN = 2;
 
     /** A side that is this many times dearer than the other gets that much less. */
     private static final int LOPSIDED = 4;
@@ -51,7 +48,7 @@ final class ProbeOrder {
     private final ArrayDeque<Grant> granted = new ArrayDeque<>();
     private long budget = FIRST_BUDGET;
     private int plans;
-    private int passes;
+    private boolean hasReadCache;
 
     long budget() {
         return budget;
@@ -67,39 +64,24 @@ final class ProbeOrder {
         }
         plan(forward.open, forwardWork, Math.min(allowance(forwardWork, cheapest), MAX_ALLOWANCE));
         plan(backward.open, backwardWork, Math.min(allowance(backwardWork, cheapest), MAX_ALLOWANCE));
-        if (plans > 0 && X.PASSES > 0) {
-            int cached = 0;
-            int fresh = 0;
-            for (var grant : granted) {
-                boolean is = isCached.test(grant.trail);
-                cached += is ? 1 : 0;
-                fresh += is && !grant.trail.isProbed() ? 1 : 0;
-            }
-            if (cached > 0 && passes < X.PASSES && (passes == 0 || fresh > 0)) {
-                boolean isFirst = passes++ == 0;
-                granted.removeIf(grant -> !isCached.test(grant.trail) || (!isFirst && grant.trail.isProbed()));
-                return X.HUNT_FIRST && isFirst && (cheapest > budget || (plans >= THRIFTY_PLANS && Math.max(forwardWork, backwardWork) > FIRST_BUDGET));
-            }
-            if (X.DROP && cached > 0 && cached < granted.size()) {
-                granted.removeIf(grant -> isCached.test(grant.trail) && grant.trail.isProbed());
-            }
-            passes = 0;
-        }
-        if (plans++ == 0) {
+        boolean tight = cheapest > budget;
+        boolean isWorthAHunt = tight || (plans >= THRIFTY_PLANS && Math.max(forwardWork, backwardWork) > FIRST_BUDGET);
+        if (plans > 0 && grantsOnlyCached(isCached)) {
+            return isWorthAHunt;
+        } else if (plans++ == 0) {
             putOffTwins(known.isBusy(forward.open.getFirst()) && !known.isBusy(backward.open.getFirst()));
         }
         if (granted.size() >= MIN_PROBES_TO_SPARE) {
             spareLastLegs(forward, backward);
             spareLastLegs(backward, forward);
         }
-        boolean tight = cheapest > budget;
         if (tight) {
             budget *= 2;
         } else if (isLate()) {
             // A cheap side that lives on must not keep the other waiting for ever.
             budget = Math.min(budget + budget / 4, Integer.MAX_VALUE);
         }
-        return tight || (plans > THRIFTY_PLANS && Math.max(forwardWork, backwardWork) > FIRST_BUDGET);
+        return isWorthAHunt;
     }
 
     /** The next round of the plan, or nothing when the plan is carried out. */
@@ -119,6 +101,25 @@ final class ProbeOrder {
         }
         granted.addAll(unfinished);
         return round;
+    }
+
+    /**
+     * A plan that has cached lists is made twice. The first time only those are read, which takes no round trip, so that the trails
+     * which they give are asked about in the same one as the rest. Returns whether this is that time.
+     */
+    private boolean grantsOnlyCached(Predicate<Trail> isCached) {
+        int cached = 0;
+        for (var grant : granted) {
+            cached += isCached.test(grant.trail) ? 1 : 0;
+        }
+        hasReadCache = cached > 0 && !hasReadCache;
+        if (hasReadCache) {
+            granted.removeIf(grant -> !isCached.test(grant.trail));
+        } else if (cached > 0 && cached < granted.size()) {
+            // The next plan's first time reads on in them just as soon, and within better bounds.
+            granted.removeIf(grant -> grant.trail.isProbed() && isCached.test(grant.trail));
+        }
+        return hasReadCache;
     }
 
     /**
@@ -150,8 +151,6 @@ final class ProbeOrder {
         }
     }
 
-    boolean isCarriedOut() { return granted.isEmpty(); }
-
     private boolean isLate() {
         return plans >= LEAST_BUDGETS.length;
     }
@@ -164,11 +163,10 @@ final class ProbeOrder {
             return budget;
         } else if (isLate()) {
             return work <= budget ? budget : 0;
-        } else if (plans >= THRIFTY_PLANS && plans < X.MEET && cheapest <= X.THIN) {
-            return work <= FIRST_BUDGET ? FIRST_BUDGET : 0;
-        } else if (plans >= THRIFTY_PLANS) {
-            return Math.max(cheapest, plans >= MEETING_PLAN ? budget / LOPSIDED : FIRST_BUDGET);
+        } else if (cheapest > FIRST_BUDGET) {
+            return Math.max(cheapest, budget / LOPSIDED);
         }
+        // A thin side goes down a leg a round whatever the other does, and its rounds are quicker alone.
         return work <= FIRST_BUDGET ? FIRST_BUDGET : 0;
     }
 

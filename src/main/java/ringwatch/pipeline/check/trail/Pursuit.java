@@ -28,7 +28,6 @@ final class Pursuit {
     private final Consumer<Optional<Witness>> done;
     private @Nullable HardSearch claim;
     private long workBefore;
-    private int rounds;
 
     Pursuit(
             Keys keys,
@@ -85,8 +84,6 @@ final class Pursuit {
         for (var probe : probes) {
             likelyWork += probe.likelyWork();
         }
-        rounds += probes.stream().allMatch(p -> graph.isCached(p.trail())) ? 0 : 1;
-        if ((X.HURRY > 0 && reader.work() + likelyWork > X.HURRY && rounds > 1) || (X.HURRY_ROUND > 0 && rounds >= X.HURRY_ROUND)) { reader.reads().hurry(); }
         if (!reader.isAnnounced() && needsNotice(reader.work() - workBefore + likelyWork)) {
             reader.whenAnnounced(() -> askIfItMay(probes, search, graph));
         } else if (!mayGoOn(likelyWork, search, graph)) {
@@ -98,34 +95,7 @@ final class Pursuit {
         }
     }
 
-    private final class Split {
-        Search search; Graph graph; Heading thin; int open = 2; boolean wideDone; boolean ended;
-        void go(List<Probe> probes) {
-            var wide = probes.stream().filter(p -> p.trail().heading != thin).toList();
-            askThin(probes.stream().filter(p -> p.trail().heading == thin).toList());
-            graph.list(wide, slices -> {
-                if (ended) return;
-                search.absorb(wide, slices); wideDone = true;
-                if (--open == 0 || search.isDecided()) { ended = true; advance(search, graph); }
-            });
-        }
-        void askThin(List<Probe> probes) {
-            graph.list(probes, slices -> {
-                if (ended) return;
-                search.absorb(probes, slices);
-                if (wideDone || search.isDecided()) { ended = true; advance(search, graph); return; }
-                var next = search.nextOf(thin);
-                if (next.isEmpty()) open--; else askThin(next);
-            });
-        }
-    }
-
     private void ask(List<Probe> probes, Search search, Graph graph) {
-        var thin = rounds > 1 ? search.thinSide(probes) : null;
-        if (thin != null) {
-            var s = new Split(); s.search = search; s.graph = graph; s.thin = thin; s.go(probes);
-            return;
-        }
         graph.list(probes, slices -> {
             if (mayGoOn(0, search, graph)) {
                 inTurn(() -> {

@@ -19,40 +19,55 @@ import ringwatch.store.Selection;
  */
 @WireId(422)
 record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, long forgottenThrough, long position)
-        implements Question<Activity.Found> {
+        implements Question<QuietLegs.Found> {
     static final int OWN_LEGS = 2;
 
-    Activity.Found in(Edges edges) {
+    /** @param mayBeBusyLink false only if these are all of the bands' edges within an hour, so that it is no ring's one busy account */
+    record Found(List<Edge> edges, boolean mayBeBusyLink) {}
+
+    Found in(Edges edges) {
         return by(selection -> edges.select(selection, position));
     }
 
     /** {@code selector} fills a selection from the account's edges at this position. */
-    Activity.Found by(Function<Selection, List<Edge>> selector) {
+    Found by(Function<Selection, List<Edge>> selector) {
         var found = new ArrayList<Edge>();
+        boolean mayBeBusyLink = false;
         for (var band : bands) {
             // It takes a doubling of amounts at a time, within which every edge counts against every other.
             for (long most = band.maxAmount(); most >= band.minAmount(); most = leastCountedWith(most) - 1) {
                 var alike = new Edges.Band(
                         band.account(), band.direction(), leastCountedWith(most), most, band.minTime(), band.maxTime());
-                addQuiet(selector, alike, band.minAmount(), found);
+                mayBeBusyLink |= addQuiet(selector, alike, band.minAmount(), found);
             }
         }
-        return new Activity.Found(found);
+        return new Found(found, mayBeBusyLink);
     }
 
-    private void addQuiet(
+    /** Returns whether it may have left out an edge within the hour. */
+    private boolean addQuiet(
             Function<Selection, List<Edge>> selector, Edges.Band alike, long minAmount, List<Edge> found) {
         var nearest = alike.minTime() > time ? Selection.Order.EARLIEST : Selection.Order.LATEST;
-        for (var edge : selector.apply(new Selection(alike, nearest, busyLimit + 1, forgottenThrough))) {
+        var candidates = selector.apply(new Selection(alike, nearest, busyLimit + 1, forgottenThrough));
+        boolean hasLeftOut = candidates.size() > busyLimit && isWithinTheHour(candidates.getLast());
+        for (var edge : candidates) {
             if (edge.amountMinor() < minAmount) {
                 continue;
             }
             if (!isBusyUpTo(selector, alike.account(), edge)) {
                 found.add(edge);
-            } else if (leastCountedWith(edge.amountMinor()) == alike.minAmount()) {
-                return; // What counts against this one counts against the rest.
+                continue;
+            }
+            hasLeftOut |= isWithinTheHour(edge);
+            if (leastCountedWith(edge.amountMinor()) == alike.minAmount()) {
+                break; // What counts against this one counts against the rest.
             }
         }
+        return hasLeftOut;
+    }
+
+    private boolean isWithinTheHour(Edge edge) {
+        return Math.abs(edge.timeMicros() - time) <= QuietWalk.BUSY_SPAN_MICROS;
     }
 
     private boolean isBusyUpTo(Function<Selection, List<Edge>> selector, long account, Edge edge) {

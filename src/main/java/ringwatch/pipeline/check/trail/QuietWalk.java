@@ -10,7 +10,6 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
-import ringwatch.pipeline.check.grade.Activity;
 import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.trail.Trail.Stage;
@@ -23,7 +22,8 @@ import ringwatch.store.Edges;
  *
  * <p>Why it is exact: cut a strong ring at its one busy account. Both halves are such walks, and they end there within an hour of each
  * other, so that account need never be passed. If no account is busy, both halves reach any one of its legs. A trail is dropped
- * only when another with the same last leg can finish any ring that it could.
+ * only when another with the same last leg can finish any ring that it could. And there is no strong ring once either half has ended
+ * without coming to the transfer's other account, or to a busy one with a fitting leg within the hour.
  */
 final class QuietWalk {
     /** The most time between the legs of a ring's one busy account. */
@@ -36,13 +36,14 @@ final class QuietWalk {
     private final ListCache lists;
     private final Subject subject;
     private final Scope scope;
+    private final NearestLegs nearest;
     private final Agenda agenda;
     private final long maxTrails;
     private final boolean readsEachLeg;
     private final Consumer<Join> onJoin;
     private final Half ahead = new Half();
     private final Half behind = new Half();
-    private boolean hasJoined;
+    private boolean hasEnded;
 
     // Only when the trails outgrow their room. Backward ones then come in lots, and the forward ones are walked again
     // for each lot.
@@ -54,6 +55,12 @@ final class QuietWalk {
     private static final class Half {
         final TrailsByLeg byLeg = new TrailsByLeg(new Dominance(Side.INNER_ACCOUNTS, true));
         final Long2ObjectOpenHashMap<Trail> newestAt = new Long2ObjectOpenHashMap<>(2);
+
+        /** The trails that were planned, and have not been followed to their longer ones in the usual way. */
+        int unfinished;
+
+        /** One of its trails may be half of a strong ring. */
+        boolean mayMeet;
 
         void clear() {
             byLeg.clear();
@@ -67,6 +74,7 @@ final class QuietWalk {
             ListCache lists,
             Subject subject,
             Scope scope,
+            NearestLegs nearest,
             Agenda agenda,
             long maxTrails,
             boolean readsEachLeg,
@@ -75,6 +83,7 @@ final class QuietWalk {
         this.lists = lists;
         this.subject = subject;
         this.scope = scope;
+        this.nearest = nearest;
         this.agenda = agenda;
         this.maxTrails = maxTrails / 2;
         this.readsEachLeg = readsEachLeg;
@@ -88,21 +97,34 @@ final class QuietWalk {
     }
 
     private void plan(Trail trail) {
+        halfOf(trail).unfinished++;
         agenda.add(() -> {
-            if (hasJoined) {
+            if (hasEnded) {
                 return;
             } else if (trail.heading == Heading.BACKWARD && behind.byLeg.exceeds(maxTrails)) {
                 nextLot.add(trail);
             } else if (readsEachLeg && trail.legs > 0) {
                 goOnUnlessUndone(trail);
             } else if (arrive(trail)) {
-                extend(trail, longer -> longer.forEach(this::plan));
+                extend(trail, longer -> finish(trail, longer));
+            } else {
+                finish(trail, List.of());
             }
         });
     }
 
+    private void finish(Trail trail, List<Trail> longer) {
+        longer.forEach(this::plan);
+        var half = halfOf(trail);
+        hasEnded |= --half.unfinished == 0 && !half.mayMeet;
+    }
+
+    private Half halfOf(Trail trail) {
+        return trail.heading == Heading.FORWARD ? ahead : behind;
+    }
+
     private void onLotDone() {
-        if (hasJoined || (!mayHaveMissed && nextLot.isEmpty())) {
+        if (hasEnded || (!mayHaveMissed && nextLot.isEmpty())) {
             return;
         } else if (mayHaveMissed) {
             ahead.clear();
@@ -126,7 +148,7 @@ final class QuietWalk {
                 subject,
                 trail.ref,
                 leg -> agenda.add(() -> {
-                    if (!hasJoined && !leg.isUndone() && arrive(trail)) {
+                    if (!hasEnded && !leg.isUndone() && arrive(trail)) {
                         longer.forEach(this::plan);
                     }
                 }));
@@ -139,7 +161,7 @@ final class QuietWalk {
             ahead.clear();
             hasDroppedAhead = true;
         }
-        var own = isForward ? ahead : behind;
+        var own = halfOf(trail);
         if (!own.byLeg.admit(trail)) {
             return false;
         }
@@ -153,7 +175,7 @@ final class QuietWalk {
 
     /** The agenda may still hold moves of this walk while the next one runs. */
     private void endWith(Join join) {
-        hasJoined = true;
+        hasEnded = true;
         ahead.clear();
         behind.clear();
         onJoin.accept(join);
@@ -183,7 +205,10 @@ final class QuietWalk {
     }
 
     private void extend(Trail trail, Consumer<List<Trail>> then) {
-        if (trail.legs > Side.INNER_ACCOUNTS || trail.account == scope.goal(trail.heading)) {
+        boolean isAtGoal = trail.account == scope.goal(trail.heading);
+        if (trail.legs > Side.INNER_ACCOUNTS || isAtGoal) {
+            halfOf(trail).mayMeet |= isAtGoal;
+            then.accept(List.of());
             return;
         }
         var pastSeam = trail.stage == Stage.NEAR ? trail.acrossSeam(scope) : trail;
@@ -194,16 +219,18 @@ final class QuietWalk {
                 bands.add(way.band(trail.account));
             }
         }
-        if (!bands.isEmpty()) {
-            ask(
-                    trail.account,
-                    questionFor(trail, bands),
-                    found -> then.accept(longerTrails(trail, pastSeam, found.edges())));
+        if (bands.isEmpty()) {
+            then.accept(List.of());
+            return;
         }
+        ask(trail.account, questionFor(trail, bands), found -> {
+            halfOf(trail).mayMeet |= found.mayBeBusyLink();
+            then.accept(longerTrails(trail, pastSeam, found.edges()));
+        });
     }
 
     /** Where the account's lists are cached, the answer comes at once, and the next leg's questions join this round. */
-    private void ask(long account, QuietLegs question, Consumer<Activity.Found> then) {
+    private void ask(long account, QuietLegs question, Consumer<QuietLegs.Found> then) {
         var selector = lists.selector(account, scope.forgottenThrough(), scope.position());
         if (selector == null) {
             agenda.ask(keys.shard(account), question, then);
@@ -235,6 +262,7 @@ final class QuietWalk {
         trail.minAmount = Math.max(trail.minAmount, least);
         trail.maxAmount = Math.min(trail.maxAmount, most);
         trail.until = Math.min(trail.until, trail.heading.time(scope.time()) - 1);
+        trail.until = Math.min(trail.until, nearest.lastPastSeam(trail.heading));
     }
 
     private List<Trail> longerTrails(Trail trail, Trail pastSeam, List<Edge> edges) {

@@ -33,11 +33,15 @@ import ringwatch.store.edges.CachedList;
 final class Reader {
     private static final long UNSAVED = Long.MAX_VALUE;
 
+    /** Few searches need more round trips, and those are the ones that time out. So they {@linkplain Reads#hurry hurry} from then on. */
+    private static final int UNHURRIED_ROUNDS = 2;
+
     private final Keys keys;
     private final long forgottenThrough;
     private Reads reads;
     private Lane lane;
     private long work;
+    private int roundTrips;
 
     /** What the shards are read at. */
     private long position;
@@ -228,6 +232,13 @@ final class Reader {
         reads.askAll(accounts, keys::shard, account -> new ShardQuestions.Describe(account, position), then);
     }
 
+    private void onRoundTrip() {
+        if (++roundTrips > UNHURRIED_ROUNDS) {
+            reads.hurry();
+        }
+        cue(GradingCues::onRound);
+    }
+
     private void cue(Consumer<GradingCues> progress) {
         if (cues != null) {
             progress.accept(cues);
@@ -287,7 +298,7 @@ final class Reader {
                 }
             }
             if (hits.size() < slices.length) {
-                cue(GradingCues::onRound);
+                onRoundTrip();
                 ask(asked, slices.length - hits.size(), skipExempt);
             }
             if (!hits.isEmpty()) {

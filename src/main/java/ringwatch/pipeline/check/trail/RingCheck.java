@@ -36,7 +36,6 @@ public final class RingCheck implements Check {
     private final ShardQuestions shards;
     private final HardSearches hard;
     private final ListCache lists;
-    private final Grading.StrongSearch strongSearch;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
@@ -52,8 +51,6 @@ public final class RingCheck implements Check {
         this.keys = keys;
         this.shards = new ShardQuestions(keys, edges, facts);
         this.hard = hard;
-        this.strongSearch =
-                (subject, agenda) -> new StrongRingSearch(keys, lists, subject, agenda, hard.limits.maxTrails()).walk();
         this.deadEnds = new DeadEnds(keys, edges, limits);
     }
 
@@ -94,12 +91,15 @@ public final class RingCheck implements Check {
     }
 
     private void searchAndGrade(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
+        var nearest = new NearestLegs();
+        Grading.StrongSearch strongSearch = (judged, agenda) ->
+                new StrongRingSearch(keys, lists, judged, nearest, agenda, hard.limits.maxTrails()).walk();
         var grading = new Grading(subject, hard, strongSearch, done);
         reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing));
-        search(subject, reader, List.of(), grading::onOrdinarySearchEnded);
+        search(subject, reader, nearest, List.of(), grading::onOrdinarySearchEnded);
     }
 
-    private void search(Subject subject, Reader reader, List<Name> barred, Consumer<Optional<Evidence>> done) {
+    private void search(Subject subject, Reader reader, NearestLegs nearest, List<Name> barred, Consumer<Optional<Evidence>> done) {
         var transfer = subject.transfer();
         if (!transfer.isLeg() || barred.contains(transfer.payer()) || barred.contains(transfer.payee())) {
             done.accept(Optional.empty());
@@ -116,6 +116,7 @@ public final class RingCheck implements Check {
         Function<Graph, Search> searchIn = graph -> new RingSearch(
                 Scope.of(subject, rules.ringWindowMicros(), barred, graph),
                 knownLegs(graph, rules),
+                nearest,
                 hard.limits.maxTrails());
         var stored = new KeyedGraph(keys, reader, Ends.of(keys, subject), rules.ringSkipsExempt());
         new Pursuit(keys, subject, Reason.RING, reader, hard, searchIn, onEnd)
@@ -139,10 +140,7 @@ public final class RingCheck implements Check {
             if (exempt.isEmpty()) {
                 done.accept(Optional.of(ring.asRing()));
             } else {
-                search(
-                        subject,
-                        reader,
-                        Stream.concat(barred.stream(), exempt.stream()).toList(),
+                search(subject, reader, new NearestLegs(), Stream.concat(barred.stream(), exempt.stream()).toList(),
                         done);
             }
         });

@@ -7,12 +7,12 @@ import ringwatch.store.Edges;
 
 /** A search as a series of rounds. It reads nothing itself, and is owned by one thread at a time. */
 interface Search {
-    /** The probes of the next round, of about this much likely work at most, or none once the search has ended. */
+    /**
+     * The probes of the next round, of about this much likely work at most, or none once the search has ended.
+     *
+     * @param isCached as {@link Graph#isCached}
+     */
     List<Probe> nextRound(int mostWork, Predicate<Trail> isCached);
-
-    default @org.jspecify.annotations.Nullable Heading thinSide(List<Probe> round) { return null; }
-    default List<Probe> nextOf(Heading thin) { return List.of(); }
-    default boolean isDecided() { return false; }
 
     /** Takes the answers to the last round's probes, in their order. */
     void absorb(List<Probe> probes, List<Edges.Slice> slices);

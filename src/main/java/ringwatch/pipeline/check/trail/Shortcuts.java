@@ -45,7 +45,7 @@ final class Shortcuts {
             return join;
         }
         found.ensureCapacity(LegTable.MAX_ALIKE * STRIDE);
-        long left = X.HUNT + work / X.HUNTDIV;
+        long left = LEAST_LEGS + work;
         while (left > 0 && join.isEmpty() && !(ahead.waiting.isEmpty() && behind.waiting.isEmpty())) {
             left -= ahead.step(behind) + behind.step(ahead);
         }

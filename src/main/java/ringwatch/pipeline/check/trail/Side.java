@@ -41,6 +41,25 @@ final class Side {
         return trail.legs <= INNER_ACCOUNTS && trail.account != scope.goal(heading);
     }
 
+    /**
+     * Whether a new trail or its twin may be open, as far as the opposite side is known. Any ring through one that is not was there to be
+     * found when it came, so it need not be filed.
+     */
+    boolean isOfUse(Trail trail) {
+        return canGoOn(trail) && (allows(trail) || mayHaveOpenTwin(trail.stage, trail.legs));
+    }
+
+    /** False only if no next leg of this trail makes one that {@link #isOfUse}. */
+    boolean mayGoOnAfter(Trail trail) {
+        int legs = trail.legs + 1;
+        return legs <= INNER_ACCOUNTS
+                && (mayBeOpen(trail.nextStage(), legs) || mayHaveOpenTwin(trail.nextStage(), legs));
+    }
+
+    boolean hasReached(long account) {
+        return arrivals.has(account);
+    }
+
     /** Tries a trail of the other side against all of this side's, open or not. */
     Optional<Join> join(Trail opposite) {
         return arrivals.join(opposite, scope);
@@ -50,26 +69,6 @@ final class Side {
     void admit(List<Trail> trails) {
         open(trails, arrivals);
         open(twinsOf(trails), seams);
-    }
-
-    void admitAllowed(List<Trail> trails) {
-        trails.removeIf(trail -> !canGoOn(trail) || !(allows(trail) || (hasTwin(trail) && allowed.mayAllow(Stage.SEAM, trail.legs, heading))));
-        admit(trails);
-    }
-
-    boolean hasReached(long account) {
-        return arrivals.has(account);
-    }
-
-    boolean mayGoOnAfter(Trail trail) {
-        var stage = trail.nextStage();
-        return trail.legs < INNER_ACCOUNTS && (allowed == null || allowed.mayAllow(stage, trail.legs + 1, heading)
-            || (stage == Stage.NEAR && mayCrossSeam && allowed.mayAllow(Stage.SEAM, trail.legs + 1, heading)));
-    }
-
-    void heed(Bounds opposite) {
-        mayCrossSeam &= opposite.allowsSeam();
-        allowed = opposite;
     }
 
     List<Trail> twinsOf(List<Trail> trails) {
@@ -100,11 +99,16 @@ final class Side {
 
     void narrow(Bounds opposite) {
         open.removeIf(trail -> !trail.isOpen() || !opposite.narrow(trail));
+        heed(opposite);
+    }
+
+    /** Takes the bounds for its new trails, and leaves the open ones as they are. */
+    void heed(Bounds opposite) {
         mayCrossSeam &= opposite.allowsSeam();
         allowed = opposite;
     }
 
-    /** Narrows one trail as the open ones last were, and returns whether it is still open. */
+    /** Narrows one trail by the last bounds, and returns whether it is still open. */
     boolean allows(Trail trail) {
         return allowed == null || allowed.narrow(trail);
     }
@@ -116,6 +120,14 @@ final class Side {
             work += Probe.workLeft(trail);
         }
         return work;
+    }
+
+    private boolean mayBeOpen(Stage stage, int legs) {
+        return allowed == null || allowed.mayAllow(stage, legs, heading);
+    }
+
+    private boolean mayHaveOpenTwin(Stage stage, int legs) {
+        return mayCrossSeam && stage == Stage.NEAR && mayBeOpen(Stage.SEAM, legs);
     }
 
     private void open(List<Trail> trails, Arrivals among) {

@@ -19,6 +19,7 @@ final class StrongRingSearch {
     private final Keys keys;
     private final ListCache lists;
     private final Subject subject;
+    private final NearestLegs nearest;
     private final Agenda agenda;
     private final long maxTrails;
     private final Scope scope;
@@ -28,7 +29,8 @@ final class StrongRingSearch {
 
     private boolean hasMetUndone;
 
-    StrongRingSearch(Keys keys, ListCache lists, Subject subject, Agenda agenda, long maxTrails) {
+    StrongRingSearch(Keys keys, ListCache lists, Subject subject, NearestLegs nearest, Agenda agenda, long maxTrails) {
+        this.nearest = nearest;
         this.keys = keys;
         this.lists = lists;
         this.subject = subject;
@@ -39,7 +41,7 @@ final class StrongRingSearch {
 
     void walk() {
         if (!barred.contains(scope.payer()) && !barred.contains(scope.payee())) {
-            new QuietWalk(keys, lists, subject, scope, agenda, maxTrails, hasMetUndone, this::confirm).begin();
+            new QuietWalk(keys, lists, subject, scope, nearest, agenda, maxTrails, hasMetUndone, this::confirm).begin();
         }
     }
 

@@ -46,7 +46,7 @@ public final class RegionsBenchmark {
                 LongSets.emptySet());
         var threads = ManagementFactory.getThreadMXBean();
         long start = threads.getCurrentThreadCpuTime();
-        var search = new RingSearch(scope, new KnownLegs(), Bank.LIMITS.maxTrails());
+        var search = new RingSearch(scope, new KnownLegs(), new NearestLegs(), Bank.LIMITS.maxTrails());
         var probes = search.nextRound(Probe.MAX_ROUND_WORK, _ -> false);
         while (!probes.isEmpty() && threads.getCurrentThreadCpuTime() - start <= GIVE_UP_NANOS) {
             search.absorb(

@@ -48,6 +48,14 @@ final class Notices {
                 reads -> reads.ask(shard, question, answer -> change(() -> then.accept(answer))));
     }
 
+    /** The same, for one of a few quick reads in a row that all checks are about to wait for. */
+    <A> void askInAHurry(int shard, Question<A> question, Consumer<A> then) {
+        send(false, reads -> {
+            reads.hurry();
+            reads.ask(shard, question, answer -> change(() -> then.accept(answer)));
+        });
+    }
+
     /** A few short reads stay on the loop that follows the notices. Long work leaves it. */
     void send(boolean isLong, Consumer<Reads> questions) {
         background.accept(isLong ? reads -> reads.slowly(questions) : questions);

@@ -92,7 +92,7 @@ final class ReadAhead {
         }
         var question =
                 new LoadQuestions.Related(level.kind(), name, null, Span.at(slot.readAt), Question.Lane.QUICK, true);
-        notices.ask(keys.shard(name), question, found -> {
+        notices.askInAHurry(keys.shard(name), question, found -> {
             slot.answer = found;
             if (found.page().names().size() <= MAX_RELATIVES) {
                 found.page().names().forEach(relative -> readOn(graph, level.outer(), relative));
