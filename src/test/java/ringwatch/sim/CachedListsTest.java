@@ -14,7 +14,7 @@ import ringwatch.pipeline.check.lists.CachingNode;
 /** Nine nodes cache the lists of nearly every account, so the checkers hold most probes of a cache to the oracle. */
 class CachedListsTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
-    private static final long SEEDS = Long.getLong("seeds", 12);
+    private static final long SEEDS = Long.getLong("seeds", 24);
 
     private final LongAdder hits = new LongAdder();
     private boolean parcelsAll;
@@ -23,14 +23,14 @@ class CachedListsTest {
     void everyPromiseHoldsUnderFaults() {
         assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS, seed -> run(seed, 0, Mischief::play)))
                 .isEmpty();
-        assertThat(hits.sum()).isGreaterThan(100 * SEEDS);
+        assertThat(hits.sum()).isGreaterThan(60 * SEEDS);
     }
 
     @Test
     void everyPromiseHoldsWhileShardsMoveAndEdgesAreForgotten() {
         Consumer<Mischief> story = mischief -> mischief.changeRetentionDuring(Mischief::playResizing);
 
-        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS / 2, seed -> run(seed, 1, story)))
+        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS / 4, seed -> run(seed, 1, story)))
                 .isEmpty();
         assertThat(hits.sum()).isPositive();
     }

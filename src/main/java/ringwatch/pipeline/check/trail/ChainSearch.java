@@ -1,9 +1,9 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Rules;
 import ringwatch.store.Edges;

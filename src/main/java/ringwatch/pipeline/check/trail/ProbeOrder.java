@@ -1,9 +1,9 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import ringwatch.base.model.Rules;
 
 /**

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.store.Direction;
 import static ringwatch.store.Edges.Slice.STRIDE;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,6 +19,7 @@ import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.RecentLegs;
 import ringwatch.pipeline.check.lists.ListCache;
+import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 import ringwatch.store.edges.CachedList;

@@ -99,7 +99,8 @@ public final class RingCheck implements Check {
         search(subject, reader, nearest, List.of(), grading::onOrdinarySearchEnded);
     }
 
-    private void search(Subject subject, Reader reader, NearestLegs nearest, List<Name> barred, Consumer<Optional<Evidence>> done) {
+    private void search(
+            Subject subject, Reader reader, NearestLegs nearest, List<Name> barred, Consumer<Optional<Evidence>> done) {
         var transfer = subject.transfer();
         if (!transfer.isLeg() || barred.contains(transfer.payer()) || barred.contains(transfer.payee())) {
             done.accept(Optional.empty());
@@ -140,7 +141,11 @@ public final class RingCheck implements Check {
             if (exempt.isEmpty()) {
                 done.accept(Optional.of(ring.asRing()));
             } else {
-                search(subject, reader, new NearestLegs(), Stream.concat(barred.stream(), exempt.stream()).toList(),
+                search(
+                        subject,
+                        reader,
+                        new NearestLegs(),
+                        Stream.concat(barred.stream(), exempt.stream()).toList(),
                         done);
             }
         });

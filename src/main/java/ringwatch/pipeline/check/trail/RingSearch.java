@@ -2,10 +2,10 @@ package ringwatch.pipeline.check.trail;
 
 import static ringwatch.store.Edges.Slice.STRIDE;
 
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.store.Edges;
 

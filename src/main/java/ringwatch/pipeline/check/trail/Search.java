@@ -1,8 +1,8 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import ringwatch.store.Edges;
 
 /** A search as a series of rounds. It reads nothing itself, and is owned by one thread at a time. */
