@@ -1,6 +1,7 @@
 package ringwatch.client;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -14,6 +15,26 @@ public record FollowUps(RingwatchClient client) {
         return client.get("/v1/transfers/" + Call.encode(transfer) + "?format=xml");
     }
 
+    public CompletableFuture<Reply> settled(String transfer) {
+        return outcome(transfer, object().put("outcome", "settled"));
+    }
+
+    public CompletableFuture<Reply> rejected(String transfer) {
+        return outcome(transfer, object().put("outcome", "rejected"));
+    }
+
+    /** With no amount, all of it is returned. */
+    public CompletableFuture<Reply> returned(String transfer, String returnId, @Nullable String amount) {
+        return outcome(
+                transfer,
+                object().put("outcome", "returned").put("id", returnId).put("amount", amount));
+    }
+
+    /** NDJSON, or a pacs.002, pacs.004 or camt.056. The reply has a line for each, and one with 429 or 504 is to be sent again. */
+    public CompletableFuture<Reply> outcomes(String contentType, byte[] body) {
+        return client.call(Call.post("/v1/outcomes", contentType, body).asRepeatable());
+    }
+
     /** Approves or declines another name's request. */
     public CompletableFuture<Reply> answer(String requestId, boolean approve) {
         return post("/v1/approvals/" + Call.encode(requestId), object().put("approve", approve));
@@ -22,6 +43,10 @@ public record FollowUps(RingwatchClient client) {
     /** Those that a row with this {@code rules_version} was decided by. */
     public CompletableFuture<Reply> rules(long version) {
         return client.get("/v1/rules?version=" + version);
+    }
+
+    private CompletableFuture<Reply> outcome(String transfer, ObjectNode body) {
+        return post("/v1/transfers/" + Call.encode(transfer) + "/outcome", body);
     }
 
     private CompletableFuture<Reply> post(String path, ObjectNode body) {

@@ -268,6 +268,19 @@ export const transferCard = (title, transfer, refresh, read) =>
       Made: `${time(transfer.time)} UTC`,
       Decision: transfer.decision && `${label(transfer.decision)} at ${time(transfer.decided_at ?? "")} UTC`,
       "Time left": timeLeft(transfer),
+      Outcome:
+        transfer.outcomes &&
+        el(
+          "div",
+          {},
+          ...transfer.outcomes.map(({ outcome, amount, reason, by, at }) =>
+            el(
+              "div",
+              "said",
+              `${label(outcome)}${amount ? ` ${money(amount)}` : ""}${reason ? ` (${reason})` : ""}, said ${by} at ${time(at)} UTC`,
+            ),
+          ),
+        ),
       Reasons: transfer.reasons?.map(label).join(", "),
       Alerts: alertLinks(transfer),
       Id: link("transfer", transfer.id),

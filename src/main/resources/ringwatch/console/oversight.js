@@ -140,7 +140,9 @@ function describe({ kind, what }, me) {
   }
   const { action, remove, ...fields } = what;
   const verb = action ?? (remove ? "remove" : ["import", "backup"].includes(kind) ? "" : "set");
-  const title = `${verb} ${kind.replace("_", "-")}`.trim().replace(/^./, (first) => first.toUpperCase());
+  const title = `${verb} ${kind.replace("_", "-").replace("approval", "request")}`
+    .trim()
+    .replace(/^./, (first) => first.toUpperCase());
   const values = Object.entries(fields).map(([name, value]) => `${name}: ${value ?? "none"}`);
   return el("div", {}, el("b", {}, title), el("div", "soft said", values.join(" · ")));
 }

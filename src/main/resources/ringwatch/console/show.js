@@ -31,6 +31,9 @@ const WORDS = {
   ready: ["Ready", "green"],
   asked: ["Asked for", "blue"],
   overdue: ["Overdue", "red"],
+  settled: ["Settled", "green"],
+  rejected: ["Rejected", "red"],
+  returned: ["Returned", "amber"],
 };
 
 /** @type {[seconds: number, unit: string][]} */

@@ -45,6 +45,9 @@ interface Transfer extends Deadline {
   rules_version?: number;
   alerts: { kind: Kind; strength: Strength; case?: string; number: number }[];
   resolution: string | null;
+  outcome?: string;
+  returned?: string;
+  outcomes?: { outcome: string; at: string; by: string; id?: string; amount?: string; reason?: string }[];
   actions: Action[];
 }
 

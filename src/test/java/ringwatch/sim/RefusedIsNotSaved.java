@@ -62,10 +62,11 @@ final class RefusedIsNotSaved implements Checker {
         }
     }
 
-    /** Nobody sends these as events. */
+    /** Nobody sends these as events: a node or the ledger makes them. */
     private boolean isTheLedgersOwn(Event event) {
         return event instanceof Event.Forgot
                 || event instanceof Event.MemberChanged
+                || event instanceof Event.OutcomeTold
                 || (event instanceof Event.Acted(var action) && action.by().equals(Signature.EXPIRY))
                 || (event instanceof Event.TokenRevoked(var hash) && expires(hash))
                 || (event instanceof Event.FileImported file && importedFiles.add(file.digest()));

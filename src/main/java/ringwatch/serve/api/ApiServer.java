@@ -103,6 +103,7 @@ public final class ApiServer implements AutoCloseable {
         var routes = new Routes();
         new TransferRoutes(service, parser, names, config.currency()).addTo(routes);
         new TransferStatusRoutes(service, config.currency()).addTo(routes);
+        new OutcomeRoutes(service, config.currency()).addTo(routes);
         new ReferenceRoutes(service, parser, names, config.currency()).addTo(routes);
         new ResultRoutes(service, config.lineage()).addTo(routes);
         new RuleRoutes(service, config.currency()).addTo(routes);

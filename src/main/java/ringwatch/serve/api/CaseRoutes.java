@@ -16,6 +16,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.casework.TransferFile;
@@ -90,7 +91,7 @@ final class CaseRoutes {
         var ids = rows.stream().map(row -> row.alert().transfer()).toList();
         return service.casework().rules().holdForMicros() == 0
                 ? CompletableFuture.completedFuture(List.of())
-                : call.read(service.casework().files(ids), files -> files);
+                : call.read(service.casework().files(ids), Casework.Files::items);
     }
 
     private CompletionStage<Reply> timeouts(Call call) {

@@ -9,13 +9,16 @@ import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.CaseState;
 import ringwatch.serve.casework.DecidedTransfers;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.OutcomeHistory;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.StrengthSentence;
@@ -46,6 +49,38 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
+    static Json.Members outcome(OutcomeSink.Told told, Currency currency) {
+        var outcome = told.outcome();
+        return json -> {
+            json.writeNumberProperty("position", told.position());
+            json.writeStringProperty("outcome", Choices.label(outcome.kind()));
+            json.writeStringProperty("at", Times.format(outcome.atMicros()));
+            if (outcome.kind() == PaymentOutcome.Kind.RETURNED) {
+                json.writeStringProperty("id", outcome.returnId());
+                json.writeStringProperty("amount", Amounts.format(outcome.amountMinor(), currency));
+            }
+            if (!outcome.reason().isEmpty()) {
+                json.writeStringProperty("reason", outcome.reason());
+            }
+        };
+    }
+
+    /** Nothing until it has one. */
+    Json.Members outcomes(OutcomeHistory history, boolean withNames) {
+        return json -> history.kind().ifPresent(kind -> {
+            json.writeStringProperty("outcome", Choices.label(kind));
+            if (kind == PaymentOutcome.Kind.RETURNED) {
+                json.writeStringProperty("returned", Amounts.format(history.returnedMinor(), currency));
+            }
+            Json.objects(json, "outcomes", history.entries(), told -> _ -> {
+                outcome(told, currency).write(json);
+                if (withNames) {
+                    json.writeStringProperty("by", told.outcome().by());
+                }
+            });
+        });
+    }
+
     static String status(Optional<Action.Verb> outcome) {
         return outcome.map(verb -> verb == Action.Verb.CONFIRM ? "confirmed" : "false_alarm")
                 .orElse("open");
@@ -68,6 +103,7 @@ record CaseViews(Service service, Currency currency) {
                             .orElse(null));
             Json.objects(json, "actions", file.history().entries(), CaseViews::action);
             deadline(file).write(json);
+            outcomes(file.outcomes(), true).write(json);
         };
     }
 

@@ -31,6 +31,13 @@ final class RequestRows<T> {
         return new RequestRows<>(parser, false);
     }
 
+    /** Likewise, for {@link #addValue} alone. */
+    static <T> RequestRows<T> ofValues() {
+        return of(_ -> {
+            throw new IllegalStateException("These rows have no fields");
+        });
+    }
+
     /** Reads NDJSON, or else one JSON object. */
     static <T> RequestRows<T> read(BodyType type, byte[] body, Function<Fields, T> parser) {
         var batch = new RequestRows<>(parser, type != BodyType.NDJSON);
@@ -43,7 +50,7 @@ final class RequestRows<T> {
     }
 
     void add(Fields row) {
-        add(row, () -> row);
+        add(row, () -> parser.apply(row));
     }
 
     /** Those of the good rows, in order. */
@@ -101,16 +108,21 @@ final class RequestRows<T> {
 
     private void addJson(byte[] body, int from, int to) {
         var row = new JsonRow();
-        add(row, () -> row.read(body, from, to));
+        add(row, () -> parser.apply(row.read(body, from, to)));
     }
 
-    private void add(Fields asFarAsRead, Supplier<Fields> whole) {
+    /** For a row that has no fields. */
+    void addValue(Supplier<T> parse) {
+        add(_ -> null, parse);
+    }
+
+    private void add(Fields asFarAsRead, Supplier<T> parse) {
         if (lines.size() == Intake.MAX_EVENTS) {
             throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several requests");
         }
         Problem fault = null;
         try {
-            values.add(parser.apply(whole.get()));
+            values.add(parse.get());
         } catch (BadInput e) {
             fault = new Problem(400, String.valueOf(e.getMessage()));
         }

@@ -14,6 +14,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
@@ -70,6 +71,7 @@ final class TransferStatusRoutes {
                             .ifPresent(entry -> Json.object(
                                     json, "resolution", isBank ? CaseViews.deed(entry) : CaseViews.action(entry)));
                     views.deadline(file).write(json);
+                    views.outcomes(file.outcomes(), !isBank).write(json);
                 })
                 .withId(id)
                 .reply();
@@ -78,7 +80,13 @@ final class TransferStatusRoutes {
     private static Status statusOf(TransferFile file) {
         var resolution = file.history().resolution().map(History.Entry::action);
         var row = file.stored().row();
-        if (resolution.isPresent()) {
+        var outcome = file.outcomes().kind();
+        if (outcome.isPresent()) {
+            return new Status(
+                    outcome.get() == PaymentOutcome.Kind.REJECTED ? Status.Code.RJCT : Status.Code.ACSC,
+                    Choices.label(outcome.get()),
+                    "");
+        } else if (resolution.isPresent()) {
             var verb = resolution.get().verb();
             return new Status(verb == Action.Verb.RELEASE ? Status.Code.ACCP : Status.Code.RJCT, verb.label(), "");
         } else if (file.stored().payment() instanceof Event.History) {

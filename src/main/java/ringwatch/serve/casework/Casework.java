@@ -26,6 +26,9 @@ public final class Casework {
     /** What a node knows without asking anyone, so it can be shown during an outage too. */
     public record Overview(List<Pulse.Second> seconds, List<Member> members, long owedChecks) {}
 
+    /** They have at least all that was saved through a position. */
+    public record Files(List<TransferFile> items, long readAt) {}
+
     /** The front loop, with the state that it owns. */
     public record Front(Loop loop, Ledger ledger, Pulse pulse) {}
 
@@ -81,8 +84,9 @@ public final class Casework {
     }
 
     /** Of those of the transfers that exist. */
-    public CompletableFuture<Read<List<TransferFile>>> files(List<Name> ids) {
-        return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(reads, ids, found(done)));
+    public CompletableFuture<Read<Files>> files(List<Name> ids) {
+        return inquiries.ofShards((moment, reads, done) -> readers.archive.askTransfers(
+                reads, ids, items -> done.accept(new Read.Found<>(new Files(items, moment.lastPosition())))));
     }
 
     /** Of those of the transfers that exist. */

@@ -3,6 +3,7 @@ package ringwatch.serve.casework;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.pipeline.sink.OutcomeSink;
 
@@ -11,6 +12,11 @@ public record OutcomeHistory(List<OutcomeSink.Told> entries) {
     /** What has become of it. A return says more than a settlement, in whichever order they came. */
     public Optional<PaymentOutcome.Kind> kind() {
         return entries.stream().map(told -> told.outcome().kind()).max(Comparator.naturalOrder());
+    }
+
+    public OutcomeHistory with(OutcomeSink.Told next) {
+        return new OutcomeHistory(
+                Stream.concat(entries.stream(), Stream.of(next)).toList());
     }
 
     public long returnedMinor() {

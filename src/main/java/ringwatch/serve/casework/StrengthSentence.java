@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
+import ringwatch.pipeline.sink.OutcomeSink;
 
 /** Says in one plain sentence why a finding is strong or weak. */
 public final class StrengthSentence {
@@ -84,6 +86,7 @@ public final class StrengthSentence {
                     .formatted(money(rules.strongMinAmountMinor(), currency));
         }
         return rejectedLeg()
+                .or(this::undoneLeg)
                 .or(this::busyAccounts)
                 .or(this::distantLeg)
                 .or(this::widelyHeldIdentifier)
@@ -97,6 +100,18 @@ public final class StrengthSentence {
                         && entry.position() < exhibit.alert().position())
                 .findFirst()
                 .map(entry -> "the transfer " + entry.action().subject() + " had been rejected, and so moved no money");
+    }
+
+    private Optional<String> undoneLeg() {
+        return exhibit.gradedLegs(rules).stream()
+                .flatMap(leg -> leg.outcomes().undoing().stream())
+                .filter(told -> told.position() < exhibit.alert().position())
+                .map(OutcomeSink.Told::outcome)
+                .findFirst()
+                .map(outcome -> "the transfer " + outcome.transfer() + " had been "
+                        + (outcome.kind() == PaymentOutcome.Kind.REJECTED
+                                ? "rejected, and so moved no money"
+                                : "returned in full"));
     }
 
     private Optional<String> busyAccounts() {

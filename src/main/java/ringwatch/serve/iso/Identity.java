@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +58,16 @@ final class Identity {
         int twins = transaction.place().earlierTwins();
         var mark = (twins == 0 ? "" : Integer.toString(twins)) + (transaction.ownTime() != null ? "t" : "");
         return mark.isEmpty() ? endToEnd : " " + mark + " " + endToEnd;
+    }
+
+    /** Whether a saved payment had this end-to-end id. Nothing if it had none, or was not saved with it. */
+    static Optional<Boolean> hadEndToEndId(Transfer saved, String endToEnd) {
+        Predicate<String> isKey = id -> Stream.of(id, " t " + id)
+                .anyMatch(key -> Fingerprint.digest(key) == saved.print().key());
+        boolean isKnown = saved.print().hasKey()
+                && saved.print().kind() != Fingerprint.Kind.KEY_ALONE
+                && !isKey.test("NOTPROVIDED");
+        return Optional.of(isKey.test(endToEnd)).filter(_ -> isKnown);
     }
 
     /** Empty for a payment that its UETR, or the moment of its acceptance, identifies in any message. Midnight is only a date. */

@@ -27,14 +27,14 @@ import ringwatch.base.input.EventParser;
  * transaction and its {@link Twins}.
  */
 public final class Pacs008Reader {
-    private static final String MESSAGE = "FIToFICstmrCdtTrf";
+    static final String MESSAGE = "FIToFICstmrCdtTrf";
     static final String A_MESSAGE = "a pacs.008: " + MESSAGE + " with one transaction or more";
 
     private static final Pattern TYPE = Pattern.compile("(?!head|nvlp)[a-z]{4}\\.\\d{3}\\.\\d{3}\\.\\d\\d");
     private static final Pattern VERSION = Pattern.compile("pacs\\.008\\.001\\.(\\d\\d)");
 
     /** The messages that clearing files usually hold. They are known by name, whatever they contain. */
-    private static final Set<String> OTHER_MESSAGES = Set.of(
+    static final Set<String> OTHER_MESSAGES = Set.of(
             "PmtRtr",
             "FICdtTrf",
             "FinInstnCdtTrf",
@@ -56,7 +56,7 @@ public final class Pacs008Reader {
     private static final String USUAL_VERSION = "08";
     private static final int MAX_DEPTH = 64;
     private static final int MAX_UNREAD = 10_000;
-    private static final XMLInputFactory FACTORY = factory();
+    static final XMLInputFactory FACTORY = factory();
 
     private final XmlEvents xml;
     private final Supplier<Twins> newTwins;

@@ -11,6 +11,8 @@ public record Status(Code code, String reason, String details) {
     public enum Code {
         /** Accepted, and its parties checked. */
         ACCP,
+        /** Settled. */
+        ACSC,
         /** Pending. */
         PDNG,
         /** Rejected. */

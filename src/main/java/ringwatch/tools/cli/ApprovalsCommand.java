@@ -1,16 +1,13 @@
 package ringwatch.tools.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import ringwatch.client.ClientSettings;
 import ringwatch.client.FollowUps;
-import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 
@@ -33,11 +30,7 @@ final class ApprovalsCommand extends Printing {
         private String id = "";
 
         void answer(boolean approve) throws IOException {
-            var folder = dir.folder();
-            var token = tokenFile == null
-                    ? folder.adminToken()
-                    : Files.readString(tokenFile).strip();
-            try (var client = new RingwatchClient(new ClientSettings(folder.urls(), token, folder.authority()))) {
+            try (var client = dir.connectAs(tokenFile)) {
                 new FollowUps(client).answer(id, approve).join().orThrow();
             }
         }

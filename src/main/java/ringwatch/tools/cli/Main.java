@@ -42,6 +42,7 @@ import ringwatch.tools.generate.GenerateCommand;
             StatusCommand.class,
             ImportCommand.class,
             SubmitCommand.class,
+            OutcomesCommand.class,
             TokenCommand.class,
             ApprovalsCommand.class,
             ChangesCommand.class,

@@ -1,7 +1,10 @@
 package ringwatch.tools.command;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.client.ClientSettings;
@@ -32,5 +35,14 @@ public final class DirOption {
             throw new Failure("No node of " + folder.dir() + " answers. Start the cluster with `up` or `node`");
         }
         return ClientSettings.of(folder);
+    }
+
+    /** With the token in a file, or else as the admin. */
+    public RingwatchClient connectAs(@Nullable Path tokenFile) throws IOException {
+        var folder = folder();
+        return tokenFile == null
+                ? connect()
+                : new RingwatchClient(new ClientSettings(
+                        folder.urls(), Files.readString(tokenFile).strip(), folder.authority()));
     }
 }

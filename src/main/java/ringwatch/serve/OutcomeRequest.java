@@ -1,0 +1,187 @@
+package ringwatch.serve;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.Author;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.pipeline.sink.OutcomeSink;
+import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.OutcomeHistory;
+import ringwatch.serve.casework.OutcomeRules;
+import ringwatch.serve.casework.TransferFile;
+import ringwatch.serve.query.Read;
+
+/**
+ * Finds the transfers that some lines are about, and saves their outcomes in order. They are offered on the precondition that those
+ * transfers have gained no others since they were read. If they have, the lines are judged again.
+ */
+public final class OutcomeRequest {
+    /** The look-ups of one read. The outcomes that they lead to fit in one entry of the log. */
+    private static final int PART_IDS = 2000;
+
+    private static final int MAX_TRIES = 10;
+
+    /**
+     * One statement about a transfer.
+     *
+     * @param ids all that the transfer could be saved under
+     * @param meant picks, of the transfers that have those, the ones that it could be about
+     * @param wish null if the transfer is only to be found
+     */
+    public record Line(List<Name> ids, UnaryOperator<List<Transfer>> meant, OutcomeRules.@Nullable Wish wish) {}
+
+    /** What became of a line. */
+    public sealed interface Fate {
+        /** By this line, or by an earlier copy of it. */
+        record Saved(OutcomeSink.Told told) implements Fate {}
+
+        record Found(TransferFile file) implements Fate {}
+
+        /** If it is {@code contradicted}, a transfer has one of its ids and is not the one meant. */
+        record Unmatched(boolean contradicted) implements Fate {}
+
+        record Ambiguous(List<Name> ids) implements Fate {}
+
+        record Refused(String cause) implements Fate {}
+
+        record Failed(Receipt receipt) implements Fate {}
+    }
+
+    private final Service service;
+    private final List<Line> lines;
+    private final String by;
+    private final Author author;
+    private final Executor executor;
+    private final List<Fate> fates = new ArrayList<>();
+
+    private OutcomeRequest(Service service, List<Line> lines, String by, Author author, Executor executor) {
+        this.service = service;
+        this.lines = lines;
+        this.by = by;
+        this.author = author;
+        this.executor = executor;
+    }
+
+    /** Gives each line's fate. Its steps run on the executor, one after another. */
+    public static CompletableFuture<List<Fate>> save(
+            Service service, List<Line> lines, String by, Author author, Executor executor) {
+        return new OutcomeRequest(service, lines, by, author, executor).saveNextPart(MAX_TRIES);
+    }
+
+    private CompletableFuture<List<Fate>> saveNextPart(int triesLeft) {
+        var ids = new LinkedHashSet<Name>();
+        int to = fates.size();
+        while (to < lines.size() && ids.size() < PART_IDS && to - fates.size() < PART_IDS) {
+            ids.addAll(lines.get(to++).ids);
+        }
+        var part = lines.subList(fates.size(), to);
+        if (part.isEmpty()) {
+            return completedFuture(fates);
+        }
+        return service.casework()
+                .files(List.copyOf(ids))
+                .thenComposeAsync(
+                        read -> switch (read) {
+                            case Read.Found<Casework.Files>(var found) -> new Part(part, found).offer(triesLeft);
+                            case Read.Unavailable<Casework.Files>(var cause) -> giveUp(0, new Receipt.Refused(cause));
+                            case Read.Missing<Casework.Files> _ ->
+                                throw new IllegalStateException("No files were found");
+                        },
+                        executor);
+    }
+
+    /** No later part is tried, so no line overtakes an earlier one. */
+    private CompletableFuture<List<Fate>> giveUp(int offered, Receipt receipt) {
+        fates.addAll(Collections.nCopies(offered, new Fate.Failed(receipt)));
+        var ofRest = offered == 0 ? receipt : new Receipt.Refused("an earlier line may not be saved");
+        fates.addAll(Collections.nCopies(lines.size() - fates.size(), new Fate.Failed(ofRest)));
+        return completedFuture(fates);
+    }
+
+    /** Lines as judged at one position. Until they are saved, a new outcome's position is its index among the events, less their most. */
+    private final class Part {
+        private final Map<Name, TransferFile> files = new HashMap<>();
+        private final Map<Long, OutcomeHistory> grown = new LinkedHashMap<>();
+        private final List<Event> events = new ArrayList<>();
+        private final List<Fate> judged = new ArrayList<>();
+        private final long readAt;
+        private final long nowMicros = service.nowMicros();
+
+        Part(List<Line> part, Casework.Files found) {
+            readAt = found.readAt();
+            found.items().forEach(file -> files.put(file.transfer().id(), file));
+            part.forEach(line -> judged.add(judge(line)));
+        }
+
+        private Fate judge(Line line) {
+            var known = line.ids.stream()
+                    .distinct()
+                    .flatMap(id -> Stream.ofNullable(files.get(id)))
+                    .map(TransferFile::transfer)
+                    .toList();
+            var meant = line.meant.apply(known).stream().map(Transfer::id).toList();
+            if (meant.size() != 1) {
+                return meant.isEmpty() ? new Fate.Unmatched(!known.isEmpty()) : new Fate.Ambiguous(meant);
+            }
+            var file = Objects.requireNonNull(files.get(meant.getFirst()));
+            if (line.wish == null) {
+                return new Fate.Found(file);
+            }
+            var history = grown.getOrDefault(file.position(), file.outcomes());
+            return switch (OutcomeRules.judge(line.wish, file, history, by, nowMicros)) {
+                case OutcomeRules.Verdict.Resent(var first) -> new Fate.Saved(first);
+                case OutcomeRules.Verdict.Contradicts(var cause) -> new Fate.Refused(cause);
+                case OutcomeRules.Verdict.New(var outcome) -> {
+                    var told = new OutcomeSink.Told(events.size() - PART_IDS, outcome);
+                    events.add(new Event.OutcomeTold(outcome));
+                    grown.put(file.position(), history.with(told));
+                    yield new Fate.Saved(told);
+                }
+            };
+        }
+
+        CompletableFuture<List<Fate>> offer(int triesLeft) {
+            if (events.isEmpty()) {
+                return onSaved(0);
+            }
+            var reads = grown.keySet().stream()
+                    .<Precondition.Thing>map(Precondition.Thing.Outcomes::new)
+                    .toList();
+            return service.intake()
+                    .save(new Amendment(events, author, new Precondition(readAt, reads)))
+                    .thenComposeAsync(
+                            receipt -> switch (receipt) {
+                                case Receipt.Stored(long first) -> onSaved(first);
+                                case Receipt.Outdated _ when triesLeft > 1 -> saveNextPart(triesLeft - 1);
+                                default -> giveUp(judged.size(), receipt);
+                            },
+                            executor);
+        }
+
+        private CompletableFuture<List<Fate>> onSaved(long first) {
+            judged.forEach(fate -> fates.add(
+                    fate instanceof Fate.Saved(var told) && told.position() < 0
+                            ? new Fate.Saved(new OutcomeSink.Told(first + told.position() + PART_IDS, told.outcome()))
+                            : fate));
+            return saveNextPart(MAX_TRIES);
+        }
+    }
+}

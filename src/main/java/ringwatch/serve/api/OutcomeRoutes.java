@@ -1,0 +1,212 @@
+package ringwatch.serve.api;
+
+import java.io.ByteArrayInputStream;
+import java.util.Currency;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.Amounts;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Fields;
+import ringwatch.base.input.Names;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.OutcomeRequest;
+import ringwatch.serve.OutcomeRequest.Fate;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.OutcomeRules;
+import ringwatch.serve.iso.FollowUp;
+import ringwatch.serve.iso.FollowUpReader;
+import ringwatch.serve.iso.References;
+
+/** What became of payments, as JSON, pacs.002 and pacs.004. A bank's token finds only its own transfers. */
+final class OutcomeRoutes {
+    private static final int MAX_REASON_CHARS = 35;
+
+    /** A line, and the message's transaction that it came from, if any. */
+    private record Statement(
+            OutcomeRequest.Line line, @Nullable FollowUp source) {}
+
+    private final Service service;
+    private final Currency currency;
+
+    OutcomeRoutes(Service service, Currency currency) {
+        this.service = service;
+        this.currency = currency;
+    }
+
+    void addTo(Routes routes) {
+        routes.add("POST", "/v1/transfers/{id}/outcome", Access.BANK, this::ofOne);
+        routes.add("POST", "/v1/outcomes", Access.BANK, this::ofMany);
+    }
+
+    private CompletionStage<Reply> ofOne(Call call) {
+        var id = call.parameter("id");
+        return save(call, RequestRows.read(BodyType.JSON, call.body().take(), row -> {
+            var named = row.get("transfer");
+            if (named != null && !named.equals(id)) {
+                throw new BadInput("transfer", named, "the one in the path, or none");
+            }
+            return fromJson(call, id, row);
+        }));
+    }
+
+    private CompletionStage<Reply> ofMany(Call call) {
+        if (call.body().type() != BodyType.XML) {
+            return save(
+                    call,
+                    RequestRows.read(
+                            call.body().type(),
+                            call.body().take(),
+                            row -> fromJson(call, required(row, "transfer"), row)));
+        }
+        var document = call.body().take();
+        return idSpaces(call).thenCompose(prefixes -> {
+            var rows = RequestRows.<Statement>ofValues();
+            FollowUpReader.read(
+                    new ByteArrayInputStream(document), each -> rows.addValue(() -> fromXml(each, prefixes)));
+            return save(call, rows);
+        });
+    }
+
+    /** A message does not say whose payment it is about, so for the hub every bank's could be meant. */
+    private CompletionStage<List<String>> idSpaces(Call call) {
+        if (!call.idPrefix().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of(call.idPrefix()));
+        }
+        return call.read(
+                service.casework().banks(),
+                banks -> Stream.concat(Stream.of(""), banks.stream().map(bank -> bank + ":"))
+                        .toList());
+    }
+
+    private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
+        var statements = rows.values();
+        var lines = statements.stream().map(Statement::line).toList();
+        return OutcomeRequest.save(service, lines, call.caller().name(), call.author(), call.executor())
+                .thenApply(fates -> {
+                    if (!fates.isEmpty()
+                            && fates.getFirst() instanceof Fate.Failed(var receipt)
+                            && !(receipt instanceof Receipt.Unknown)) {
+                        throw OutcomeViews.failure(receipt);
+                    }
+                    return rows.reply(IntStream.range(0, fates.size())
+                            .mapToObj(i -> answer(call, statements.get(i), fates.get(i)))
+                            .toList());
+                });
+    }
+
+    private Statement fromJson(Call call, String transfer, Fields row) {
+        var kind = Choices.one("outcome", row.get("outcome"), List.of(PaymentOutcome.Kind.values()));
+        var amount = row.get("amount");
+        var code = row.get("currency");
+        if (code != null && !code.equalsIgnoreCase(currency.getCurrencyCode())) {
+            throw new BadInput("currency", code, currency + ", the settlement currency");
+        }
+        var reason = Objects.requireNonNullElse(row.get("reason"), "");
+        if (reason.length() > MAX_REASON_CHARS || !BadInput.shown(reason).equals(reason)) {
+            throw new BadInput("reason", reason, "a code of up to " + MAX_REASON_CHARS + " characters");
+        }
+        var returnId = kind == PaymentOutcome.Kind.RETURNED ? Names.id("id", required(row, "id")) : "";
+        var wish =
+                new OutcomeRules.Wish(kind, returnId, amount == null ? 0 : Amounts.parse(amount, currency), 0, reason);
+        return new Statement(lineFor(call, transfer, wish), null);
+    }
+
+    /** The id is exact, but that a UETR is found in any letter case. */
+    static OutcomeRequest.Line lineFor(Call call, String transfer, OutcomeRules.@Nullable Wish wish) {
+        var exact = Name.of(call.idPrefix() + transfer);
+        return new OutcomeRequest.Line(
+                List.of(exact, Name.of(call.idPrefix() + References.uetr(transfer))),
+                known -> known.stream()
+                        .filter(it -> it.id().equals(exact) || it.print().kind() == Fingerprint.Kind.UETR)
+                        .limit(1)
+                        .toList(),
+                wish);
+    }
+
+    private Statement fromXml(FollowUp source, List<String> prefixes) {
+        if (source.obstacle().isPresent()) {
+            return new Statement(new OutcomeRequest.Line(List.of(), known -> known, null), source);
+        }
+        var ownIds = new LinkedHashMap<Name, String>();
+        for (var id : source.ids()) {
+            prefixes.forEach(prefix -> ownIds.put(Name.of(prefix + id), id));
+        }
+        var fitness = source.fitness(currency);
+        Function<Transfer, FollowUp.Fit> fit = it -> fitness.apply(it, ownIds.get(it.id()));
+        return new Statement(
+                new OutcomeRequest.Line(
+                        List.copyOf(ownIds.keySet()),
+                        known -> known.stream().map(fit).anyMatch(FollowUp.Fit.GOOD::equals)
+                                ? known.stream()
+                                        .filter(it -> fit.apply(it) != FollowUp.Fit.NONE)
+                                        .toList()
+                                : List.of(),
+                        source.outcome(currency).orElse(null)),
+                source);
+    }
+
+    private Answer answer(Call call, Statement statement, Fate fate) {
+        Function<Name, String> shown =
+                id -> id.toString().substring(call.idPrefix().length());
+        return switch (fate) {
+            case Fate.Saved(var told) ->
+                new Answer(
+                        200,
+                        json -> {
+                            json.writeStringProperty(
+                                    "transfer", shown.apply(told.outcome().transfer()));
+                            CaseViews.outcome(told, currency).write(json);
+                        },
+                        true);
+            case Fate.Found(var file) ->
+                new Answer(200, json -> {
+                    json.writeStringProperty(
+                            "transfer", shown.apply(file.transfer().id()));
+                    json.writeStringProperty(
+                            "ignored", Objects.requireNonNull(statement.source).whyNoOutcome());
+                });
+            case Fate.Unmatched(boolean contradicted) ->
+                new Problem(
+                                404,
+                                "transfer: none matches, because "
+                                        + Optional.ofNullable(statement.source)
+                                                .flatMap(FollowUp::obstacle)
+                                                .orElse(
+                                                        contradicted && statement.source != null
+                                                                ? "the one with that id has another amount or end-to-end id, or nothing else to show that it is meant"
+                                                                : "none is saved under that id"))
+                        .answer();
+            case Fate.Ambiguous(var ids) ->
+                new Problem(
+                                409,
+                                "transfer: it could be "
+                                        + ids.stream().map(shown).collect(Collectors.joining(" or "))
+                                        + ". Send it as JSON, with the one that is meant")
+                        .answer();
+            case Fate.Refused(var cause) -> new Problem(409, "outcome: refused, because " + cause).answer();
+            case Fate.Failed(var receipt) -> OutcomeViews.failure(receipt).answer();
+        };
+    }
+
+    private static String required(Fields row, String field) {
+        var text = row.get(field);
+        if (text == null || text.isEmpty()) {
+            throw BadInput.missing(
+                    field, field.equals("id") ? "an id of the return, which tells a resend" : "a transfer's id");
+        }
+        return text;
+    }
+}

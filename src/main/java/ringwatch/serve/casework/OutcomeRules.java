@@ -1,0 +1,76 @@
+package ringwatch.serve.casework;
+
+import java.util.Locale;
+import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.PaymentOutcome.Kind;
+import ringwatch.pipeline.sink.OutcomeSink;
+
+/** The rules for what a bank may say has become of a payment. */
+public final class OutcomeRules {
+    /** A check that weighs the transfer reads them all. */
+    private static final int MAX_OUTCOMES = 100;
+
+    /**
+     * What a bank says.
+     *
+     * @param amountMinor 0 for the transfer's whole amount
+     * @param keptMinor what a return states as charges, less what it adds as compensation
+     */
+    public record Wish(Kind kind, String returnId, long amountMinor, long keptMinor, String reason) {
+        public static Wish of(Kind kind) {
+            return new Wish(kind, "", 0, 0, "");
+        }
+    }
+
+    /** What the rules make of a wish. */
+    public sealed interface Verdict {
+        record New(PaymentOutcome outcome) implements Verdict {}
+
+        record Resent(OutcomeSink.Told first) implements Verdict {}
+
+        record Contradicts(String cause) implements Verdict {}
+    }
+
+    private OutcomeRules() {}
+
+    /** The history may go beyond that in the file. */
+    public static Verdict judge(Wish wish, TransferFile file, OutcomeHistory history, String by, long atMicros) {
+        long whole = file.transfer().amountMinor();
+        long amount = wish.amountMinor == 0 || wish.amountMinor + wish.keptMinor == whole ? whole : wish.amountMinor;
+        boolean isReturn = wish.kind == Kind.RETURNED;
+        if (!isReturn && amount != whole) {
+            return new Verdict.Contradicts("only the transfer's whole amount can be settled or rejected");
+        }
+        long returned = isReturn ? amount : 0;
+        for (var told : history.entries()) {
+            var earlier = told.outcome();
+            if (earlier.kind() == wish.kind && earlier.returnId().equals(wish.returnId)) {
+                return earlier.amountMinor() == returned
+                        ? new Verdict.Resent(told)
+                        : new Verdict.Contradicts("a return with this id has another amount, and stands");
+            } else if (earlier.kind() == Kind.REJECTED || wish.kind == Kind.REJECTED) {
+                return new Verdict.Contradicts(
+                        "the transfer has been " + earlier.kind().name().toLowerCase(Locale.ROOT));
+            }
+        }
+        if (isReturn && history.entries().size() >= MAX_OUTCOMES && returned != whole - history.returnedMinor()) {
+            return new Verdict.Contradicts(
+                    "the transfer has " + MAX_OUTCOMES + " outcomes already, so only all the rest can be returned");
+        }
+        long left = whole - history.returnedMinor();
+        if (returned > left) {
+            return new Verdict.Contradicts("its returns would exceed the transfer's amount");
+        }
+        boolean undoes = wish.kind == Kind.REJECTED || (isReturn && returned == left);
+        return new Verdict.New(new PaymentOutcome(
+                file.transfer().id(),
+                file.position(),
+                wish.kind,
+                wish.returnId,
+                returned,
+                wish.reason,
+                undoes,
+                by,
+                atMicros));
+    }
+}

@@ -1,0 +1,143 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.serve.iso.Messages;
+
+/** What banks tell of their payments afterwards, on real nodes of which one is dead. */
+class FollowUpsIT extends ConsoleStory {
+    private static final String UETR = "8a562c67-ca16-48ba-b074-65581be6f011";
+
+    private static Caller north;
+    private static Caller south;
+
+    @BeforeAll
+    static void loseANode() throws InterruptedException {
+        north = admin.as("bank", "north");
+        south = admin.as("bank", "south");
+        cluster.kill(4);
+        cluster.await("service", () -> north.submit(transfer("first")).status() == 200);
+    }
+
+    @Test
+    void returnsAddUpToTheAmountAndEachCountsOnce() {
+        north.submit(transfer("j1", "A", "B", "100")).ok();
+        var path = "/v1/transfers/j1/outcome";
+        var part = "{'outcome':'returned','id':'R1','amount':30,'reason':'AC04'}";
+
+        north.post(path, "{'outcome':'settled'}").ok();
+        north.post(path, "{'outcome':'rejected'}").isProblem(409, "settled");
+        assertThat(north.post(path, part).ok()).isEqualTo(north.post(path, part).ok());
+        north.post(path, part.replace("30", "31")).isProblem(409, "another amount");
+        north.post(path, "{'outcome':'returned','id':'R2','amount':'70.01'}").isProblem(409, "exceed");
+        north.post(path, "{'outcome':'returned'}").isProblem(400, "id");
+        south.post(path, "{'outcome':'returned','id':'R2'}").isProblem(404, "none matches");
+        south.post("/v1/transfers/north:j1/outcome", "{'outcome':'returned','id':'R2'}")
+                .isProblem(404, "none matches");
+        ana.post("/v1/transfers/north:j1/outcome", "{'outcome':'settled'}").isProblem(403, "analyst");
+        admin.post("/v1/transfers/north:j1/outcome", "{'outcome':'returned','id':'R2','amount':70}")
+                .ok();
+
+        var shown = north.get("/v1/transfers/j1").ok();
+        assertThat(shown.get("outcome").asString() + " " + shown.get("returned").asString())
+                .isEqualTo("returned 100.00");
+        assertThat(shown.toString()).doesNotContain("admin");
+        assertThat(north.get("/v1/transfers/j1?format=xml").body()).contains("<TxSts>ACSC</TxSts>", "returned");
+        browser.enter("[type=search]", "north:j1");
+        browser.sees("Returned 30.00 (AC04), said north");
+    }
+
+    @Test
+    void aFileIsAnsweredByLine(@TempDir Path scratch) throws Exception {
+        north.submitLines(transfer("n1"), transfer("n2")).lines();
+        var file = Files.writeString(scratch.resolve("outcomes.ndjson"), Caller.quoted("""
+                {'transfer':'north:n1','outcome':'rejected'}
+                {'transfer':'north:n1','outcome':'settled'}
+                {'transfer':'n2','outcome':'settled'}
+                {'transfer':'north:n2','outcome':'paid'}
+                {'transfer':'north:n1','outcome':'rejected'}"""));
+
+        var result = cluster.run("outcomes", file);
+
+        assertThat(result.status()).isEqualTo(1);
+        assertThat(result.jsonLines()).map(line -> line.get("status").asInt()).containsExactly(200, 409, 404, 400, 200);
+        assertThat(result.jsonLines().getLast()).isEqualTo(result.jsonLines().getFirst());
+    }
+
+    @Test
+    void theHubGuessesNoMatch() {
+        north.submitLines(
+                        transfer("x1", "A", "B", "10"), transfer("x2", "A", "B", "10"), transfer(UETR, "A", "B", "10"))
+                .lines();
+        south.submit(transfer("x1", "C", "D", "20")).ok();
+        var amount = "<OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>%s</IntrBkSttlmAmt></OrgnlTxRef>";
+        var otherUetr = "<OrgnlUETR>" + UETR.replace('8', '9') + "</OrgnlUETR>";
+
+        var lines = send(
+                admin,
+                report(
+                        status("x1", "RJCT", ""),
+                        status("x1", "RJCT", amount.formatted(30)),
+                        status("x2", "RJCT", otherUetr),
+                        status("x2", "RJCT", "<OrgnlUETR>" + UETR + "</OrgnlUETR>"),
+                        status(
+                                "x2",
+                                "RJCT",
+                                "<OrgnlGrpInf><OrgnlMsgId>R</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>"),
+                        status("x2", "RJCT", amount.formatted("ten")),
+                        status("x2", "ACSP", ""),
+                        status("x2", "", ""),
+                        status("x1", "RJCT", amount.formatted(20)),
+                        status("", "ACSC", "<OrgnlUETR>" + UETR.toUpperCase(Locale.ROOT) + "</OrgnlUETR>")));
+
+        assertThat(lines.statuses()).containsExactly(409, 404, 404, 409, 404, 400, 200, 200, 200, 200);
+        assertThat(Stream.of("north:x1", "north:x2", "south:x1", "north:" + UETR)
+                        .map(id -> ana.get("/v1/transfers/" + id)
+                                .ok()
+                                .path("outcome")
+                                .asString("")))
+                .containsExactly("", "", "rejected", "settled");
+    }
+
+    @Test
+    void aNodesOwnRefusalCancelsNothingAndChargesMakeAReturnWhole() {
+        north.submitXml(Messages.document("M1", Messages.transaction("p1", "100")), Reply.XML);
+        var conflict = north.submitXml(Messages.document("M2", Messages.transaction("p1", "7")), Reply.XML)
+                .body();
+        var afterRecall = """
+                <PmtRtr><GrpHdr><MsgId>R</MsgId></GrpHdr><TxInf><OrgnlTxId>p1</OrgnlTxId>
+                <RtrdIntrBkSttlmAmt Ccy='EUR'>95</RtrdIntrBkSttlmAmt><ChrgsInf><Amt Ccy='EUR'>3</Amt></ChrgsInf>
+                <ChrgsInf><Amt Ccy='EUR'>2</Amt></ChrgsInf></TxInf></PmtRtr>""";
+
+        assertThat(conflict).contains("RJCT");
+        assertThat(send(north, conflict).lines().getFirst().has("ignored")).isTrue();
+        assertThat(send(north, afterRecall.replaceFirst("EUR", "USD")).statuses())
+                .containsExactly(400);
+        assertThat(send(north, afterRecall).lines())
+                .isEqualTo(send(north, afterRecall).lines());
+        assertThat(north.get("/v1/transfers/p1").ok().get("returned").asString())
+                .isEqualTo("100.00");
+        send(north, Messages.document("M1", Messages.transaction("p1", "100"))).isProblem(400, "pacs.004");
+    }
+
+    private static Caller.Got send(Caller sender, String xml) {
+        return sender.post("/v1/outcomes", Reply.XML, xml);
+    }
+
+    private static String report(String... transactions) {
+        return "<FIToFIPmtStsRpt><OrgnlGrpInfAndSts><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId><GrpSts>PART</GrpSts></OrgnlGrpInfAndSts>"
+                + String.join("", transactions) + "</FIToFIPmtStsRpt>";
+    }
+
+    private static String status(String txId, String status, String more) {
+        return "<TxInfAndSts><OrgnlTxId>%s</OrgnlTxId><TxSts>%s</TxSts>%s</TxInfAndSts>".formatted(txId, status, more);
+    }
+}

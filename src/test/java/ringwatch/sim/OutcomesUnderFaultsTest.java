@@ -1,0 +1,145 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.PaymentOutcome.Kind;
+import ringwatch.base.model.Retention;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Transfer;
+import ringwatch.serve.OutcomeRequest;
+import ringwatch.serve.OutcomeRequest.Fate;
+import ringwatch.serve.casework.OutcomeRules.Wish;
+
+/** Banks contradict and repeat each other through different nodes, while nodes and disks fail. The oracle judges every later decision. */
+class OutcomesUnderFaultsTest {
+    private static final List<Wish> WISHES = List.of(
+            Wish.of(Kind.SETTLED),
+            Wish.of(Kind.REJECTED),
+            new Wish(Kind.RETURNED, "all", 0, 0, ""),
+            new Wish(Kind.RETURNED, "a", 50_000, 0, ""),
+            new Wish(Kind.RETURNED, "b", 50_000, 0, ""),
+            new Wish(Kind.RETURNED, "b", 1, 0, ""),
+            new Wish(Kind.RETURNED, "c", 50_000, 0, ""));
+
+    /** A longer search sets {@code -Dseeds}. */
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 8));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void eachCountsOnceAndNoneContradictsAnother(long seed) {
+        var cluster = new SimulatedCluster(seed, Shape::draw);
+        var staff = new Staff(cluster);
+        var rings = Stream.generate(() -> cluster.openRing(3)).limit(8).toList();
+        var acknowledged = new ArrayList<Saved>();
+
+        Seeds.play(seed, cluster, mischief -> {
+            for (var ring : rings) {
+                long at = cluster.scheduler.between(0, Nanos.seconds(1));
+                for (int i = 0; i < 4; i++) {
+                    var wishes = List.of(cluster.scheduler.pick(WISHES), cluster.scheduler.pick(WISHES));
+                    cluster.scheduler.after(at, () -> tell(staff, ring.legs().getFirst(), wishes, acknowledged::add));
+                }
+                cluster.scheduler.after(
+                        at + Nanos.millis(20),
+                        () -> cluster.clients.submit(cluster.leader(), List.of(ring.closingLeg())));
+            }
+            mischief.play();
+            cluster.runFor(ofSeconds(2));
+            cluster.faults.healAll();
+            cluster.runUntil("all are answered", staff::isIdle);
+        });
+
+        assertThat(cluster.witness.saved).containsAll(acknowledged);
+        for (var ring : rings) {
+            var outcomes = outcomesOf(cluster, ring.legs().getFirst());
+            assertThat(outcomes)
+                    .isNotEmpty()
+                    .extracting(PaymentOutcome::kind, PaymentOutcome::returnId)
+                    .doesNotHaveDuplicates();
+            assertThat(outcomes.size() == 1 || outcomes.stream().noneMatch(it -> it.kind() == Kind.REJECTED))
+                    .isTrue();
+            assertThat(outcomes.stream().mapToLong(PaymentOutcome::amountMinor).sum())
+                    .isLessThanOrEqualTo(100_000);
+        }
+    }
+
+    @Test
+    void aRingIsWeakOnceALegIsRejectedOrReturnedInFullAndNotBefore() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+
+        var decisions = Stream.of(List.of(0), List.of(1), List.of(2), List.of(3), List.of(0, 3, 4))
+                .map(chosen -> {
+                    var ring = cluster.openRing(3);
+                    tell(
+                            staff,
+                            ring.legs().getFirst(),
+                            chosen.stream().map(WISHES::get).toList(),
+                            _ -> {});
+                    cluster.runUntil("it is answered", staff::isIdle);
+                    return cluster.decide(cluster.leader(), ring.closingLeg()).decision();
+                });
+
+        assertThat(decisions)
+                .containsExactly(Decision.HOLD, Decision.APPROVE, Decision.APPROVE, Decision.HOLD, Decision.APPROVE);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void anOutcomeIsForgottenWithItsTransferAndDoesNotPassToTheNextWithThatId() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        var transfer = cluster.world.harmless();
+        cluster.decide(cluster.leader(), transfer);
+        tell(staff, transfer, List.of(Wish.of(Kind.REJECTED)), _ -> {});
+        cluster.runUntil("it is answered", staff::isIdle);
+        cluster.retain(new Retention(1_000_000, 1_000_000));
+        cluster.runFor(ofSeconds(3));
+
+        cluster.decide(cluster.leader(), transfer);
+        tell(staff, transfer, List.of(Wish.of(Kind.SETTLED)), _ -> {});
+        cluster.runUntil("it is answered", staff::isIdle);
+
+        assertThat(outcomesOf(cluster, transfer))
+                .extracting(PaymentOutcome::kind)
+                .containsExactly(Kind.REJECTED, Kind.SETTLED);
+        cluster.healAndCheck();
+    }
+
+    private static void tell(Staff staff, Transfer transfer, List<Wish> wishes, Consumer<Saved> onAcknowledged) {
+        var lines = wishes.stream()
+                .map(wish -> new OutcomeRequest.Line(List.of(transfer.id()), known -> known, wish))
+                .toList();
+        staff.<List<Fate>>keepTrying(
+                (host, node) -> OutcomeRequest.save(node, lines, "north", Staff.author(host, null), Runnable::run),
+                fates -> fates.stream().noneMatch(Fate.Failed.class::isInstance),
+                fates -> fates.forEach(fate -> {
+                    if (fate instanceof Fate.Saved(var told)) {
+                        onAcknowledged.accept(new Saved(told.position(), new Event.OutcomeTold(told.outcome())));
+                    }
+                }));
+    }
+
+    private static List<PaymentOutcome> outcomesOf(SimulatedCluster cluster, Transfer transfer) {
+        return cluster.witness.saved.stream()
+                .flatMap(saved ->
+                        saved.event() instanceof Event.OutcomeTold(var outcome) ? Stream.of(outcome) : Stream.empty())
+                .filter(outcome -> outcome.transfer().equals(transfer.id()))
+                .toList();
+    }
+}
