@@ -21,6 +21,8 @@ final class ImportTrails {
     /** The file that made the last change, if its trail is open. */
     private @Nullable String open;
 
+    private final LastWriters ofAccounts = new LastWriters();
+    private final LastWriters ofIdentifiers = new LastWriters();
     private long bytes;
 
     ImportTrails(LedgerState.Seen seen) {
@@ -54,6 +56,7 @@ final class ImportTrails {
     /** Takes each batch that is saved, with the position before it. */
     void note(Events events, @Nullable Chunk chunk, long before) {
         var file = chunk != null && trails.containsKey(chunk.fileDigest()) ? chunk.fileDigest() : null;
+        noteWriters(events, file, before);
         boolean changesHands = file == null ? open != null : !file.equals(open);
         if (changesHands && hasReferenceData(events)) {
             Stream.of(open, file)
@@ -62,10 +65,33 @@ final class ImportTrails {
         }
     }
 
+    /** True only if nobody else has saved a row of the same kind as these since their file's import began. */
+    boolean isAlone(String digest, Events rows) {
+        var writers = rows instanceof Events.Accounts ? ofAccounts : ofIdentifiers;
+        return rows instanceof ReferenceRows
+                && of(digest)
+                        .filter(trail -> writers.isAloneAbove(trail.began(), digest))
+                        .isPresent();
+    }
+
     List<LedgerState.FileTrail> state() {
         return trails.entrySet().stream()
                 .map(file -> new LedgerState.FileTrail(file.getKey(), file.getValue()))
                 .toList();
+    }
+
+    private void noteWriters(Events events, @Nullable String file, long before) {
+        ofAccounts.onBatch(before);
+        ofIdentifiers.onBatch(before);
+        // A chunk in columns has one kind of row.
+        int telling = events.isHistory() ? 0 : events instanceof ReferenceRows ? 1 : events.size();
+        for (int i = 0; i < telling; i++) {
+            switch (events.get(i)) {
+                case Event.Account _ -> ofAccounts.onRows(file, before + events.size());
+                case Event.Identifier _ -> ofIdentifiers.onRows(file, before + events.size());
+                default -> {}
+            }
+        }
     }
 
     private void put(String digest, ImportTrail trail) {

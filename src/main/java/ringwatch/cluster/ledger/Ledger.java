@@ -263,6 +263,11 @@ public final class Ledger {
         return repeats.trails().of(fileDigest);
     }
 
+    /** True only if nobody else has saved a row of the same kind as these since their file's import began. */
+    public boolean isAloneIn(String fileDigest, Events rows) {
+        return repeats.trails().isAlone(fileDigest, rows);
+    }
+
     /** One that ends this long after the last entry was made, and so no later than this long from now. */
     public Permit permit(long lifeMicros, @Nullable String tokenHash) {
         return new Permit(term, aging.leaderMicros() + lifeMicros, tokenHash);

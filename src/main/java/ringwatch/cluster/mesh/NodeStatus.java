@@ -21,6 +21,7 @@ import ringwatch.base.wire.WireId;
  * @param rehearsing its cores are busy with the warm-up
  * @param reachesEveryShard some copy of each answers it
  * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
+ * @param settling it is merging what a large import left
  * @param version of its release, which reads every format through {@code newestFormat}
  */
 @WireId(4)
@@ -45,7 +46,8 @@ public record NodeStatus(
         boolean reachesEveryShard,
         List<Integer> seats,
         @Since(4) String version,
-        @Since(4) int newestFormat) {
+        @Since(4) int newestFormat,
+        @Since(4) boolean settling) {
     /** The one problem for which the leader gives a node up, as if it were silent. */
     public static final String LOG_STANDS_STILL =
             "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
@@ -92,7 +94,8 @@ public record NodeStatus(
                 reachesEveryShard,
                 seats,
                 Release.VERSION,
-                Formats.NEWEST);
+                Formats.NEWEST,
+                false);
     }
 
     public boolean takesCopies() {
@@ -109,6 +112,14 @@ public record NodeStatus(
     }
 
     public NodeStatus withProblem(String other) {
+        return with(other, settling);
+    }
+
+    public NodeStatus asSettling() {
+        return with(problem, true);
+    }
+
+    private NodeStatus with(String other, boolean isSettling) {
         return new NodeStatus(
                 id,
                 other,
@@ -130,6 +141,7 @@ public record NodeStatus(
                 reachesEveryShard,
                 seats,
                 version,
-                newestFormat);
+                newestFormat,
+                isSettling);
     }
 }

@@ -35,6 +35,9 @@ public final class Checkpointer {
     /** Larger seals of an import's piles mean fewer merges, and fewer compactions of its ids. */
     private static final int PILE_FACTOR = 3;
 
+    /** Fewer are merged in a moment, and nobody need wait for that. */
+    private static final long LEAST_EDGES_TO_SETTLE = 10_000_000;
+
     /** An import that has piled nothing for so long may have ended. */
     private static final long PILE_REST_NANOS = Nanos.seconds(1);
 
@@ -85,6 +88,11 @@ public final class Checkpointer {
     private volatile boolean quiet = true;
     private volatile boolean hasTurn;
     private volatile boolean mergeWaits;
+
+    /** Since edges were last piled, no checkpoint has found nothing new and had all its merges made. */
+    private volatile boolean owesMerges;
+
+    private volatile boolean lastFoundNothing;
     private volatile Compaction compaction = Compaction.WHEN_DUE;
 
     // Owned by the front loop.
@@ -165,6 +173,11 @@ public final class Checkpointer {
         return durable.index >= ledger.trimmedThrough() && !holdings.hasFetchedWhatIsNotDurable();
     }
 
+    /** From any thread: whether it is busy with the edges of a large import, as it is at full speed only while no transfers come. */
+    public boolean isSettling() {
+        return owesMerges && quiet && stores.edges().size() >= LEAST_EDGES_TO_SETTLE;
+    }
+
     /** On the front loop: the next checkpoint is due now. */
     public void hurry() {
         wantedNow = true;
@@ -183,15 +196,14 @@ public final class Checkpointer {
         long since = now - startedNanos;
         boolean isDue = wantedNow
                 || since >= (hasTurn ? everyNanos / 2 : everyNanos * 3 / 2)
-                || (wantedSoon && since >= SOON_NANOS)
+                || ((wantedSoon || wantsEmptyOne(now)) && since >= SOON_NANOS)
                 || (piledBytes > 0 && since >= PILE_REST_NANOS / 4 && (!quiet || now - piledNanos >= PILE_REST_NANOS))
                 || stores.edges().recentBytes() >= pace.recentBytes + extraBytes;
         if (isDue && !busy) {
             busy = true;
             awaited = wantedNow || wantedSoon || piledBytes > 0;
             wantedNow = false;
-            // Only a checkpoint that finds nothing new lets all the merges go that an import has put off.
-            wantedSoon = piledBytes > 0 && now - piledNanos >= PILE_REST_NANOS;
+            wantedSoon = false;
             startedNanos += since;
             var state = ledger.state();
             compaction = compactionTurns.next(turns, logMicros(now), state.lastPosition() - liveTransfers);
@@ -202,10 +214,19 @@ public final class Checkpointer {
         }
     }
 
+    /** Only a checkpoint that finds nothing new lets all the merges go that an import has put off. */
+    private boolean wantsEmptyOne(long now) {
+        return owesMerges && quiet && !lastFoundNothing && now - piledNanos >= PILE_REST_NANOS;
+    }
+
     private void notePiles(long now) {
         long bytes = stores.edges().piledBytes();
         piledNanos = bytes > piledBytes ? now : piledNanos;
         piledBytes = bytes;
+        if (bytes > 0) {
+            lastFoundNothing = false;
+            owesMerges = true;
+        }
         long wanted = bytes > 0 ? (PILE_FACTOR - 1) * pace.recentBytes : 0;
         if (wanted != extraBytes && (wanted == 0 || pace.heap.freeBytes() >= 4 * wanted)) {
             extraBytes = wanted;
@@ -235,10 +256,14 @@ public final class Checkpointer {
     }
 
     private void freeze(LedgerState state) {
+        boolean findsNothing = stores.edges().recentBytes() == 0;
         var sealing = stores.edges().freeze();
         int[] whole = holdings.onFreeze(leavesOutFetched.getAsBoolean());
         queue.waitWhile(() -> stores.edges().recentBytes() >= pace.maxRecentBytes() + 2 * extraBytes);
-        loops.upkeep().execute(() -> unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole))));
+        loops.upkeep().execute(() -> {
+            unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole)));
+            lastFoundNothing = findsNothing && stores.edges().recentBytes() == 0;
+        });
     }
 
     private void store(Checkpoint checkpoint) {
@@ -282,6 +307,8 @@ public final class Checkpointer {
             mergeWaits = true;
         } else if (stores.edges().compact()) {
             merging.request();
+        } else if (lastFoundNothing || !quiet) {
+            owesMerges = false;
         }
     }
 }

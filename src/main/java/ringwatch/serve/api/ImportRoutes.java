@@ -1,5 +1,7 @@
 package ringwatch.serve.api;
 
+import ringwatch.cluster.mesh.NodeStatus;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,18 @@ final class ImportRoutes {
 
     private CompletionStage<Reply> position(Call call) {
         return call.read(
-                imports().file(""), file -> Reply.ok(json -> json.writeNumberProperty("position", file.position())));
+                imports().file(""),
+                file -> Reply.ok(json -> {
+                    json.writeNumberProperty("position", file.position());
+                    json.writeNumberProperty("settling", settlingNodes());
+                }));
+    }
+
+    /** A node whose writer is behind a large import has piles, and so counts too. */
+    private long settlingNodes() {
+        return Stream.concat(Stream.of(service.status()), service.peers().stream())
+                .filter(NodeStatus::settling)
+                .count();
     }
 
     private CompletionStage<Reply> savedChunks(Call call) {

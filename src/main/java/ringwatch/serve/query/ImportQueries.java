@@ -1,5 +1,6 @@
 package ringwatch.serve.query;
 
+import ringwatch.cluster.ledger.Events;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,6 +75,22 @@ public final class ImportQueries implements Imports {
 
     @Override
     public CompletableFuture<Read<Sifted>> sift(String digest, List<Event> events) {
+        // The shards need not be asked about each row while the ledger knows that no other has come.
+        var packed = Events.packed(events);
+        return inquiries
+                .ofLedger(ledger -> ledger.isAloneIn(digest, packed)
+                        ? Optional.of(new Sifted(ledger.lastPosition(), packed.asList(), List.of()))
+                        : Optional.<Sifted>empty())
+                .thenCompose(read -> switch (read) {
+                    case Read.Found<Optional<Sifted>>(var all)
+                    when all.isPresent() -> CompletableFuture.completedFuture(new Read.Found<>(all.get()));
+                    case Read.Unavailable<?>(String cause) ->
+                        CompletableFuture.completedFuture(new Read.Unavailable<>(cause));
+                    default -> siftAtTheShards(digest, events);
+                });
+    }
+
+    private CompletableFuture<Read<Sifted>> siftAtTheShards(String digest, List<Event> events) {
         return ofFile(
                 digest,
                 events,

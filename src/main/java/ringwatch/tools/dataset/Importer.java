@@ -77,6 +77,7 @@ public final class Importer {
         }
         sharedValues.note().ifPresent(listener::problem);
         bankIds.stream().flatMap(ids -> ids.note(client).stream()).findFirst().ifPresent(listener::problem);
+        Settling.await(client, listener::problem);
         return clean;
     }
 

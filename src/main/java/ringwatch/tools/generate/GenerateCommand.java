@@ -1,5 +1,6 @@
 package ringwatch.tools.generate;
 
+import ringwatch.tools.dataset.Settling;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import java.io.IOException;
@@ -86,6 +87,9 @@ public final class GenerateCommand extends Printing implements Callable<Integer>
         try (var client = new RingwatchClient(cluster)) {
             for (var part : parts) {
                 Loading.load(client, meridian, part, workload.share(), out());
+            }
+            if (parts.contains(Part.HISTORY)) {
+                Settling.await(client, out()::println);
             }
         }
     }

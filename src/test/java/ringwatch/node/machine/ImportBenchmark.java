@@ -1,5 +1,11 @@
 package ringwatch.node.machine;
 
+import ringwatch.cluster.ledger.Parcel;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import ringwatch.cluster.ledger.Events;
+import java.util.BitSet;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +57,8 @@ import ringwatch.tools.generate.Part;
 
 /**
  * One of 32 nodes takes its share of a full-size import, from the log's entries to its stores. Arguments: an empty
- * folder, then pairs of a part and millions of its rows, such as {@code HISTORY 50}.
+ * folder, then pairs of a part and millions of its rows, such as {@code HISTORY 50}. With {@code -Dportions=true} it gets
+ * only its portion of the history, as from parcels.
  */
 public final class ImportBenchmark implements GraphWriter.Listener {
     private static final int NODES = 32;
@@ -74,6 +81,10 @@ public final class ImportBenchmark implements GraphWriter.Listener {
     private final Histogram entryNanos = new Histogram(3);
     private final GraphFolder folder;
     private final FactFolder facts;
+    private final AtomicLong parcels = new AtomicLong();
+    private final Map<Parcel, Events.Portion> portions = new ConcurrentHashMap<>();
+    private final Keys keys;
+    private final BitSet shards;
     private final Ledger ledger;
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
@@ -90,7 +101,8 @@ public final class ImportBenchmark implements GraphWriter.Listener {
                 new UUID(0, 0), 1, SHARDS, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
         var disk = new FolderDisk(folder.edges());
         var first = Checkpoint.readOrFirst(disk, config, NODE);
-        var keys = new Keys(config.keySeed(), SHARDS);
+        keys = new Keys(config.keySeed(), SHARDS);
+        shards = first.whole();
         facts = FactFolder.open(folder.facts(), 1L << 30);
         var stores =
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
@@ -99,7 +111,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         mules = new MuleCheck(keys, stores.edges(), facts, () -> this, HeapAccount.OF_PROCESS);
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);
         checkpointer = new Checkpointer(
-                first, stores, disk, loops, queue, writer, new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20));
+                first, stores, disk, loops, queue, writer, new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20, HeapAccount.OF_PROCESS));
         queue.add(() -> writer.begin(first.ledger(), first.whole()));
         queue.add(writer::open);
     }
@@ -187,15 +199,39 @@ public final class ImportBenchmark implements GraphWriter.Listener {
                     : new Proposal.Batch(
                             new BatchId(1, number),
                             new Chunk("benchmark", (int) number),
-                            LongStream.range(from, from + CHUNK_ROWS)
+                            asItComes(Events.packed(LongStream.range(from, from + CHUNK_ROWS)
                                     .mapToObj(row -> meridian.event(part, row))
-                                    .toList());
+                                    .toList())));
         });
         return new ReplicatedLog.Entry(
                 index,
                 1,
                 Envelope.seal(
                         Formats.NEWEST, 0, proposals.map(Proposal.CODEC::encode).toList()));
+    }
+
+    private Events asItComes(Events chunk) {
+        if (!(chunk instanceof Events.History history && Boolean.getBoolean("portions"))) {
+            return chunk;
+        }
+        long[] names = history.keys(keys);
+        var parcel = new Parcel(1, parcels.incrementAndGet(), 1, List.of());
+        portions.put(parcel, Events.Portion.of(
+                history,
+                IntStream.range(0, names.length)
+                        .filter(name -> shards.get(keys.shard(names[name])))
+                        .map(name -> name / 3)
+                        .distinct()
+                        .toArray()));
+        return new Events.Parcelled(parcel, 0, 0, 0, Events.Portion.of(history, new int[0]));
+    }
+
+    private Change withPortions(Change change) {
+        return change instanceof Change.Accepted saved
+                ? new Change.Accepted(
+                        new BatchId(1, 0),
+                        saved.events().withPortions(handle -> Objects.requireNonNull(portions.remove(handle.parcel()))))
+                : change;
     }
 
     private void apply(Envelope.Opened entry) {
@@ -207,7 +243,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         }
         queue.add(() -> {
             long start = System.nanoTime();
-            writer.write(entry.index(), changes);
+            writer.write(entry.index(), changes.stream().map(this::withPortions).toList());
             entryNanos.recordValue(System.nanoTime() - start);
             room.release();
         });
