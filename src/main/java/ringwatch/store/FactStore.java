@@ -16,9 +16,6 @@ public interface FactStore extends Facts {
     /** Makes the facts readable in their order, but the ids last. The list is not kept. They are durable only after a flush. */
     void write(List<Fact> batch);
 
-    /** These ids, by their {@linkplain Ids#digest digests}, are about to be looked up and written. It changes nothing but speed. */
-    default void prefetchIds(int[] shards, byte[][] digests) {}
-
     /** Forces all that was written before the call to disk. Slow. */
     void flush();
 

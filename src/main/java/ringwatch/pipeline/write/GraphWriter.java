@@ -1,6 +1,5 @@
 package ringwatch.pipeline.write;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -177,24 +176,16 @@ public final class GraphWriter {
                 holdings.forfeit(heldThrough, this::publish);
                 SavedEvents.sift(events, keys, (_, _, _) -> false, this::saveUnlessTransfer);
             } else if (events.isHistory()) {
-                saveHistory(events);
+                events.forEachLeg(
+                        keys,
+                        (_, payer, payee) -> holds(payer) || holds(payee),
+                        Writes.legsThrough(
+                                keys, SavedEvents.lacksLegs(events) ? edges::pile : edges::add, holdings::holds));
+                SavedEvents.sift(events, keys, (id, _, _) -> holds(id), saved -> rule(saved, holdings::isWhole));
             } else {
                 SavedEvents.sift(events, keys, ownRows, this::save);
             }
         }
-    }
-
-    private void saveHistory(SavedEvents events) {
-        Writes.Adder adder = SavedEvents.lacksLegs(events) ? edges::pile : edges::add;
-        events.forEachLeg(
-                keys,
-                (_, payer, payee) -> holds(payer) || holds(payee),
-                Writes.legsThrough(keys, adder, holdings::holds));
-        var own = new ArrayList<Saved>();
-        var shards = new IntArrayList();
-        SavedEvents.sift(
-                events, keys, (id, _, _) -> holdings.isWhole(keys.shard(id)) && shards.add(keys.shard(id)), own::add);
-        rulings.ruleAll(own, shards.toIntArray(), cutoffs, batch);
     }
 
     private boolean holds(long key) {

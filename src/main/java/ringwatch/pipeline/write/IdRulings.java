@@ -1,8 +1,5 @@
 package ringwatch.pipeline.write;
 
-import ringwatch.pipeline.retention.Cutoffs;
-import ringwatch.base.model.Saved;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.HashSet;
@@ -12,6 +9,7 @@ import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.store.FactStore;
+import ringwatch.store.Facts;
 import ringwatch.store.Ids;
 import ringwatch.store.Transfers;
 
@@ -20,7 +18,7 @@ import ringwatch.store.Transfers;
  * ruling follows from the log alone, so it is the same on every copy and in every replay. Owned by the writer.
  */
 final class IdRulings {
-    private final FactStore facts;
+    private final Facts facts;
 
     /** Ids whose facts are not in the store yet. None is announced, so none can be forgotten meanwhile. */
     private Set<Name> unwritten = new HashSet<>();
@@ -28,32 +26,14 @@ final class IdRulings {
     /** Above the announced position. */
     private final LongSortedSet voids = new LongAVLTreeSet();
 
-    IdRulings(FactStore facts) {
+    IdRulings(Facts facts) {
         this.facts = facts;
     }
 
     /** Gives the transfer's facts, or none if it is void. A store that is ahead of a replay has the id at this very position. */
     List<FactStore.Fact> rule(int shard, long position, Event.Payment payment, Cutoff cutoff) {
-        return rule(shard, position, payment, cutoff, Ids.digest(payment.transfer().id()));
-    }
-
-    /** The same for many transfers in their order, which is quicker. The shards are those of their ids. */
-    void ruleAll(List<Saved> transfers, int[] shards, Cutoffs cutoffs, List<FactStore.Fact> made) {
-        var digests = new byte[shards.length][];
-        Arrays.setAll(digests, i -> Ids.digest(paymentOf(transfers.get(i)).transfer().id()));
-        facts.prefetchIds(shards, digests);
-        for (int i = 0; i < shards.length; i++) {
-            long position = transfers.get(i).position();
-            made.addAll(rule(shards[i], position, paymentOf(transfers.get(i)), cutoffs.at(position), digests[i]));
-        }
-    }
-
-    private static Event.Payment paymentOf(Saved saved) {
-        return (Event.Payment) saved.event();
-    }
-
-    private List<FactStore.Fact> rule(int shard, long position, Event.Payment payment, Cutoff cutoff, byte[] digest) {
         var id = payment.transfer().id();
+        var digest = Ids.digest(id);
         if (Ids.positionBelow(facts, shard, cutoff, id, digest, position).isEmpty() && unwritten.add(id)) {
             return Transfers.factsOf(shard, position, payment, cutoff, digest);
         }

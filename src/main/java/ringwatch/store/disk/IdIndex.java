@@ -92,9 +92,6 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
 
     private final Consumer<IdIndex> onUnfiltered;
 
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
-    private long prefetched;
-
     /** @param onUnfiltered runs under the lock for each look-up that the filter could not help with */
     IdIndex(Column column, SeenIds seen, int limit, Executor background, Consumer<IdIndex> onUnfiltered) {
         super(limit, background);
@@ -123,21 +120,6 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         if (!fill(1).add(generation, place, position, isNew)) {
             var _ = fill(OTHER_WEIGHT);
         }
-    }
-
-    /** Each id misses the processor's cache twice. Here the misses of many overlap. */
-    synchronized void prefetch(int[] shards, byte[][] digests) {
-        var places = new long[shards.length];
-        Arrays.setAll(places, i -> placeOf(shards[i], digests[i], 0));
-        long sum = 0;
-        for (long place : places) {
-            sum += seen.peek(place);
-        }
-        var buffer = filling();
-        for (int i = 0; buffer != null && i < places.length; i++) {
-            sum += buffer.positions.get(places[i]);
-        }
-        prefetched += sum;
     }
 
     /** Visits the facts of one stem, buffered or stored. */
@@ -228,13 +210,9 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     }
 
     static long placeOf(int shard, byte[] key) {
-        return placeOf(shard, key, Integer.BYTES);
-    }
-
-    private static long placeOf(int shard, byte[] bytes, int digestStart) {
         long place = shard;
-        for (int i = digestStart; i < digestStart + DIGEST_BYTES; i++) {
-            place = place << Byte.SIZE | Byte.toUnsignedInt(bytes[i]);
+        for (int i = Integer.BYTES; i < STEM_BYTES; i++) {
+            place = place << Byte.SIZE | Byte.toUnsignedInt(key[i]);
         }
         return place;
     }

@@ -78,11 +78,6 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     }
 
     @Override
-    public void prefetchIds(int[] shards, byte[][] digests) {
-        tables.ids().prefetch(shards, digests);
-    }
-
-    @Override
     public void write(List<Fact> batch) {
         database.step(() -> tables.add(batch));
     }

@@ -30,11 +30,6 @@ final class SeenIds {
         return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
     }
 
-    /** Gives the word that has its bits. */
-    long peek(long place) {
-        return words[wordOf(HashCommon.murmurHash3(place))];
-    }
-
     private int wordOf(long hash) {
         return (int) Math.unsignedMultiplyHigh(hash, words.length);
     }

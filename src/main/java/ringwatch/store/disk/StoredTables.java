@@ -55,10 +55,6 @@ final class StoredTables {
         return Objects.requireNonNull(tables.get(table));
     }
 
-    IdIndex ids() {
-        return ((IdTable) of(Table.IDS)).buffer();
-    }
-
     /** The ids come last, so that none is readable before its transfer. */
     void add(List<Fact> batch) throws RocksDBException {
         for (var fact : batch) {

@@ -117,11 +117,6 @@ public class SplitFactStore implements FactStore {
         appender.onAdded(bytes);
     }
 
-    @Override
-    public void prefetchIds(int[] ofShards, byte[][] digests) {
-        keyed.prefetchIds(ofShards, digests);
-    }
-
     /** The files reach the disk before the notes that name them, and go only after those that do not. */
     @Override
     public void flush() {
