@@ -12,7 +12,7 @@ import ringwatch.store.Table;
 /** Lays each table out as its {@link Family} has it, behind a {@link WriteBuffer} of its own. */
 final class StoredTables {
     /** How many random keys are gathered goes with the store's memory: one for each so many bytes. */
-    private static final int MEMORY_PER_ID = 4 << 10;
+    private static final int MEMORY_PER_ID = 1 << 10;
 
     private static final int MEMORY_PER_REFERENCE = 16 << 10;
 
