@@ -15,6 +15,7 @@ import ringwatch.base.model.Precondition;
 /**
  * The {@link WriteSet} of each batch of the last minute. That is enough, because a precondition is read just before its batch is
  * offered. Rows and all else, imported or not, are kept in four lanes, so that no flood of one sort hides the others.
+ * Chunks that hold only accounts, or only identifiers, have a further lane each. Files of both kinds can then load side by side.
  *
  * <p>The bounds decide which batches are saved, so they are part of the format.
  */
@@ -27,6 +28,9 @@ public final class RecentWrites {
     private static final int ROWS = 0;
     private static final int OTHERS = 1;
     private static final int IMPORTED = 2;
+    private static final int ACCOUNTS = 4;
+    private static final int IDENTIFIERS = 5;
+    private static final int LANES = 6;
 
     /** The source of what is no chunk. */
     private static final long NO_FILE = 0;
@@ -43,7 +47,7 @@ public final class RecentWrites {
     private record Kept(long source, long through, int count, Supplier<long[]> writes) {}
 
     private final List<Lane> lanes =
-            IntStream.range(0, 2 * IMPORTED).mapToObj(Lane::new).toList();
+            IntStream.range(0, LANES).mapToObj(Lane::new).toList();
 
     RecentWrites(List<Batch> state) {
         state.forEach(batch -> lanes.get(batch.lane)
@@ -55,20 +59,20 @@ public final class RecentWrites {
         long source = sourceOf(chunk);
         long readAt = precondition.readAt();
         var changed = lanes.stream()
-                .filter(lane -> lane.hasOthersAbove(readAt, source))
+                .filter(lane -> lane.mayConcern(events, precondition) && lane.hasOthersAbove(readAt, source))
                 .toList();
         if (changed.isEmpty()) {
             return true;
         }
         var claims = WriteSet.claimsOf(events, precondition.reads());
         return changed.stream()
-                .allMatch(lane ->
-                        lane.allows(lane.number % IMPORTED == ROWS ? claims.rows() : claims.others, source, readAt));
+                .allMatch(lane -> lane.allows(lane.holdsRows() ? claims.rows() : claims.others, source, readAt));
     }
 
     void note(WriteSet writes, @Nullable Chunk chunk, long lastPosition) {
         int first = chunk == null ? 0 : IMPORTED;
-        lanes.get(first + ROWS).add(writes.rowCount(), writes::rowWrites, sourceOf(chunk), lastPosition);
+        int ofRows = chunk == null ? ROWS : laneOfChunk(writes.columns());
+        lanes.get(ofRows).add(writes.rowCount(), writes::rowWrites, sourceOf(chunk), lastPosition);
         lanes.get(first + OTHERS)
                 .add(writes.others.size() / WriteSet.WIDTH, writes::otherWrites, sourceOf(chunk), lastPosition);
     }
@@ -83,6 +87,12 @@ public final class RecentWrites {
 
     List<Batch> state() {
         return lanes.stream().flatMap(Lane::state).toList();
+    }
+
+    private static int laneOfChunk(@Nullable Events rows) {
+        return rows instanceof Events.Accounts
+                ? ACCOUNTS
+                : rows instanceof Events.Identifiers ? IDENTIFIERS : IMPORTED + ROWS;
     }
 
     private static long sourceOf(@Nullable Chunk chunk) {
@@ -100,6 +110,16 @@ public final class RecentWrites {
 
         Lane(int number) {
             this.number = number;
+        }
+
+        boolean holdsRows() {
+            return number != OTHERS && number != IMPORTED + OTHERS;
+        }
+
+        /** False only if nothing that is ever here can conflict with the events, which then need no hashing. */
+        boolean mayConcern(Events events, Precondition precondition) {
+            return !(events instanceof ReferenceRows && precondition.reads().isEmpty())
+                    || (holdsRows() && (number < ACCOUNTS || number == laneOfChunk(events)));
         }
 
         boolean hasOthersAbove(long position, long source) {

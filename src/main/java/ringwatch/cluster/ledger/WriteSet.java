@@ -62,6 +62,8 @@ final class WriteSet {
     /** Imported rows, each of which makes one write once that is asked for. */
     private @Nullable Events unhashed;
 
+    private @Nullable Events columns;
+
     private WriteSet() {}
 
     static WriteSet of(Events events) {
@@ -77,6 +79,7 @@ final class WriteSet {
     /** With the further things that actions write since format 4. */
     static WriteSet of(Events events, Precondition precondition) {
         var writes = of(events);
+        writes.columns = writes.unhashed;
         if (events instanceof Events.Plain(var plain)) {
             boolean resolves = false;
             for (var event : plain) {
@@ -120,6 +123,12 @@ final class WriteSet {
             }
         }
         return values;
+    }
+
+    /** The batch, if it is of format 4 or later and all of one kind of {@link ReferenceRows}. */
+    @Nullable
+    Events columns() {
+        return columns;
     }
 
     int rowCount() {

@@ -1,12 +1,11 @@
 package ringwatch.serve.api;
 
-import ringwatch.cluster.mesh.NodeStatus;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.ImportChunk;
@@ -15,6 +14,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Precondition;
 import ringwatch.cluster.ledger.Events;
+import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;

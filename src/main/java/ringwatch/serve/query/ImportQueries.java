@@ -1,6 +1,5 @@
 package ringwatch.serve.query;
 
-import ringwatch.cluster.ledger.Events;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;

@@ -1,6 +1,5 @@
 package ringwatch.tools.generate;
 
-import ringwatch.tools.dataset.Settling;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import ringwatch.base.config.ClusterFolder;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.dataset.Settling;
 
 /** {@code ringwatch generate}. */
 @Command(

@@ -28,7 +28,9 @@ class LastWritersTest {
                 for (long began = 0; began <= position; began++) {
                     boolean isAlone = began >= first
                             && written.tailMap(began, false).values().stream().allMatch("a"::equals);
-                    assertThat(writers.isAloneAbove(began, "a")).as("seed " + seed).isEqualTo(isAlone);
+                    assertThat(writers.isAloneAbove(began, "a"))
+                            .as("seed " + seed)
+                            .isEqualTo(isAlone);
                 }
             }
         }

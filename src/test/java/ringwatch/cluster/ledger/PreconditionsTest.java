@@ -173,6 +173,23 @@ class PreconditionsTest {
         assertThat(isUnchanged(new Thing.Flags(A))).isTrue();
     }
 
+    @Test
+    void aFloodOfImportedAccountsHoldsUpNoChunkOfIdentifiers() {
+        var link = Events.packed(List.of(new Event.Identifier(A, Name.of("phone:1"), false)));
+        save(
+                true,
+                IntStream.rangeClosed(0, RecentWrites.KEPT_WRITES)
+                        .mapToObj(i -> account(Name.of("F" + i), "DE"))
+                        .toList());
+        reload();
+
+        assertThat(ledger.holds(Precondition.at(0), link, new Chunk("links", 0)))
+                .isTrue();
+        save(false, List.of(new Event.Identifier(A, Name.of("phone:1"), true)));
+        assertThat(ledger.holds(Precondition.at(0), link, new Chunk("links", 0)))
+                .isFalse();
+    }
+
     private void reload() {
         var codec = Codec.of(LedgerState.class);
         ledger = new Ledger(codec.decode(codec.encode(ledger.state())));

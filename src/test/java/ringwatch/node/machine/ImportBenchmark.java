@@ -1,11 +1,5 @@
 package ringwatch.node.machine;
 
-import ringwatch.cluster.ledger.Parcel;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import ringwatch.cluster.ledger.Events;
-import java.util.BitSet;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,13 +8,17 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -36,7 +34,9 @@ import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Parcel;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.reads.Copies;
@@ -111,7 +111,13 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         mules = new MuleCheck(keys, stores.edges(), facts, () -> this, HeapAccount.OF_PROCESS);
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);
         checkpointer = new Checkpointer(
-                first, stores, disk, loops, queue, writer, new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20, HeapAccount.OF_PROCESS));
+                first,
+                stores,
+                disk,
+                loops,
+                queue,
+                writer,
+                new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20, HeapAccount.OF_PROCESS));
         queue.add(() -> writer.begin(first.ledger(), first.whole()));
         queue.add(writer::open);
     }
@@ -216,13 +222,15 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         }
         long[] names = history.keys(keys);
         var parcel = new Parcel(1, parcels.incrementAndGet(), 1, List.of());
-        portions.put(parcel, Events.Portion.of(
-                history,
-                IntStream.range(0, names.length)
-                        .filter(name -> shards.get(keys.shard(names[name])))
-                        .map(name -> name / 3)
-                        .distinct()
-                        .toArray()));
+        portions.put(
+                parcel,
+                Events.Portion.of(
+                        history,
+                        IntStream.range(0, names.length)
+                                .filter(name -> shards.get(keys.shard(names[name])))
+                                .map(name -> name / 3)
+                                .distinct()
+                                .toArray()));
         return new Events.Parcelled(parcel, 0, 0, 0, Events.Portion.of(history, new int[0]));
     }
 
