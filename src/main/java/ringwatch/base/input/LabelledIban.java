@@ -52,7 +52,7 @@ record LabelledIban(String iban, Beside beside) {
 
     /** An IBAN has only A to Z and 0 to 9, however a keyboard or a URL has written them. */
     private static String plain(String id) {
-        if (id.length() > MAX_CHARS || id.chars().allMatch(c -> c <= '~' && c != '%')) {
+        if (id.length() > MAX_CHARS || isPlain(id)) {
             return id;
         }
         var plain = new StringBuilder(id.length());
@@ -60,6 +60,15 @@ record LabelledIban(String iban, Beside beside) {
                 .codePoints()
                 .forEach(c -> plain.appendCodePoint(Character.isDigit(c) ? '0' + Character.digit(c, 10) : c));
         return plain.toString();
+    }
+
+    private static boolean isPlain(String id) {
+        for (int i = 0; i < id.length(); i++) {
+            if (id.charAt(i) > '~' || id.charAt(i) == '%') {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static @Nullable LabelledIban at(String id, int start, int length) {
