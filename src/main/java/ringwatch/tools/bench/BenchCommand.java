@@ -3,6 +3,7 @@ package ringwatch.tools.bench;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,8 +11,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -98,14 +101,18 @@ public final class BenchCommand implements Callable<Integer> {
     private CommandSpec spec = CommandSpec.create();
 
     private final List<Report> reports = new ArrayList<>();
+    private final List<String> steps = new ArrayList<>();
+    private long notedMillis;
 
     @Override
     public Integer call() throws IOException {
         checkOptions();
+        note("Java");
         var settings = ClientSettings.of(dir.folder()).withThreads(threads).withRetryFor(RETRY_FOR);
         try (var series = new PrintWriter(csv == null ? Writer.nullWriter() : Files.newBufferedWriter(csv), true);
                 var client = new RingwatchClient(settings);
                 var banks = asBanks ? Banks.create(client) : Banks.none(client)) {
+            note("tokens");
             series.println(Second.CSV_HEADER);
             var records = new Records(client, dir.folder().config().currency());
             checkLoaded(records);
@@ -119,6 +126,13 @@ public final class BenchCommand implements Callable<Integer> {
             }
         }
         return conclude();
+    }
+
+    /** A step of getting ready has ended. */
+    private void note(String step) {
+        long millis = ManagementFactory.getRuntimeMXBean().getUptime();
+        steps.add(String.format(Locale.ROOT, "%.1f s for %s", (millis - notedMillis) / 1e3, step));
+        notedMillis = millis;
     }
 
     private void checkOptions() {
@@ -152,6 +166,10 @@ public final class BenchCommand implements Callable<Integer> {
         // A search only needs to know that a rate misses. Any other run also shows how the cluster recovers.
         var giveUpBehind = search ? Trial.FAR_BEHIND : RETRY_FOR.multipliedBy(2);
         var trial = new Trial(records, banks, workload.meridian(), schedule, giveUpBehind);
+        if (reports.isEmpty()) {
+            note("look-ups");
+            spec.commandLine().getErr().println("Ready after " + String.join(", ", steps));
+        }
         var delay = delay();
         out.printf(
                 "%d transfers a second, %s, for %d s after %d s of warm-up, from live block %d%n",
@@ -182,7 +200,10 @@ public final class BenchCommand implements Callable<Integer> {
         }
         var delay = Duration.between(Instant.now(), Instant.ofEpochSecond(startAt));
         if (delay.compareTo(LEAST_NOTICE) < 0) {
-            throw new Failure("--start-at is too soon: it must still be a second away when the client is ready");
+            throw new Failure(String.format(
+                    Locale.ROOT,
+                    "--start-at is %.1f s too soon: it must still be a second away when the client is ready",
+                    LEAST_NOTICE.minus(delay).toMillis() / 1e3));
         }
         return delay;
     }
@@ -208,10 +229,14 @@ public final class BenchCommand implements Callable<Integer> {
 
     private boolean isUsed(Records records, long firstBlock) {
         var meridian = workload.meridian();
-        return LongStream.range(firstBlock, firstBlock + 16)
+        var ids = LongStream.range(firstBlock, firstBlock + 16)
                 .map(block -> block * Meridian.BLOCK)
-                .anyMatch(index -> records.transfer(meridian.live(index).id()).isPresent()
-                        || records.transfer(Banks.idAtHub(meridian, index)).isPresent());
+                .mapToObj(index -> List.of(meridian.live(index).id(), Banks.idAtHub(meridian, index)))
+                .flatMap(List::stream)
+                .toList();
+        var isUsed = new AtomicBoolean();
+        Records.checkEach(ids, id -> records.transfer(id).ifPresent(_ -> isUsed.set(true)));
+        return isUsed.get();
     }
 
     /** A lower rate is no cure for a wrong answer. */
