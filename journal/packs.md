@@ -1,5 +1,7 @@
 # Many facts under one key
 
+Since this was written, these tables have moved into [plain files](plain-files.md).
+
 ## The problem
 
 At 50,000 transfers a second on five nodes, storing took 5.8 cores, or 116 µs a transfer. [The roofline](roofline.md) allows 20.

@@ -1,6 +1,6 @@
 # What storing a live transfer costs
 
-Since this was written, rising keys have moved into [packs](packs.md).
+Since this was written, rising keys have moved into [packs](packs.md), and then into [plain files](plain-files.md).
 
 ## The problem
 

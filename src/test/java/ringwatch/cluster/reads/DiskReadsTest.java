@@ -46,11 +46,12 @@ class DiskReadsTest {
         copies.forEach(copy -> holdDisk(copy, true));
         ask(3, new Fetch(1));
         fleet.run(38);
-        copies.forEach(copy -> holdDisk(copy, false));
-        fleet.run(200);
+        holdDisk(home, false);
+        fleet.run(1);
 
         assertThat(answered).containsExactly(1);
-        assertThat(fleet.nodes.get(3).shards.messagesSent(Sent.RETRY)).isZero();
+        assertThat(fleet.nodes.get(3).shards.messagesSent(Sent.PING)).isPositive();
+        assertThat(home.shards.diskWaits()).isOne();
     }
 
     /** They are far more than may be hedged. */

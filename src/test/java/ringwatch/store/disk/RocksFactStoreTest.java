@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,10 +23,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
+import ringwatch.store.DiskWaits;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Ids;
 import ringwatch.store.Table;
+import ringwatch.store.WouldWait;
 
 class RocksFactStoreTest {
     private static final int FACTS = 2_000;
@@ -146,6 +149,36 @@ class RocksFactStoreTest {
         }
     }
 
+    /** Each answer needs a block from each of three files, of which the cache has now some and now others. */
+    @Test
+    void aReadThatMayNotWaitGivesTheWholeAnswerOrNone() {
+        var random = new SplittableRandom(2);
+        int[] outcomes = new int[2];
+        try (var facts = open()) {
+            for (long position = 1; position <= 3; position++) {
+                for (int number = 0; number < 6_000; number++) {
+                    facts.write(id(number, position));
+                    var key = FactKey.of(owner(number), position);
+                    facts.write(List.of(new Fact(0, Table.REFERENCE, key, new byte[(int) position * 20])));
+                }
+                facts.flush();
+            }
+            for (int read = 0; read < 3_000; read++) {
+                int number = random.nextInt(6_000);
+                Supplier<List<Long>> reading =
+                        read % 2 == 0 ? () -> positionsOf(facts, number) : () -> versionsOf(facts, number);
+                try {
+                    assertThat(DiskWaits.refusedIn(reading)).containsExactly(1L, 2L, 3L);
+                    outcomes[0]++;
+                } catch (WouldWait _) {
+                    assertThat(reading.get()).containsExactly(1L, 2L, 3L);
+                    outcomes[1]++;
+                }
+            }
+        }
+        assertThat(Arrays.stream(outcomes).min().orElseThrow()).isGreaterThan(100);
+    }
+
     @Test
     void flushesAreMergedOnlyWhenTheirTurnComes() throws IOException, InterruptedException {
         try (var facts = open()) {
@@ -175,6 +208,16 @@ class RocksFactStoreTest {
         facts.scan(
                 shardOf(number), Table.IDS, stem(number), FactKey.NONE, (key, _) -> positions.add(FactKey.number(key)));
         return positions;
+    }
+
+    private static List<Long> versionsOf(RocksFactStore facts, int number) {
+        var positions = new ArrayList<Long>();
+        facts.scan(0, Table.REFERENCE, owner(number), FactKey.NONE, (key, _) -> positions.add(FactKey.number(key)));
+        return positions;
+    }
+
+    private static byte[] owner(int number) {
+        return FactKey.of(new byte[2], number);
     }
 
     private static int shardOf(int number) {
