@@ -15,7 +15,7 @@ public interface Transport {
     enum Way {
         /** For a sender that has gathered a batch by its own clock. It takes along all that waits for the next packet. */
         AT_ONCE,
-        /** A link rests for about 8 ms after each packet. One that has rested sends within a tick. */
+        /** A link rests for 4 to 12 ms after each packet. One that has rested sends within a tick. */
         NEXT_PACKET,
         /** In a packet that leaves for another frame's sake, or by itself if none does for 10 ms. */
         ALONG,

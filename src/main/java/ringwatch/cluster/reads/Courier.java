@@ -360,13 +360,16 @@ final class Courier {
                         ? attempt.sentNanos
                         : peer.repliedNanos);
         peer.stalled |= quietNanos >= hedgeNanos;
+        long patienceNanos = 3 * sweepNanos + peers.timings.usuallyHeldNanos();
+        boolean isQuiet = quietNanos >= patienceNanos;
         // A node that is replying to earlier messages has merely not reached this one.
-        boolean mayBeLost =
-                quietNanos >= 3 * sweepNanos + peers.timings.usuallyHeldNanos() || peer.repliedId > attempt.id;
-        if (mayBeLost && due - attempt.remindedNanos >= doubled(3 * sweepNanos, attempt.reminders)) {
+        boolean mayBeLost = isQuiet || peer.repliedId > attempt.id;
+        if (mayBeLost && due - attempt.remindedNanos >= doubled(patienceNanos, attempt.reminders)) {
             attempt.reminders++;
             attempt.remindedNanos = now;
-            shards.presence().doubt(attempt.node);
+            if (isQuiet) {
+                shards.presence().doubt(attempt.node);
+            }
             sendEmpty(attempt, true);
         }
         if (batch != null && isWanted && due - batch.dueNanos >= hedgeNanos && credit >= HEDGE_COST) {

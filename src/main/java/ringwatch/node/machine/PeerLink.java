@@ -105,10 +105,10 @@ final class PeerLink {
     }
 
     /** Returns whether frames still wait. */
-    boolean onTick(long nowNanos) {
+    boolean onTick(long nowNanos, int linksWaiting) {
         gather();
         var first = hastiest;
-        if (first != null && !turns.isDue(first.haste, packet.getFirst().sinceNanos, nowNanos)) {
+        if (first != null && !turns.isDue(first.haste, packet.getFirst().sinceNanos, nowNanos, linksWaiting)) {
             return true;
         }
         flush(first != null && first.haste == Haste.ALONG ? Cause.ALONE : Cause.TICK, nowNanos);

@@ -55,7 +55,8 @@ final class Ticker {
         for (var link = added.poll(); link != null; link = added.poll()) {
             waiting.add(link);
         }
-        waiting.removeIf(link -> !link.onTick(now));
+        int count = waiting.size();
+        waiting.removeIf(link -> !link.onTick(now, count));
         if (waiting.isEmpty()) {
             running.set(false);
             // A link that came just before has counted on the next tick.

@@ -22,6 +22,9 @@ final class Turns {
 
     private static final long REST_OUT_OF_TURN_NANOS = Nanos.millis(11);
 
+    /** While no more of a thread's links have frames waiting, they cost little in all, and each rests a tick less. */
+    private static final int FEW_LINKS = 4;
+
     private static final long ALONG_NANOS = Nanos.millis(10);
 
     /** Urgent frames leave at once while the link averages a packet in this time or less often. Beyond that they share the ticks. */
@@ -46,10 +49,11 @@ final class Turns {
     }
 
     /** On a tick, for the most hasty of the waiting frames, and the time when the first of them came. */
-    boolean isDue(Haste haste, long firstNanos, long nowNanos) {
+    boolean isDue(Haste haste, long firstNanos, long nowNanos, int linksWaiting) {
+        long restNanos = (isOwnTurn ? REST_NANOS : REST_OUT_OF_TURN_NANOS) - (linksWaiting <= FEW_LINKS ? Ticker.TICK_NANOS : 0);
         return switch (haste) {
             case ALONG -> nowNanos - firstNanos >= ALONG_NANOS;
-            case NEXT_PACKET -> nowNanos - sentNanos >= (isOwnTurn ? REST_NANOS : REST_OUT_OF_TURN_NANOS);
+            case NEXT_PACKET -> nowNanos - sentNanos >= restNanos;
             case URGENT -> true;
         };
     }

@@ -8,20 +8,31 @@ import org.junit.jupiter.api.Test;
 import ringwatch.node.machine.Turns.Haste;
 
 class TurnsTest {
+    private static final int MANY_LINKS = 10;
+
     private final Turns turns = new Turns(0);
 
     @Test
     void aLinkRestsLongerWhileTheOtherEndHasNotHadItsTurn() {
-        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, 0)).isTrue();
+        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, 0, MANY_LINKS)).isTrue();
         turns.onSent(0);
 
-        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(8))).isFalse();
-        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(12))).isTrue();
+        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(8), MANY_LINKS)).isFalse();
+        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(12), MANY_LINKS)).isTrue();
 
         turns.onHeard();
 
-        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(4))).isFalse();
-        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(8))).isTrue();
+        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(4), MANY_LINKS)).isFalse();
+        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(8), MANY_LINKS)).isTrue();
+    }
+
+    @Test
+    void fewLinksRestATickLess() {
+        turns.onSent(0);
+        turns.onHeard();
+
+        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(4), 5)).isFalse();
+        assertThat(turns.isDue(Haste.NEXT_PACKET, 0, millis(4), 4)).isTrue();
     }
 
     @Test
@@ -49,7 +60,7 @@ class TurnsTest {
             boolean comes = now % gapNanos == 0;
             waits |= comes;
             boolean isTick = now % Ticker.TICK_NANOS == 0;
-            if ((comes && link.hasCredit(now)) || (waits && isTick && link.isDue(Haste.URGENT, now, now))) {
+            if ((comes && link.hasCredit(now)) || (waits && isTick && link.isDue(Haste.URGENT, now, now, MANY_LINKS))) {
                 link.onSent(now);
                 packets++;
                 waits = false;
