@@ -70,3 +70,9 @@ Microseconds of processor time for each transfer, fixed costs included, from `be
 On five nodes the fixed cost fell from 6.5 cores to 2.7, but the added cost only from 0.49 ms to 0.38. At full size the processes took 1.9 ms before. We had
 guessed that objects and RocksDB were most of the excess, and removing them from the ordinary check gained less than that promised. The profile is flat now. On the
 small machines two thirds of the mesh's time is in the kernel, and a transfer still makes 215 KB of garbage.
+
+## Packets, by their cause
+
+[Counting them](halving-the-packets.md) showed that about a third went to copies that only looked quicker. That entry has what each cause needs: about 2,300 packets a second
+for a graph node at 30,000, where it sent 4,000. `bench --costs` now prints them by the message that made each leave, with TCP's bare segments and the parts of a question's trip.
+The front loop's row now includes the main line's sockets, and `check-sockets` has the questions' sockets and the answers that are made there.

@@ -50,7 +50,8 @@ final class Turns {
 
     /** On a tick, for the most hasty of the waiting frames, and the time when the first of them came. */
     boolean isDue(Haste haste, long firstNanos, long nowNanos, int linksWaiting) {
-        long restNanos = (isOwnTurn ? REST_NANOS : REST_OUT_OF_TURN_NANOS) - (linksWaiting <= FEW_LINKS ? Ticker.TICK_NANOS : 0);
+        long restNanos =
+                (isOwnTurn ? REST_NANOS : REST_OUT_OF_TURN_NANOS) - (linksWaiting <= FEW_LINKS ? Ticker.TICK_NANOS : 0);
         return switch (haste) {
             case ALONG -> nowNanos - firstNanos >= ALONG_NANOS;
             case NEXT_PACKET -> nowNanos - sentNanos >= restNanos;

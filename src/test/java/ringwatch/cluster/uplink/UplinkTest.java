@@ -15,7 +15,8 @@ import ringwatch.cluster.mesh.Wires;
 /** A node of a large cluster, whose messages are 2 ms apart at least, and wait up to 6 for a report. */
 class UplinkTest {
     private final ManualLoop loop = new ManualLoop();
-    private final Detours detours = new Detours(loop, new Wires(loop).meshOf(7), Ledgers.ofNodes(38), new Leadership(7));
+    private final Detours detours =
+            new Detours(loop, new Wires(loop).meshOf(7), Ledgers.ofNodes(38), new Leadership(7));
     private final Uplink uplink = new Uplink(loop, detours, millis(2), millis(6));
     private final List<Long> leftMillis = new ArrayList<>();
 
