@@ -46,7 +46,7 @@ public @interface KnownBug {
                 System.out.printf("Failed as expected: %s: %s%n%s%n", method.getName(), bug, expected.getMessage());
                 return;
             }
-            fail("This known bug no longer shows. Remove its mark and its line in the README: " + bug);
+            fail("This known bug no longer shows. Remove its mark and its line in docs/known-issues.md: " + bug);
         }
     }
 }

@@ -54,7 +54,6 @@ import ringwatch.pipeline.ingest.Amendments;
 import ringwatch.pipeline.ingest.Headroom;
 import ringwatch.pipeline.ingest.Ingest;
 import ringwatch.pipeline.ingest.Intake;
-import ringwatch.pipeline.ingest.QueueDelay;
 import ringwatch.pipeline.order.Sequencer;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.pipeline.retention.Kept;
@@ -269,20 +268,7 @@ final class Parts {
                 outbox,
                 new Amendments(front, ledger, outbox, comingFlags, parcels.packer(), keyring::adminTokenHash),
                 new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
-                new Admission(
-                        front,
-                        mesh,
-                        broadcast,
-                        ledger,
-                        new QueueDelay(
-                                front,
-                                () -> quickLoops.stream()
-                                                .mapToLong(worker::delayNanos)
-                                                .sum()
-                                        / quickLoops.size(),
-                                storage.queue::lagNanos,
-                                ledger,
-                                leadership)),
+                new Admission(front, mesh, broadcast, ledger, hardSearches),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));

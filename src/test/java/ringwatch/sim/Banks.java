@@ -23,7 +23,7 @@ final class Banks {
     private static final long DEADLINE_NANOS = Nanos.millis(150);
 
     /** One transfer in one request, and what came of it. */
-    record Try(String bank, long sentNanos, long tookNanos, Outcome outcome) {
+    record Try(String bank, int attempt, long sentNanos, long tookNanos, Outcome outcome) {
         boolean isRefused() {
             return outcome instanceof Outcome.Refused;
         }
@@ -94,8 +94,7 @@ final class Banks {
     }
 
     Tally between(double fromSecond, double toSecond, List<String> banks) {
-        var chosen = tries.stream()
-                .filter(each -> each.sentNanos >= fromSecond * 1e9 && each.sentNanos < toSecond * 1e9)
+        var chosen = sentBetween(fromSecond, toSecond)
                 .filter(each -> banks.contains(each.bank))
                 .toList();
         return new Tally(
@@ -105,8 +104,16 @@ final class Banks {
                 chosen.size());
     }
 
+    long inTimeAtFirstTry(double fromSecond, double toSecond) {
+        return count(sentBetween(fromSecond, toSecond).toList(), each -> each.attempt == 1 && each.isInTime());
+    }
+
     Tally all() {
         return between(0, Double.POSITIVE_INFINITY);
+    }
+
+    private Stream<Try> sentBetween(double fromSecond, double toSecond) {
+        return tries.stream().filter(each -> each.sentNanos >= fromSecond * 1e9 && each.sentNanos < toSecond * 1e9);
     }
 
     private void send(String bank, List<Transfer> request, int attempt) {
@@ -116,7 +123,7 @@ final class Banks {
             underWay -= request.size();
             for (var transfer : request) {
                 var outcome = cluster.clients.outcomes(transfer.id()).getLast();
-                tries.add(new Try(bank, sentNanos - startNanos, scheduler.now() - sentNanos, outcome));
+                tries.add(new Try(bank, attempt, sentNanos - startNanos, scheduler.now() - sentNanos, outcome));
             }
             if (settled.isEmpty() && attempt < TRIES) {
                 long waitNanos = Nanos.millis(10L << (attempt - 1));

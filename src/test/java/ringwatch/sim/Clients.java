@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,17 @@ final class Clients {
                     boolean isPaced = transfers.size() > Intake.MAX_UNPACED;
                     checkers.accept(
                             new Seen.Taken(transfers, isPaced ? Health.NEVER - 1 : scheduler.now() - heldUpNanos));
+                    // As the API does before it parses a request.
+                    var cause = isPaced || transfers.isEmpty()
+                            ? null
+                            : node.intake()
+                                    .refusal(
+                                            bank,
+                                            transfers.getFirst().id().toString().hashCode());
+                    if (cause != null) {
+                        return CompletableFuture.completedFuture(
+                                Collections.<Outcome>nCopies(transfers.size(), new Outcome.Refused(cause)));
+                    }
                     return node.intake().submit(bank, transfers, host.machine().monotonicNanos() - heldUpNanos);
                 },
                 answer -> {

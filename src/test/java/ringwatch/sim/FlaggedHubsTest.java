@@ -257,7 +257,7 @@ class FlaggedHubsTest {
         assertThat(cheap.all().timeouts() + cheap.all().refused()).isZero();
     }
 
-    /** Once it is rationed, the costly bank gets fewer transfers in than the other sends. */
+    /** Once it is held back, the costly bank gets fewer transfers in than the other sends. */
     @Test
     void aFloodOfCostlyMuleChecksGetsOnlyItsSenderRefused() {
         var cheap = bankBesideAFloodOfCostlyChecks();

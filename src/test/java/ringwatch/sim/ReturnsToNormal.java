@@ -7,7 +7,7 @@ import ringwatch.base.loop.Nanos;
 
 /**
  * No trouble outlives its cause. Some seconds after the last fault or flood has ended, every node is ready and the leader
- * stays. Soon after that no node refuses or rations anybody, so that {@link CalmIsPrompt} holds for whatever comes next.
+ * stays. Soon after that no node refuses anybody, so that {@link CalmIsPrompt} holds for whatever comes next.
  */
 final class ReturnsToNormal implements Checker {
     /** It allows for a node that finds its disk damaged, and copies its shards again. */

@@ -84,7 +84,6 @@ class TimePromisesTest {
     }
 
     @Test
-    @KnownBug("Where writers are the limit, a stall of all for a second can bring refusals, or timeouts for over 5 s")
     void aStallOfASecondIsOverInFiveOnEverySeed() {
         for (int seed = 1; seed <= 12; seed++) {
             var cluster = Bottleneck.WRITERS.cluster(seed);

@@ -1,108 +1,68 @@
 package ringwatch.pipeline.ingest;
 
-import java.util.Map;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.feed.Broadcast;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;
+import ringwatch.pipeline.check.SearchCosts;
 
 /**
- * The rule for overload. Everything is let in until {@link Congestion} finds an overload. The node then <i>rations</i>: senders that
- * are over their {@linkplain FairShares share} get only the room that a {@link Window} leaves. That ends once nobody is refused.
+ * The rule for overload. A {@link Limiter} keeps what is in flight in time, and the rest waits in the {@link WaitingRoom}. If that queue
+ * stands, the nodes {@linkplain Overload shed} what the senders have beyond their {@linkplain FairShares shares}.
  *
- * <p>Owned by the front loop. The threads that read requests apply the window themselves, so a refusal costs that loop nothing.
+ * <p>Owned by the front loop. The threads that read requests shed most of them themselves, unparsed.
  */
 public final class Admission {
-    /** What one node takes in a stall of a second at its top speed. */
-    static final int MAX_UNDER_WAY = 100_000;
-
-    /** How often the nodes report their load, and the windows are steered. */
+    /** How often the nodes report their load, and the limits are steered. */
     static final long PERIOD_NANOS = Nanos.millis(50);
 
-    /** The hard bound is this, and what is decided in so many periods. A lone sender gets half, which a stall of a second does not fill. */
-    private static final int LEAST_BOUND = 2000;
+    /** What one node takes in a stall of a second at its top speed. */
+    private static final int MAX_UNDER_WAY = 100_000;
 
-    private static final int PERIODS_IN_BOUND = 60;
-    private static final int FLOOR = 4;
-    private static final long CALM_NANOS = Nanos.seconds(1);
+    /** So many refused in a period are a crowd. */
+    private static final int CROWD = 50;
 
-    /** Behind a queue this long, whatever is let in would time out. A smaller window would not shorten it, so none is open. */
-    private static final long HOPELESS_NANOS = Nanos.millis(80);
+    /** A sender that has had more than its share leaves the rest of the limit to the others. */
+    private static final double ROOM_WHEN_AHEAD = 0.8;
 
-    /** By Little's law, a deadline holds what is decided in so many periods. */
-    private static final double PERIODS_IN_DEADLINE = 2;
+    private static final long REPORTS_FOR_NANOS = Nanos.seconds(1);
 
-    /** A backlog keeps the queues long however small the window is, so the window is cut no further than this. */
-    private static final double LEAST_PERIODS = 0.6;
-
-    /** So many are taken to fit a deadline before any answer shows it. */
-    private static final int TRUSTED = 50;
-
-    /** A crowd fills the windows of all nodes in one moment, and the smallest cluster must decide that in time. */
-    private static final int FIRST_WINDOW = 12;
-
-    /** A jump may go this far beyond that before it is refused, queue or no queue. */
-    private static final int MOST_OF_JUMP = 200;
-
-    /** Nothing is in time for some seconds after a stall, so the highest rate fades slowly. */
-    private static final double PEAK_KEPT = 0.99;
-
-    private static final double SEVERE_HARM = 0.25;
-    private static final int OPEN = Integer.MAX_VALUE;
-    private static final long NOT_YET = Long.MAX_VALUE;
+    final Limiter limiter;
 
     private final int self;
     private final Broadcast broadcast;
-    private final Ledger ledger;
-    private final QueueDelay delay;
+    private final SearchCosts searches;
+    private final InFlight inFlight;
     private final FairShares shares = new FairShares();
-    private final AnswerTimes answers = new AnswerTimes();
-    private final Congestion congestion = new Congestion();
-    private final Allowance allowance = new Allowance();
-    private final Window window = new Window(FLOOR, MAX_UNDER_WAY);
+    private final ClusterLoad cluster = new ClusterLoad();
+    private final Overload overload = new Overload();
+
+    /** Admitted and not answered, whether they wait or are in flight. */
     private final AtomicInteger underWay = new AtomicInteger();
-    private final AtomicLong squares = new AtomicLong();
-    private volatile int limit = OPEN;
-    private volatile int bound = LEAST_BOUND;
 
-    /** The hard bound has refused a request since the last tick. */
-    private volatile boolean isFlooded;
+    // In this period.
+    private final AtomicInteger shed = new AtomicInteger();
+    private final AtomicInteger turnedAway = new AtomicInteger();
 
-    /** Some request has been refused in this period. */
-    private volatile boolean refused;
+    // As of the last period, for any thread.
+    private volatile int limit;
+    private volatile long queueDelayNanos;
 
-    /** The window has refused one in this period. */
-    private volatile boolean windowRefused;
-
-    /** Some node has reported that in this period. */
-    private boolean someWindowRefused;
-
-    /** This node has heard of no transfer that was decided in time. */
-    private volatile boolean isUntried = true;
-
-    /** Checks from before this node first opened give way to new ones, so they say nothing of the load. {@link Backlogs} guards their alerts. */
-    private long inheritedThrough = NOT_YET;
-
+    private boolean hadCrowd;
     private long periodStartNanos;
-    private long rationsUntilNanos;
     private long reportsUntilNanos;
-    private int inLog;
-    private int inTime;
-    private int lastOffered;
 
-    /** The most that were decided in time in one of the last periods. */
-    private double mostInTime;
-
-    public Admission(Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, QueueDelay delay) {
+    public Admission(Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, SearchCosts searches) {
         this.self = mesh.self();
         this.broadcast = broadcast;
-        this.ledger = ledger;
-        this.delay = delay;
+        this.searches = searches;
+        inFlight = new InFlight(ledger, searches);
+        limiter = new Limiter(loop, inFlight, cluster, overload);
         periodStartNanos = loop.nowNanos();
-        rationsUntilNanos = periodStartNanos;
         reportsUntilNanos = periodStartNanos;
         mesh.listen(Load.class, loop, (from, load) -> {
             if (from != self) {
@@ -116,258 +76,143 @@ public final class Admission {
         return shares.sender(name);
     }
 
-    /** From any thread. Threads that race may together pass the window by a few requests, which its steering absorbs. */
-    boolean hasRoomFor(Sender sender, int transfers) {
-        int all = underWay.get();
-        if (all + sender.underWay.get() > bound) {
-            isFlooded = true;
-            return false; // Nobody gets more than is then left, so a newcomer finds room beside a flood.
-        } else if (!isRationing(sender)) {
-            return true;
-        }
-        boolean fits = (all == 0 ? 0 : all + transfers / 2) < sender.windowPart * limit;
-        if (!fits) {
-            onWindowRefused();
-        }
-        return fits;
-    }
-
-    /** From any thread: how many of a request's lines find room. More than the whole window would time out, and others with them. */
-    int roomFor(Sender sender, int transfers) {
-        int lines = isRationing(sender) ? Math.clamp(limit, 1, transfers) : transfers;
-        if (lines < transfers) {
-            onWindowRefused();
-        }
-        return hasRoomFor(sender, lines) ? lines : 0;
-    }
-
-    private void onWindowRefused() {
-        onRefused();
-        if (!windowRefused) {
-            windowRefused = true;
-        }
-    }
-
-    private void onRefused() {
-        if (!refused) {
-            refused = true;
-        }
-    }
-
-    /** From any thread: a request counts as demand, whether or not it finds room. */
-    void onOffered(Sender sender, int transfers) {
-        sender.offered.addAndGet(transfers);
-        squares.addAndGet((long) transfers * transfers);
-    }
-
     /**
-     * From any thread: a request was refused because the node could take nothing. The refused will come back as a crowd, which must
-     * not meet a backlog unchecked.
+     * From any thread: whether to shed a request unread. Its fingerprint decides whether it is in the part that fits its sender's share,
+     * so its resends meet the same verdict at every node. Chosen at random, most would be refused a few times and then get in, and those
+     * refusals would cost more than a slight excess does. The rest still gets any room that is spare.
      */
-    void onClosed(Sender sender, int transfers) {
-        if (isRationing() || isUntried) {
-            onOffered(sender, transfers);
+    boolean shedsUnread(Sender sender, int fingerprint) {
+        int lines = sender.lastRequestSize;
+        double part = sender.fittingPart;
+        if (Integer.toUnsignedLong(HashCommon.murmurHash3(fingerprint)) < part * 0x1p32) {
+            sender.distinct.addAndGet((int) Math.round(lines / part));
+            return false;
+        } else if (!isShedding() || hasSpareRoom(sender, lines) || shares.isWithin(sender)) {
+            return false;
         }
-        onRefused();
+        sender.offered.addAndGet(lines);
+        onShed(lines);
+        return true;
     }
 
-    /**
-     * The node can take transfers again. Nothing shows yet what a cluster that has just started can carry, so a crowd that is being
-     * refused at its door is rationed from the first moment.
-     */
-    void onOpened(long nowNanos) {
-        inheritedThrough = inheritedThrough == NOT_YET ? ledger.lastPosition() : inheritedThrough;
-        if (isUntried && refused && lastOffered > TRUSTED) {
-            beginRationing(nowNanos);
-            window.resize(FIRST_WINDOW);
-            limit = room();
+    /** From any thread: whether a request may wait. Nobody gets more than is then left, so a newcomer finds room beside a flood. */
+    boolean admits(Submission submission) {
+        var sender = submission.sender;
+        int lines = submission.waiting();
+        if (sender.lastRequestSize != lines) {
+            sender.lastRequestSize = lines;
         }
+        if (underWay.get() + sender.underWay.get() > MAX_UNDER_WAY) {
+            sender.offered.addAndGet(lines);
+            onShed(lines);
+            return false;
+        }
+        submission.isSpared = shares.isWithin(sender);
+        submission.onWithdrawn = withdrawn -> count(sender, -withdrawn);
+        onAdmitted(sender, lines);
+        return true;
     }
 
     /** From any thread. */
     void onAdmitted(Sender sender, int transfers) {
-        underWay.addAndGet(transfers);
-        sender.underWay.addAndGet(transfers);
-    }
-
-    /** For admitted transfers that are refused after all. */
-    void onWithdrawn(Sender sender, int transfers) {
-        onAdmitted(sender, -transfers);
-    }
-
-    /** An admitted transfer is on its way to the log. */
-    void onLetIn(Sender sender) {
-        inLog++;
-        sender.given++;
-    }
-
-    void onAnswered(Sender sender, long tookNanos, boolean wasInTime) {
-        onWithdrawn(sender, 1);
-        inLog--;
-        answers.add(tookNanos);
-        inTime += wasInTime ? 1 : 0;
-    }
-
-    /** Whether more is in the log than this node has lately seen decided in a deadline. */
-    boolean isFull() {
-        return inLog >= fitsDeadline();
-    }
-
-    private double fitsDeadline() {
-        return TRUSTED + PERIODS_IN_DEADLINE * mostInTime;
-    }
-
-    /** Whether the node is full because more is coming. A stall fills it too, but waiting would then only add to the delay. */
-    boolean isFilledByJump(long nowNanos) {
-        if (!isFull() || isRationing()) {
-            return false;
-        }
-        congestion.onSign(nowNanos);
-        int unreported = shares.unreported();
-        return Math.max(unreported, lastOffered) > fitsDeadline() || congestion.isSurge(nowNanos, unreported);
-    }
-
-    /** For a node that a jump has filled: whether the answers show that the cluster cannot follow. With a surge, and as much again waiting, that is overload. */
-    boolean cannotFollow(long nowNanos) {
-        boolean cannot = delay.isLong() || inLog >= fitsDeadline() + MOST_OF_JUMP;
-        if (cannot && underWay.get() >= 2 * fitsDeadline() && isSurge(nowNanos)) {
-            beginRationing(nowNanos);
-        }
-        return cannot;
-    }
-
-    /** Whether it has over half an equal part of all that is under way. */
-    boolean isLarge(Sender sender) {
-        return 2L * sender.underWay.get() * shares.senders() > underWay.get();
-    }
-
-    private boolean isSurge(long nowNanos) {
-        return congestion.isSurge(nowNanos, shares.unreported());
-    }
-
-    private void beginRationing(long nowNanos) {
-        window.resize(mostInTime);
-        rationsUntilNanos = nowNanos + CALM_NANOS;
-        shares.findBystanders(nowNanos);
-        shares.divide(nowNanos);
-        limit = room();
+        sender.offered.addAndGet(transfers);
+        count(sender, transfers);
     }
 
     /** From any thread. */
-    boolean isRationing() {
-        return limit != OPEN;
+    void onShed(int transfers) {
+        shed.addAndGet(transfers);
     }
 
-    /** From any thread: whether a sender's requests must fit the window. */
-    boolean isRationing(Sender sender) {
-        return limit != OPEN && !shares.isWithin(sender);
+    /** From any thread: so many were refused because the node could take nothing. They will come back. */
+    void onClosed(Sender sender, int transfers) {
+        sender.offered.addAndGet(transfers);
+        sender.distinct.addAndGet(transfers);
+        turnedAway.addAndGet(transfers);
     }
 
-    long slowAnswerNanos() {
-        return answers.quantileNanos(0.97);
+    /** The node can take transfers again. After an outage, a crowd that is still being refused is an overload from the first moment. */
+    void onOpened() {
+        if (hadCrowd && turnedAway.get() > 0 && cluster.isIdle()) {
+            overload.begin();
+            limiter.onCrowd();
+            limit = limiter.limit();
+        }
     }
 
+    /** From any thread. */
+    boolean isShedding() {
+        return overload.isShedding();
+    }
+
+    boolean isInLongStall() {
+        return overload.isInLongStall(cluster);
+    }
+
+    boolean mayLetOverdueIn() {
+        return overload.mayDrain(underWay.get() - inFlight.size());
+    }
+
+    /** For the lines of a large request, which get what the others leave. */
+    boolean hasRoomForBulk(Sender sender) {
+        return inFlight.size() < limiter.limit() || (shares.isWithin(sender) && limiter.hasRoomWithinShare());
+    }
+
+    void onAnswered(Ticket ticket, boolean timedOut) {
+        count(ticket.submission.sender, -1);
+        limiter.onAnswered(ticket, timedOut);
+    }
+
+    void removeChecked(long nowNanos) {
+        inFlight.removeChecked(nowNanos);
+    }
+
+    /** From any thread. */
     long queueDelayNanos() {
-        return delay.totalNanos();
+        return queueDelayNanos;
     }
 
-    void tick(long nowNanos, Map<String, Integer> hardChecks) {
-        delay.sample();
-        if (isFlooded && !isRationing()) {
-            beginRationing(nowNanos);
-        }
-        isFlooded = false;
+    void tick(long nowNanos, Supplier<Load.Queued> queued, boolean hasBulk) {
+        removeChecked(nowNanos);
         long elapsedNanos = nowNanos - periodStartNanos;
-        if (elapsedNanos >= PERIOD_NANOS) {
-            shares.findDear(hardChecks, isRationing(), nowNanos);
-            int hard = hardChecks.values().stream().mapToInt(Integer::intValue).sum();
-            int inherited = (int) ledger.owed().through(inheritedThrough).count();
-            endPeriod(nowNanos, elapsedNanos, Math.max(0, ledger.owed().size() - hard - inherited));
+        if (elapsedNanos < PERIOD_NANOS) {
+            return;
         }
-    }
-
-    private void endPeriod(long nowNanos, long elapsedNanos, int backlog) {
         periodStartNanos = nowNanos;
-        report(nowNanos);
-        delay.estimate(nowNanos);
-        if (delay.isLong() || isFull()) {
-            congestion.onSign(nowNanos);
-        }
-        congestion.endPeriod(nowNanos, elapsedNanos, delay, backlog);
-        shares.fade(elapsedNanos, isRationing());
-        allowance.endPeriod(delay.lateShare(), isRationing() && shares.isSparingSome());
-        if (!isRationing() || window.size() <= leastWindow()) {
-            allowance.onBase(delay.slowNanos());
-        }
-        if (isRationing()) {
-            steer(nowNanos);
-        } else if (isOverload(nowNanos)) {
-            beginRationing(nowNanos);
-        }
-        answers.fade();
-        mostInTime = Math.max((inTime + mostInTime) / 2, PEAK_KEPT * mostInTime);
-        bound = (int) Math.min(MAX_UNDER_WAY, LEAST_BOUND + PERIODS_IN_BOUND * mostInTime);
-        inTime = 0;
-        refused = false;
-        windowRefused = false;
-        someWindowRefused = false;
+        hadCrowd = turnedAway.getAndSet(0) > CROWD;
+        var answers = inFlight.takeAnswers();
+        report(answers, queued.get(), nowNanos);
+        shares.endPeriod(elapsedNanos);
+        limiter.endPeriod(answers, hasBulk);
+        cluster.endPeriod(nowNanos);
+        limit = limiter.limit();
+        queueDelayNanos = limiter.queueDelayNanos();
     }
 
-    private boolean isOverload(long nowNanos) {
-        // Slow hosts make queues long for a moment all the time. Whatever else goes on, that alone refuses nobody.
-        boolean isSevere = delay.isLong() && (congestion.isBackedUp() || delay.harm() >= SEVERE_HARM);
-        return (isSevere && (isSurge(nowNanos) || shares.isGivingDear()))
-                || (delay.isLong() && congestion.stands())
-                || (refused && congestion.isBackedUp())
-                || isOverloadElsewhere();
+    private boolean hasSpareRoom(Sender sender, int lines) {
+        return underWay.get() + Math.min(lines, limit) / 2 < (sender.isAhead ? ROOM_WHEN_AHEAD : 1) * limit;
     }
 
-    /** Other windows keep the queues too short for this node to find the overload. Left open, it would take all that they refuse. */
-    private boolean isOverloadElsewhere() {
-        return someWindowRefused && delay.isLong();
+    private void count(Sender sender, int moreUnderWay) {
+        underWay.addAndGet(moreUnderWay);
+        sender.underWay.addAndGet(moreUnderWay);
     }
 
-    private void steer(long nowNanos) {
-        if (limit > 0) {
-            boolean wasNeeded = refused || 2 * underWay.get() > window.size();
-            long waitNanos = Math.max(delay.totalNanos(), delay.slowNanos() - allowance.nanos());
-            window.steer(waitNanos, wasNeeded && window.size() < fitsDeadline());
-            window.growTo(leastWindow());
-        }
-        shares.divide(nowNanos);
-        rationsUntilNanos = refused || isOverloadElsewhere() ? nowNanos + CALM_NANOS : rationsUntilNanos;
-        limit = rationsUntilNanos - nowNanos > 0 ? room() : OPEN;
-    }
-
-    private double leastWindow() {
-        return Math.max(FLOOR, LEAST_PERIODS * mostInTime);
-    }
-
-    /** The backlog of a stall drains soonest if nothing is added to it, and its alerts are due. */
-    private int room() {
-        return delay.longestNanos() > HOPELESS_NANOS || congestion.isClearing() ? 0 : window.size();
-    }
-
-    private void report(long nowNanos) {
-        var load = new Load(
-                delay.own(), answers.summary(), inTime, squares.getAndSet(0), shares.takeDemands(), windowRefused);
-        lastOffered = load.offered();
+    /** A node that has long had nothing to tell stays silent. */
+    private void report(Load.Answers answers, Load.Queued queued, long nowNanos) {
+        searches.takeWork().forEach((sender, work) -> shares.sender(sender).searched += work);
+        var load = new Load(answers, queued, shed.getAndSet(0), limiter.levels(), shares.takeDemands());
         hear(self, load, nowNanos);
+        if (!load.demands().isEmpty() || queued.all() > 0 || answers.count() > 0) {
+            reportsUntilNanos = nowNanos + REPORTS_FOR_NANOS;
+        }
         if (reportsUntilNanos - nowNanos > 0) {
             broadcast.send(load);
         }
     }
 
     private void hear(int from, Load load, long nowNanos) {
-        delay.hear(from, load);
-        shares.hear(load);
-        congestion.hear(load);
-        someWindowRefused |= load.windowRefused();
-        if (isUntried && load.inTime() > 0) {
-            isUntried = false;
-        }
-        if (!load.demands().isEmpty()) {
-            reportsUntilNanos = nowNanos + CALM_NANOS;
-        }
+        cluster.hear(from, load, nowNanos);
+        shares.hear(load.demands());
     }
 }

@@ -1,11 +1,9 @@
 package ringwatch.pipeline.ingest;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
@@ -15,7 +13,6 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.RecentPast;
-import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.uplink.Outbox;
@@ -24,6 +21,9 @@ import ringwatch.cluster.uplink.Outbox;
 public final class Headroom {
     /** The one shortage that stops the operator too. */
     public static final String DISKS_FULL = "Disks are nearly full";
+
+    /** The one cause that is likely to pass in a moment. */
+    static final String BEHIND = "Every copy of some shard is behind";
 
     private static final String HEAP_FULL = "Memory is nearly full";
 
@@ -55,7 +55,6 @@ public final class Headroom {
     private volatile @Nullable String refusal = "This node is starting";
     private volatile Backlogs backlogs = Backlogs.NONE;
     private long backlogsNanos;
-    private Map<String, Integer> hardChecks = Map.of();
     private boolean hasLiveTraffic;
 
     public Headroom(
@@ -134,11 +133,6 @@ public final class Headroom {
         return presence.statuses();
     }
 
-    /** How many of the owed checks are hard searches, by sender. */
-    Map<String, Integer> hardChecks() {
-        return hardChecks;
-    }
-
     boolean hasLiveTraffic() {
         return hasLiveTraffic;
     }
@@ -154,7 +148,6 @@ public final class Headroom {
             var hard = presence.statuses()
                     .flatMap(status -> status.hardChecks().stream())
                     .toList();
-            hardChecks = hard.stream().collect(Collectors.toMap(HardChecks::sender, HardChecks::count, Integer::sum));
             backlogs = Backlogs.of(hard, ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
         }
     }
@@ -169,8 +162,8 @@ public final class Headroom {
         } else if (presence.awaitsShards()) {
             return Presence.AWAITS_SHARDS;
         }
-        boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Congestion.STALL_NANOS);
-        return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? "Every copy of some shard is behind" : null);
+        boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Overload.STALL_NANOS);
+        return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? BEHIND : null);
     }
 
     /**

@@ -90,8 +90,7 @@ final class Identification {
     void tick(long nowNanos) {
         if (!open.isEmpty()) {
             open.values().stream()
-                    .filter(inquiries ->
-                            nowNanos - inquiries.element().tickets.getFirst().arrivedNanos >= GIVE_UP_NANOS)
+                    .filter(inquiries -> nowNanos - inquiries.element().tickets.getFirst().letInNanos >= GIVE_UP_NANOS)
                     .toList()
                     .forEach(inquiries -> refuse(inquiries.element().tickets.getFirst().submission, UNANSWERED));
         }

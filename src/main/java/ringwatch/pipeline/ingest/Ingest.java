@@ -24,7 +24,6 @@ public final class Ingest implements Intake {
     /** A batch has the deadline of its oldest transfer, so after a pause the old ones do not take the new ones with them. */
     private static final long MAX_SPREAD_NANOS = Nanos.millis(8);
 
-    private static final String OVERLOADED = "More transfers are under way than can be decided in time";
     private static final String TOO_MANY_LINES = "The lines that wait ahead of these would take over 2 s";
 
     private static final String GIVEN_UP = "The lines ahead of these could not reach the log";
@@ -35,7 +34,7 @@ public final class Ingest implements Intake {
     private final Amendments amendments;
     private final Headroom headroom;
     private final Admission admission;
-    private final SlowStart slowStart;
+    private final WaitingRoom waitingRoom;
     private final Pacer pacer;
     private final Revocations revocations;
     private final Replies replies;
@@ -63,10 +62,7 @@ public final class Ingest implements Intake {
         this.headroom = headroom;
         this.admission = admission;
         this.lookup = lookup;
-        this.slowStart = new SlowStart(
-                admission,
-                submission -> letIn(submission, submission.waiting(), loop.nowNanos()),
-                submission -> refuse(submission, OVERLOADED));
+        this.waitingRoom = new WaitingRoom(admission, (submission, lines) -> letIn(submission, lines, loop.nowNanos()));
         this.pacer = new Pacer(admission, loop.nowNanos());
         this.revocations = new Revocations(ledger);
         this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
@@ -76,16 +72,13 @@ public final class Ingest implements Intake {
     }
 
     @Override
-    public @Nullable String refusal(String name) {
+    public @Nullable String refusal(String name, int fingerprint) {
         var sender = admission.sender(name);
         var cause = headroom.refusalOf(name);
-        if (cause == null && !admission.hasRoomFor(sender, 1)) {
-            admission.onOffered(sender, sender.lastRequestSize);
-            return OVERLOADED;
-        } else if (headroom.isClosed()) {
+        if (headroom.isClosed()) {
             admission.onClosed(sender, sender.lastRequestSize);
         }
-        return cause;
+        return cause == null && admission.shedsUnread(sender, fingerprint) ? WaitingRoom.OVERLOADED : cause;
     }
 
     @Override
@@ -95,8 +88,8 @@ public final class Ingest implements Intake {
         }
         var submission = new Submission(admission.sender(name), transfers, arrivedNanos);
         var cause = headroom.refusalOf(name, transfers);
-        if (cause == null && !submission.isPaced() && !admit(submission)) {
-            cause = OVERLOADED;
+        if (cause == null && !submission.isPaced() && !admission.admits(submission)) {
+            cause = WaitingRoom.OVERLOADED;
         }
         if (headroom.isClosed()) {
             admission.onClosed(submission.sender, transfers.size());
@@ -133,9 +126,9 @@ public final class Ingest implements Intake {
         return result;
     }
 
-    /** From any thread: whether some sender would be refused or rationed now. */
+    /** From any thread: whether some sender would be refused now. */
     public boolean isRefusing() {
-        return headroom.isRefusing() || admission.isRationing();
+        return headroom.isRefusing() || admission.isShedding();
     }
 
     /** From any thread. */
@@ -162,61 +155,50 @@ public final class Ingest implements Intake {
         boolean wasClosed = headroom.isClosed();
         headroom.tick(now);
         if (wasClosed && !headroom.isClosed()) {
-            admission.onOpened(now);
+            admission.onOpened();
         }
-        admission.tick(now, headroom.hardChecks());
+        admission.tick(now, waitingRoom::queued, !pacer.isEmpty());
+        if (admission.isInLongStall()) {
+            waitingRoom.spareOverdue();
+        }
         pacer.tick(now, headroom::backlogOf);
-        if (pacer.canLetIn()) {
-            outbox.wake();
-        }
+        wakeIfAnyWait();
         identification.tick(now);
         replies.tick();
         amendments.tick();
         importer.tick();
     }
 
-    /** On any thread. It refuses the lines that find no room, and says whether any are left. */
-    private boolean admit(Submission submission) {
-        var sender = submission.sender;
-        int transfers = submission.waiting();
-        if (sender.lastRequestSize != transfers) {
-            sender.lastRequestSize = transfers;
+    private void wakeIfAnyWait() {
+        if (pacer.canLetIn() || !waitingRoom.isEmpty()) {
+            outbox.wake();
         }
-        admission.onOffered(sender, transfers);
-        int lines = admission.roomFor(sender, transfers);
-        if (lines > 0) {
-            admission.onAdmitted(sender, lines);
-        }
-        if (lines < transfers) {
-            submission.refuseFrom(lines, OVERLOADED);
-        }
-        return lines > 0;
     }
 
     private void gather() {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
         heedRevocations(now);
-        slowStart.release(now);
+        admission.removeChecked(now);
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
             if (refusal.isPresent()) {
-                refuse(submission, refusal.get());
+                submission.refuseRest(refusal.get());
             } else {
                 take(submission, now);
             }
         }
+        refusal.filter(cause -> !cause.equals(Headroom.BEHIND)).ifPresent(cause -> waitingRoom.refuse(_ -> cause));
+        waitingRoom.release(now);
         refusal.ifPresentOrElse(
                 cause -> pacer.onNoHeadroom(cause, now),
                 () -> pacer.letIn(now, (submission, lines) -> letIn(submission, lines, now)));
         send();
-        if (slowStart.isHolding()) {
-            outbox.wake();
-        }
     }
 
     private void heedRevocations(long now) {
         if (revocations.look(now)) {
             pacer.refuse(revocations::refusalOf);
+            waitingRoom.refuse(revocations::refusalOf);
         }
     }
 
@@ -224,35 +206,25 @@ public final class Ingest implements Intake {
         if (submission.isPaced()) {
             var revoked = revocations.refusalOf(submission);
             if (revoked != null) {
-                refuse(submission, revoked);
+                submission.refuseRest(revoked);
             } else if (pacer.add(submission)) {
                 Lookahead.begin(submission, lookup);
             } else {
-                refuse(submission, TOO_MANY_LINES);
+                submission.refuseRest(TOO_MANY_LINES);
             }
-        } else if (now - submission.arrivedNanos >= Timeline.BUDGET_NANOS && admission.isRationing(submission.sender)) {
-            // It has used up its time just to get here, and its check would take another's place.
-            refuse(submission, OVERLOADED);
         } else {
-            slowStart.offer(submission, now);
+            waitingRoom.add(submission, now);
         }
-    }
-
-    private void refuse(Submission submission, String cause) {
-        if (!submission.isPaced()) {
-            admission.onWithdrawn(submission.sender, submission.waiting());
-        }
-        submission.refuseRest(cause);
     }
 
     private void letIn(Submission submission, int lines, long now) {
         for (int i = 0; i < lines; i++) {
             var ticket = submission.letInNext(now);
+            ticket.company = admission.limiter.inFlight();
             if (!identification.holds(ticket)) {
                 add(ticket);
             }
             replies.expect(ticket);
-            admission.onLetIn(submission.sender);
         }
         identification.advance(submission);
         sendIfFull();
@@ -313,13 +285,11 @@ public final class Ingest implements Intake {
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
         boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
-        admission.onAnswered(ticket.submission.sender, loop.nowNanos() - ticket.arrivedNanos, inTime);
+        admission.onAnswered(ticket, !inTime);
         if (ticket.submission.isPaced()) {
             pacer.onAnswered();
-            if (pacer.canLetIn()) {
-                outbox.wake();
-            }
         }
+        wakeIfAnyWait();
         ticket.submission.answer(ticket.line, outcome);
     }
 }

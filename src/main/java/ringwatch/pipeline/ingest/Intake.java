@@ -10,12 +10,16 @@ import ringwatch.base.model.Transfer;
 public interface Intake {
     int MAX_EVENTS = 10_000;
 
-    /** A request of up to this many transfers is let in or refused whole. A larger one is let in as fast as it can be decided. */
+    /** A request of up to this many transfers has its deadline from when it is read. A larger one is let in as fast as it can be decided. */
     int MAX_UNPACED = 100;
 
-    /** Why the sender's next request would be refused, if so. It then counts as refused, and need not be read. */
+    /**
+     * Why the sender's next request would be refused, if so. It then counts as refused, and need not be parsed.
+     *
+     * @param fingerprint any hash of the request that its resends share
+     */
     @Nullable
-    String refusal(String sender);
+    String refusal(String sender, int fingerprint);
 
     /**
      * Saves live transfers in order and waits for their decisions.

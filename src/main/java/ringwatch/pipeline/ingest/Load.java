@@ -4,29 +4,26 @@ import java.util.List;
 import ringwatch.base.wire.WireId;
 
 /**
- * What a node tells all nodes once a period while transfers flow. The counts are since its last, so a lost
- * one only makes the rates a little low.
+ * What a node tells all nodes once a period while transfers flow. The counts are since its last, so a lost one only makes the rates a
+ * little low.
  *
- * @param inTime how many of the transfers that it took were decided without a timeout
- * @param squares the sum of the squared sizes of the requests that it was offered, which is the variance of their sum
- * @param windowRefused it is rationing, and had no room for some request
+ * @param shed how many transfers it refused for the load
  */
 @WireId(300)
-record Load(
-        QueueDelay.Waits waits,
-        AnswerTimes.Summary answers,
-        int inTime,
-        long squares,
-        List<Demand> demands,
-        boolean windowRefused) {
-    /** How many transfers one sender offered to that node, and how many of them were let in. */
-    record Demand(String sender, int offered, int given) {}
+record Load(Answers answers, Queued queued, int shed, LatencyTarget.Levels levels, List<Demand> demands) {
+    /** Of the transfers that it let in while they could be in time: how many were answered, how many of those nearly late or worse, how many late, and in what time together. */
+    record Answers(int count, int slow, int late, long sumNanos) {}
 
-    int offered() {
-        return demands.stream().mapToInt(Demand::offered).sum();
-    }
+    /** How many transfers wait there now, how many of those can no longer be in time, and in how many requests. */
+    record Queued(int all, int overdue, int overdueRequests) {}
 
-    int given() {
-        return demands.stream().mapToInt(Demand::given).sum();
-    }
+    /**
+     * One sender at that node, in transfers.
+     *
+     * @param offered all that it sent
+     * @param distinct an estimate of the same without the resends of what was shed
+     * @param given how many were let in
+     * @param searched the work of its costly searches there, whichever node let them in
+     */
+    record Demand(String sender, int offered, int distinct, int given, int searched) {}
 }

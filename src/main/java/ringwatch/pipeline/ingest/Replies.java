@@ -77,7 +77,7 @@ final class Replies {
 
     void tick() {
         long now = loop.nowNanos();
-        while (!open.isEmpty() && (open.element().answered || now - open.element().arrivedNanos >= GIVE_UP_NANOS)) {
+        while (!open.isEmpty() && (open.element().answered || now - open.element().letInNanos >= GIVE_UP_NANOS)) {
             giveUp(open.remove());
         }
         for (var ticket : open) {

@@ -4,11 +4,19 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** One token's traffic. Any thread may use the atomic counters and read the volatile fields. The rest belongs to the front loop. */
 final class Sender {
+    /** Its transfers are costly from this multiple of the others' work on. */
+    static final double COSTLY = 4;
+
     final String name;
 
-    // At this node. The first two are since its last report.
+    // At this node since its last report, as in Load.Demand.
     final AtomicInteger offered = new AtomicInteger();
+    final AtomicInteger distinct = new AtomicInteger();
     int given;
+    int searched;
+    int inFlight;
+
+    /** Its transfers that wait at this node, or are in flight. */
     final AtomicInteger underWay = new AtomicInteger();
 
     /** Stands for the size of a request that is refused unread. */
@@ -16,50 +24,80 @@ final class Sender {
 
     // In the whole cluster, as sums that fade.
     volatile double recentlyOffered;
-    double recentlyGiven;
+    private double recentlyDistinct;
+    private double recentlyGiven;
+    private double recentlySearched;
 
-    /** What {@link #recentlyGiven} was in the seconds before the rationing. */
-    double usuallyGiven;
+    // The same with a longer memory, so that a sender that has been held back is still known to be costly.
+    private double longGiven;
+    private double longSearched;
 
-    /** It is offering about as much as ever, while others have grown or are dear. */
-    volatile boolean isBystander;
+    /** The work that one of its transfers causes, where an ordinary one causes 1. */
+    volatile double price = 1;
 
-    /** Many of its transfers need hard searches, so their number says nothing of its share. */
-    volatile boolean isDear;
+    /** That price beside the mean of what the others have been given. */
+    double weight = 1;
 
-    /** When it last had a hard search. */
-    long hardNanos;
+    /** How much of what it sends fits its share. */
+    volatile double fittingPart = 1;
 
-    /** How much of the window it may fill: the more, the less it has been given beside the others who are over their share. */
-    volatile double windowPart = 1;
+    /** Some sender that wants more than its share sends far costlier transfers. */
+    volatile boolean isCheap;
+
+    /** It has lately had clearly more than its share. */
+    volatile boolean isAhead;
 
     Sender(String name) {
         this.name = name;
     }
 
-    /** With the head of a flood, which no report has told of yet. */
-    double demand() {
-        return recentlyOffered + offered.get();
+    boolean isCostly() {
+        return weight >= COSTLY;
     }
 
-    double growth() {
-        return Math.max(0, demand() - usuallyGiven);
+    double workWanted() {
+        return price * Math.max(recentlyDistinct, recentlyGiven);
     }
 
-    boolean hasGrown() {
-        return demand() > 2 * usuallyGiven;
+    double given() {
+        return recentlyGiven;
+    }
+
+    double workGiven() {
+        return price * recentlyGiven;
+    }
+
+    boolean isIdle() {
+        return recentlyOffered + longSearched + offered.get() + searched < 0.1 && underWay.get() == 0;
+    }
+
+    /** What still waits is offered again, spread over so many periods. */
+    Load.Demand takeDemand(int periods) {
+        int again = Math.max(0, underWay.get() - inFlight + periods / 2) / periods;
+        var demand = new Load.Demand(name, offered.getAndSet(0) + again, distinct.getAndSet(0), given, searched);
+        given = 0;
+        searched = 0;
+        return demand;
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front loop writes.
     void add(Load.Demand demand) {
         recentlyOffered += demand.offered();
+        recentlyDistinct += demand.distinct();
         recentlyGiven += demand.given();
+        recentlySearched += demand.searched();
+        longGiven += demand.given();
+        longSearched += demand.searched();
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front loop writes.
-    void fade(double kept, double keptOfUsual) {
-        usuallyGiven = keptOfUsual * usuallyGiven + (1 - keptOfUsual) * recentlyGiven;
+    void fade(double kept, double keptForLong) {
         recentlyOffered *= kept;
+        recentlyDistinct *= kept;
         recentlyGiven *= kept;
+        recentlySearched *= kept;
+        longGiven *= keptForLong;
+        longSearched *= keptForLong;
+        price = 1 + Math.max(recentlySearched / (recentlyGiven + 1), longSearched / (longGiven + 1));
     }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Stamps;
@@ -27,6 +28,17 @@ final class Submission {
     /** Whether its latest {@link Inquiry} had to claim any. The next then looks up its ids along with its names, to save a trip. */
     boolean bringsNewNames;
 
+    /** It is not shed, since its sender was within its share when it came, or since it has sat out a stall. */
+    boolean isSpared;
+
+    /** When it came to the {@link WaitingRoom}, and whether it has been there too long. */
+    long queuedNanos;
+
+    boolean isOverdue;
+
+    /** Told how many admitted lines are answered without being let in. */
+    IntConsumer onWithdrawn = _ -> {};
+
     /** No line before this one waits. */
     private int next;
 
@@ -47,6 +59,10 @@ final class Submission {
         return waiting;
     }
 
+    boolean hasBegun() {
+        return waiting < outcomes.length;
+    }
+
     int firstWaiting() {
         while (next < outcomes.length && !waits(next)) {
             next++;
@@ -62,18 +78,13 @@ final class Submission {
         int line = firstWaiting();
         next++;
         waiting--;
-        return new Ticket(this, line, transfers.get(line), isPaced() ? nowNanos : arrivedNanos);
+        return new Ticket(this, line, transfers.get(line), isPaced() ? nowNanos : arrivedNanos, nowNanos);
     }
 
     /** All that wait, so that no later line is saved ahead of a refused one. */
     void refuseRest(String cause) {
-        refuseFrom(next, cause);
-    }
-
-    /** All that wait from a line on. */
-    void refuseFrom(int firstLine, String cause) {
         var refused = new Outcome.Refused(cause);
-        for (int line = firstLine; line < outcomes.length && waiting > 0; line++) {
+        for (int line = next; line < outcomes.length && waiting > 0; line++) {
             answerOutOfTurn(line, refused);
         }
     }
@@ -82,6 +93,7 @@ final class Submission {
     void answerOutOfTurn(int line, Outcome outcome) {
         if (waits(line)) {
             waiting--;
+            onWithdrawn.accept(1);
             answer(line, outcome);
         }
     }

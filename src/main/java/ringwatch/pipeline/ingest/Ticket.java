@@ -10,6 +10,10 @@ final class Ticket {
     final Submission submission;
     final int line;
     final long arrivedNanos;
+    final long letInNanos;
+
+    /** It had waited too long by then, so a timeout says nothing of the cluster. */
+    final boolean wasOverdue;
 
     /** An {@link Inquiry} may find that it is stored under another id. */
     Transfer transfer;
@@ -27,13 +31,18 @@ final class Ticket {
     /** Why it got no stamp, and so is not saved. */
     Stamps.@Nullable Refusal unstamped;
 
+    /** How many were in flight with it when it was let in. */
+    int company;
+
     boolean answered;
 
-    Ticket(Submission submission, int line, Transfer transfer, long arrivedNanos) {
+    Ticket(Submission submission, int line, Transfer transfer, long arrivedNanos, long letInNanos) {
         this.submission = submission;
         this.line = line;
         this.transfer = transfer;
         this.arrivedNanos = arrivedNanos;
+        this.letInNanos = letInNanos;
+        this.wasOverdue = submission.isOverdue;
     }
 
     /** Notes a refusal of stamps, if there is one and the transfer needs a stamp. Returns whether it has met one, now or before. */

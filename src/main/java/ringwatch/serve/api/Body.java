@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import ringwatch.pipeline.ingest.Intake;
 
 /** A request's body in the pieces that it came in. They are joined by the thread that parses them. */
@@ -35,6 +36,13 @@ final class Body {
         type.checkSize((long) size + piece.length());
         pieces.add(piece);
         size += piece.length();
+    }
+
+    /** The same for a request that is sent again, in whatever pieces. */
+    int fingerprint() {
+        var checksum = new CRC32C();
+        pieces.forEach(piece -> checksum.update(piece.getBytes()));
+        return (int) checksum.getValue();
     }
 
     /** Hands the bytes over and forgets them. */

@@ -71,8 +71,9 @@ final class TransferRoutes {
 
     private CompletionStage<Reply> submit(Call call) {
         // A large body may wait its turn instead.
-        var cause =
-                call.body().isSmall() ? service.intake().refusal(call.caller().name()) : null;
+        var cause = call.body().isSmall()
+                ? service.intake().refusal(call.caller().name(), call.body().fingerprint())
+                : null;
         if (cause != null) {
             return refusal(cause).now();
         }

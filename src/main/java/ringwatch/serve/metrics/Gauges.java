@@ -66,11 +66,11 @@ public final class Gauges {
     public void watch(Ingest ingest) {
         add(
                 "refusing",
-                "1 if this node refuses or rations the transfers of some sender",
+                "1 if this node refuses or sheds the transfers of some sender",
                 () -> ingest.isRefusing() ? 1 : 0);
         add(
                 "transfer_queue_delay_seconds",
-                "How long a transfer that this node took now would wait in all the queues on its way",
+                "How much longer the cluster's answers take, on average, than under a load that it carries well",
                 () -> Unit.nanosToSeconds(ingest.queueDelayNanos()));
     }
 

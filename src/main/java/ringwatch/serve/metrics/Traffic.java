@@ -86,8 +86,8 @@ public final class Traffic {
     public Intake watch(Intake intake) {
         return new Intake() {
             @Override
-            public @Nullable String refusal(String sender) {
-                var cause = intake.refusal(sender);
+            public @Nullable String refusal(String sender, int fingerprint) {
+                var cause = intake.refusal(sender, fingerprint);
                 if (cause != null) {
                     answers.add(Answer.REFUSED);
                     refusals.labelValues(cause).inc();

@@ -1,43 +1,59 @@
 package ringwatch.pipeline.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FairSharesTest {
+    private static final Load.Demand CALM = new Load.Demand("calm", 15, 15, 15, 0);
+
     private final FairShares shares = new FairShares();
-    private long nowNanos;
 
     /** By the number of their transfers alone, the calm bank is now the larger. */
     @Test
-    void aBankIsSparedForAsLongAsAnotherIsRationedForItsHardSearches() {
-        periods(100, false, new Load.Demand("costly", 0, 0), 0);
-        periods(10, true, new Load.Demand("costly", 100, 50), 100);
+    void aBankIsSparedForAsLongAsAnotherIsHeldBackForItsSearches() {
+        periods(100, CALM);
+        periods(10, CALM, new Load.Demand("costly", 100, 100, 50, 500));
 
-        periods(100, true, new Load.Demand("costly", 100, 9), 5);
+        periods(100, CALM, new Load.Demand("costly", 100, 100, 9, 90));
 
-        assertThat(shares.isWithin(shares.sender("calm"))).isTrue();
+        assertThat(isWithin("calm")).isTrue();
+        assertThat(isWithin("costly")).isFalse();
+        assertThat(shares.sender("costly").weight).isGreaterThan(10);
     }
 
     @Test
-    void aBankWhoseHardSearchesHaveEndedHasItsShareAgain() {
-        periods(10, true, new Load.Demand("costly", 100, 50), 100);
+    void aBankWhoseSearchesHaveEndedHasItsShareAgain() {
+        periods(10, CALM, new Load.Demand("costly", 100, 100, 50, 500));
 
-        periods(60, true, new Load.Demand("costly", 1, 1), 0);
+        periods(60, CALM, new Load.Demand("costly", 1, 1, 1, 0));
 
-        assertThat(shares.isWithin(shares.sender("costly"))).isTrue();
+        assertThat(isWithin("costly")).isTrue();
     }
 
-    private void periods(int count, boolean isRationing, Load.Demand costly, int hardSearches) {
+    @Test
+    void whatTheSmallLeaveIsSharedEquallyByWorkHoweverOftenTheLargeSendAgain() {
+        periods(
+                200,
+                CALM,
+                new Load.Demand("pushing", 7000, 1000, 200, 0),
+                new Load.Demand("costly", 500, 500, 50, 150));
+
+        assertThat(shares.sender("calm").fittingPart).isEqualTo(1);
+        assertThat(1000 * shares.sender("pushing").fittingPart).isCloseTo(180, within(5.0));
+        assertThat(500 * shares.sender("costly").fittingPart).isCloseTo(45, within(2.0));
+    }
+
+    private boolean isWithin(String name) {
+        return shares.isWithin(shares.sender(name));
+    }
+
+    private void periods(int count, Load.Demand... demands) {
         for (int i = 0; i < count; i++) {
-            nowNanos += Admission.PERIOD_NANOS;
-            var demands = List.of(new Load.Demand("calm", 15, 15), costly);
-            shares.hear(new Load(QueueDelay.Waits.NONE, new AnswerTimes().summary(), 15, 0, demands, false));
-            shares.findDear(Map.of("costly", hardSearches), isRationing, nowNanos);
-            shares.fade(Admission.PERIOD_NANOS, isRationing);
-            shares.divide(nowNanos);
+            shares.hear(List.of(demands));
+            shares.endPeriod(Admission.PERIOD_NANOS);
         }
     }
 }

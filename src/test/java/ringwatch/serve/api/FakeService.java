@@ -113,7 +113,7 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
-    public @Nullable String refusal(String sender) {
+    public @Nullable String refusal(String sender, int fingerprint) {
         return refusal;
     }
 

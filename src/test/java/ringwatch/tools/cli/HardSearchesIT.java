@@ -30,7 +30,7 @@ class HardSearchesIT {
     private static final Duration ALERT_DUE = Duration.ofSeconds(5);
     private static final int NODES = 5;
 
-    /** Nodes with under a core each are too slow for the five seconds: see the README's known issues. */
+    /** Nodes with under a core each are too slow for the five seconds: see docs/known-issues.md. */
     private static final Duration CHECKS_DUE =
             Runtime.getRuntime().availableProcessors() < NODES ? PROOF_DUE : ALERT_DUE;
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.SearchCosts;
 import ringwatch.pipeline.check.Turns;
 
 /**
@@ -35,7 +37,7 @@ import ringwatch.pipeline.check.Turns;
  *
  * <p>For any thread. Steps run outside the lock, on the loop that {@link Reads#slowly} leads to.
  */
-public final class HardSearches implements Turns.Giver {
+public final class HardSearches implements Turns.Giver, SearchCosts {
     /** The most work that a hard search plans for one round, which is a few milliseconds' worth. */
     static final int STEP_WORK = 8192;
 
@@ -57,6 +59,9 @@ public final class HardSearches implements Turns.Giver {
 
     /** So many of one sender's searches that take {@link Turns}. */
     private static final int CROWD = 8;
+
+    /** An ordinary transfer costs the cluster about as much as this much work. */
+    private static final int WORK_OF_A_TRANSFER = 1024;
 
     private static final int MOST_COUNTED_SENDERS = 256;
 
@@ -89,6 +94,13 @@ public final class HardSearches implements Turns.Giver {
     private final Coalescer stepping;
     private final Map<String, SenderShare> shares = new LinkedHashMap<>();
     private final Map<String, Long> totals = new TreeMap<>();
+
+    /** By sender, what its searches have done since admission last asked. */
+    private final Map<String, Long> unbilled = new TreeMap<>();
+
+    /** How many hard searches each transfer has. Any thread may read it without the lock. */
+    private final Map<Long, Integer> hardByPosition = new ConcurrentHashMap<>();
+
     private final Leases leases;
     private @Nullable Notice latest;
     private int quickClaims;
@@ -125,6 +137,19 @@ public final class HardSearches implements Turns.Giver {
     /** By sender, how many searches have proved hard since this node started. */
     public synchronized Map<String, Long> totals() {
         return new TreeMap<>(totals);
+    }
+
+    @Override
+    public synchronized Map<String, Integer> takeWork() {
+        var transfers = new TreeMap<String, Integer>();
+        unbilled.forEach((sender, work) -> transfers.put(sender, (int) Math.ceilDiv(work, WORK_OF_A_TRANSFER)));
+        unbilled.clear();
+        return transfers;
+    }
+
+    @Override
+    public boolean isHard(long position) {
+        return hardByPosition.containsKey(position);
     }
 
     /** For a search of another kind, which is hard from now on. */
@@ -165,6 +190,7 @@ public final class HardSearches implements Turns.Giver {
     /** Whether a search that awaits no answer may come to this much work. If not, it must drop all that it holds. {@code workLeft} is as {@link Search} has it, or 0 if unknown. */
     boolean mayGoOn(HardSearch claim, long work, LongSupplier workLeft) {
         synchronized (this) {
+            bill(claim.share, work - claim.work);
             claim.work = work;
             if (!claim.share.claims.contains(claim)) {
                 return false;
@@ -180,6 +206,7 @@ public final class HardSearches implements Turns.Giver {
     /** The search awaits no answer, and goes on when it has a lease. */
     synchronized void makeHard(HardSearch claim) {
         claim.takesTurns = true;
+        bill(claim.share, limits.freeWork);
         if (claim.share.claims.contains(claim)) {
             moveUp(claim, () -> 0);
         }
@@ -192,9 +219,13 @@ public final class HardSearches implements Turns.Giver {
     }
 
     synchronized void close(HardSearch claim) {
-        if (claim.share.claims.remove(claim) && !claim.isHard()) {
+        boolean wasOpen = claim.share.claims.remove(claim);
+        if (wasOpen && !claim.isHard()) {
             quickClaims--;
         } else {
+            if (wasOpen) {
+                hardByPosition.computeIfPresent(claim.reader.judged(), (_, count) -> count > 1 ? count - 1 : null);
+            }
             claim.share.endLease(claim, loop.nowNanos());
             stepping.request();
         }
@@ -213,6 +244,12 @@ public final class HardSearches implements Turns.Giver {
             }
         }
         hasProofs = anyProof;
+    }
+
+    private void bill(SenderShare share, long work) {
+        if (work > 0) {
+            unbilled.merge(nameIn(unbilled, share.sender, MOST_COUNTED_SENDERS), work, Long::sum);
+        }
     }
 
     private synchronized boolean rulesOut(Ends ends) {
@@ -266,6 +303,7 @@ public final class HardSearches implements Turns.Giver {
         quickClaims--;
         claim.reader.leaveBase(); // It starts afresh, and may wait long.
         claim.hardSinceNanos = loop.nowNanos();
+        hardByPosition.merge(claim.reader.judged(), 1, Integer::sum);
         totals.merge(nameIn(totals, share.sender, MOST_COUNTED_SENDERS), 1L, Long::sum);
     }
 

@@ -1,0 +1,120 @@
+package ringwatch.pipeline.ingest;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import ringwatch.base.loop.Nanos;
+
+/**
+ * Adds up the nodes' reports. All nodes steer by the same sums, since with figures of their own their limits would drift apart. Owned
+ * by the front loop.
+ */
+final class ClusterLoad {
+    private static final long STALE_NANOS = Nanos.millis(200);
+
+    /** Of the answers, from one period to the next. */
+    private static final double KEPT = 0.25;
+
+    private record Heard(Load.Queued queued, boolean isBusy, long atNanos) {}
+
+    private final Map<Integer, Heard> nodes = new HashMap<>();
+    private final Throughput throughput = new Throughput(Nanos.seconds(20));
+    private double answers;
+    private double slow;
+    private double late;
+    private double sumNanos;
+    private double baseSumNanos;
+    private double targetSumNanos;
+    private boolean hasNews;
+    private int shed;
+    private int overdue;
+
+    void hear(int node, Load load, long nowNanos) {
+        nodes.put(node, new Heard(load.queued(), !load.demands().isEmpty(), nowNanos));
+        overdue = sum(Load.Queued::overdue);
+        int count = load.answers().count();
+        hasNews |= count > 0;
+        answers += count;
+        slow += load.answers().slow();
+        late += load.answers().late();
+        sumNanos += (double) load.answers().sumNanos();
+        baseSumNanos += count * (double) load.levels().baseNanos();
+        targetSumNanos += count * (double) load.levels().targetNanos();
+        shed += load.shed();
+    }
+
+    /** After the sums have been used. */
+    void endPeriod(long nowNanos) {
+        nodes.values().removeIf(heard -> nowNanos - heard.atNanos > STALE_NANOS);
+        throughput.endPeriod((1 - KEPT) * (answers - late));
+        answers *= KEPT;
+        slow *= KEPT;
+        late *= KEPT;
+        sumNanos *= KEPT;
+        baseSumNanos *= KEPT;
+        targetSumNanos *= KEPT;
+        shed = 0;
+        hasNews = false;
+    }
+
+    /** Whether hardly anything is being decided in time. */
+    boolean isIdle() {
+        return answers - late < 1;
+    }
+
+    /** Without any in this period, the next three say nothing. */
+    boolean hasAnswers() {
+        return hasNews;
+    }
+
+    long latencyNanos() {
+        return (long) (sumNanos / answers);
+    }
+
+    double slowShare() {
+        return slow / answers;
+    }
+
+    double lateShare() {
+        return late / answers;
+    }
+
+    /** The nodes' mean, by their answers. */
+    LatencyTarget.Levels levels() {
+        return new LatencyTarget.Levels((long) (baseSumNanos / answers), (long) (targetSumNanos / answers));
+    }
+
+    /** In this period, for each answer. */
+    double shedPerAnswer() {
+        return shed / Math.max(1, answers);
+    }
+
+    Throughput throughput() {
+        return throughput;
+    }
+
+    /** How many nodes are being sent transfers, and at least one. */
+    int busyNodes() {
+        return (int) Math.max(1, nodes.values().stream().filter(Heard::isBusy).count());
+    }
+
+    int queued() {
+        return sum(Load.Queued::all);
+    }
+
+    int overdue() {
+        return overdue;
+    }
+
+    int overdueRequests() {
+        return sum(Load.Queued::overdueRequests);
+    }
+
+    private int sum(ToIntFunction<Load.Queued> part) {
+        int sum = 0;
+        for (var heard : nodes.values()) {
+            sum += part.applyAsInt(heard.queued);
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,136 @@
+package ringwatch.pipeline.ingest;
+
+import ringwatch.pipeline.check.Timeline;
+
+/**
+ * The mean latency that concurrency limits are steered to. It lies somewhat above the <i>base</i>, which is the latency of a load that
+ * the cluster carries well. So slow machines are not taken for an overload. Above that it falls while answers are slow or late, since
+ * clusters differ in how far their slowest answers lie from the mean. Owned by the front loop.
+ */
+final class LatencyTarget {
+    /** The nodes take each other's mean, so that one that has just started soon has the same. */
+    record Levels(long baseNanos, long targetNanos) {}
+
+    /** The shares of answers that may be slow, and late. Noisy hosts make some late at any load. */
+    private record Tolerance(double slow, double late) {
+        /** Positive while both are kept. */
+        double margin(ClusterLoad load) {
+            return Math.min(1 - load.slowShare() / slow, 1 - load.lateShare() / late);
+        }
+    }
+
+    /** While load is being held back, and before that. */
+    private static final Tolerance HOLDING = new Tolerance(0.03, 0.004);
+
+    private static final Tolerance OPEN = new Tolerance(0.1, 0.02);
+
+    /** More are late only in a stall, which says nothing of the load. */
+    private static final double LATE_IN_STALL = 0.5;
+
+    /** The target is at least this multiple of the base, and rests so far above it. */
+    private static final double LEAST_OF_BASE = 1.2;
+
+    private static final double QUEUE_NANOS = 30e6;
+
+    /** A quick cluster may have this much, and a slow one no more than that. */
+    private static final double AMPLE_NANOS = 45e6;
+
+    private static final double HIGHEST_NANOS = 115e6;
+
+    /** The target rises by at most this much in a period, and falls up to so many times as fast. */
+    private static final double STEP_NANOS = 0.5e6;
+
+    private static final double MOST_STEPS_DOWN = 5;
+
+    /** The base begins as the mean of so many periods. It follows a change in so many: down, up, and when it has proved wrong. */
+    private static final int FIRST_PERIODS = 10;
+
+    private static final int PERIODS_DOWN = 30;
+    private static final int PERIODS_UP = 150;
+    private static final int PERIODS_WHEN_WRONG = 5;
+
+    /** Cuts are futile once they have gone on for so many periods, and left only this share of the throughput. */
+    private static final int FUTILE_PERIODS = 8;
+
+    private static final double FUTILE_SPEED = 0.6;
+
+    private double baseNanos = AMPLE_NANOS - QUEUE_NANOS;
+    private double targetNanos = AMPLE_NANOS;
+    private int periods;
+    private int periodsAbove;
+
+    Levels levels() {
+        return new Levels((long) baseNanos, (long) targetNanos);
+    }
+
+    long nanos() {
+        return (long) targetNanos;
+    }
+
+    /** An answer that is quicker than this met no queue to speak of. */
+    long quickNanos() {
+        return (long) Math.max(leastNanos(), 0.6 * targetNanos);
+    }
+
+    /** Many answers that are slower than this mean that some will soon be late. */
+    long slowNanos() {
+        return (long) (baseNanos + 0.6 * (Timeline.BUDGET_NANOS - baseNanos));
+    }
+
+    /** For lines that lose nothing by waiting, and so should make nobody late. */
+    long bulkNanos() {
+        return (long) Math.min(targetNanos, Math.max(AMPLE_NANOS, leastNanos()));
+    }
+
+    /** For a period with answers. */
+    void endPeriod(ClusterLoad load, boolean isHolding) {
+        baseNanos = (double) load.levels().baseNanos();
+        targetNanos = (double) load.levels().targetNanos();
+        if (load.lateShare() < LATE_IN_STALL) {
+            learnBase(load, isHolding);
+        }
+        if (load.lateShare() < LATE_IN_STALL || isHolding) {
+            targetNanos += STEP_NANOS * Math.max(-MOST_STEPS_DOWN, steps(load, isHolding));
+        }
+        targetNanos = Math.clamp(targetNanos, leastNanos(), HIGHEST_NANOS);
+    }
+
+    /** The base may be that of a far lighter load, so while the target holds load back it rises for as long as the answers allow. */
+    private double steps(ClusterLoad load, boolean isHolding) {
+        return isHolding
+                ? Math.min(HOLDING.margin(load), load.latencyNanos() > quickNanos() ? 1 : 0)
+                : Math.min(OPEN.margin(load), targetNanos < restingNanos() ? 1 : -1);
+    }
+
+    private void learnBase(ClusterLoad load, boolean isHolding) {
+        double latency = (double) load.latencyNanos();
+        periodsAbove = latency > targetNanos ? periodsAbove + 1 : 0;
+        boolean isCalm = !isHolding && load.queued() == 0 && load.lateShare() < OPEN.late / 2;
+        if (periods == 0 || (isCalm && periods < FIRST_PERIODS)) {
+            moveBase(latency, ++periods);
+            targetNanos = restingNanos();
+        } else if (latency < baseNanos) {
+            moveBase(latency, isHolding && latency * LEAST_OF_BASE < baseNanos ? PERIODS_WHEN_WRONG : PERIODS_DOWN);
+        } else if (periodsAbove >= FUTILE_PERIODS
+                && load.throughput().speed() < FUTILE_SPEED * (1 - load.lateShare())) {
+            moveBase(latency, PERIODS_WHEN_WRONG);
+        } else if (isCalm || (periodsAbove >= FUTILE_PERIODS && load.lateShare() < HOLDING.late)) {
+            moveBase(latency, PERIODS_UP);
+        } else if (load.lateShare() > OPEN.late && targetNanos < leastNanos() + STEP_NANOS) {
+            // The base may be too high, which only a lower latency can show.
+            baseNanos *= 1 - Math.min(load.lateShare(), 0.2) / 4;
+        }
+    }
+
+    private void moveBase(double towardsNanos, int inPeriods) {
+        baseNanos += (towardsNanos - baseNanos) / inPeriods;
+    }
+
+    private double leastNanos() {
+        return Math.clamp(LEAST_OF_BASE * baseNanos, AMPLE_NANOS / 2, HIGHEST_NANOS);
+    }
+
+    private double restingNanos() {
+        return Math.clamp(baseNanos + QUEUE_NANOS, AMPLE_NANOS, HIGHEST_NANOS);
+    }
+}

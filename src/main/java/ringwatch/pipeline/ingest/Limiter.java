@@ -1,0 +1,202 @@
+package ringwatch.pipeline.ingest;
+
+import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.pipeline.check.Timeline;
+
+/** Says how much may go in at this node now, and steers the {@link ConcurrencyLimit} that decides it. Owned by the front loop. */
+final class Limiter {
+    /** The limit before any answer, and when a crowd waits at all nodes, which the smallest cluster must decide in time. */
+    private static final int FIRST_LIMIT = 50;
+
+    private static final int LIMIT_FOR_CROWD = 12;
+
+    /**
+     * Cuts end at what this node has lately had decided in this time, since so few cannot be what makes answers slow. Slow answers may
+     * also be only those of a pause, and then the transfers behind it need more room.
+     */
+    private static final long FLOOR_NANOS = Nanos.millis(30);
+
+    private static final long FLOOR_AFTER_PAUSE_NANOS = Nanos.millis(90);
+    private static final long FLOOR_MEMORY_NANOS = Nanos.seconds(25);
+    private static final int LEAST_LIMIT = 4;
+    private static final int SMALLEST_CLUSTER = 5;
+
+    /** What is decided in this time may be in flight beyond the limit: for senders within their share, and after a pause. */
+    private static final long SLACK_NANOS = Nanos.millis(250);
+
+    /** That, and two full requests, may stay unused. */
+    private static final int UNUSED = 2 * Intake.MAX_UNPACED;
+
+    /** In an overload a burst would fill whatever is unused, so there the limit is at most this multiple of what the target needs. */
+    private static final double MOST_IN_OVERLOAD = 1.5;
+
+    /** A request waits at most so long before it is overdue. In an overload all would wait that long, so there it is less. */
+    private static final long PATIENCE_NANOS = Nanos.millis(60);
+
+    private static final long PATIENCE_IN_OVERLOAD_NANOS = Nanos.millis(20);
+
+    private final Loop loop;
+    private final InFlight inFlight;
+    private final ClusterLoad cluster;
+    private final Overload overload;
+    private final LatencyTarget target = new LatencyTarget();
+    private final ConcurrencyLimit limit = new ConcurrencyLimit(FIRST_LIMIT);
+    private final Throughput throughput = new Throughput(FLOOR_MEMORY_NANOS);
+
+    /** The mean of all nodes' answers, and of this node's last few, which show a queue before any report does. */
+    private long latencyNanos;
+
+    private long ownLatencyNanos;
+
+    /** Of the request that a transfer has lately come in. */
+    private double requestSize = 1;
+
+    Limiter(Loop loop, InFlight inFlight, ClusterLoad cluster, Overload overload) {
+        this.loop = loop;
+        this.inFlight = inFlight;
+        this.cluster = cluster;
+        this.overload = overload;
+    }
+
+    int limit() {
+        return limit.size();
+    }
+
+    int inFlight() {
+        return inFlight.size();
+    }
+
+    LatencyTarget.Levels levels() {
+        return target.levels();
+    }
+
+    /** How much longer than the base answers take. */
+    long queueDelayNanos() {
+        return Math.max(0, latencyNanos - target.levels().baseNanos());
+    }
+
+    /** Whether a request that finds nobody ahead may go in whole. */
+    boolean hasRoomFor(Submission submission) {
+        return inTheWay() < limit() && roomOf(submission.sender) >= submission.waiting();
+    }
+
+    /** A sender of costly transfers may have no more work in flight than half the limit allows of the usual ones. */
+    int roomOf(Sender sender) {
+        return !sender.isCostly() ? Integer.MAX_VALUE : (int) Math.ceil(limit() / sender.weight / 2) - sender.inFlight;
+    }
+
+    boolean hasRoomWithinShare() {
+        return inFlight() < limit() + FIRST_LIMIT + throughput.in(SLACK_NANOS);
+    }
+
+    /** How many of a request's lines may go in now. */
+    int roomFor(Submission submission) {
+        return roomBeside(inTheWay(), submission);
+    }
+
+    /** It waits while many timed-out checks do. Unless it is urgent, it leaves a fifth of the limit to those that are yet to come. */
+    int roomForOverdue(Submission submission, boolean isUrgent) {
+        if (inFlight.unchecked() > LIMIT_FOR_CROWD + throughput.in(FLOOR_AFTER_PAUSE_NANOS)) {
+            return 0;
+        }
+        return roomBeside(inFlight() + (isUrgent ? 0 : limit() / 5), submission);
+    }
+
+    /** Whether it has too little time left, or has waited its time for room. */
+    boolean isOverdue(Submission submission, long nowNanos) {
+        long expectedNanos = Math.max(latencyNanos, ownLatencyNanos);
+        long spareNanos = Timeline.BUDGET_NANOS - expectedNanos;
+        long patienceNanos = overload.isShedding() && !submission.hasBegun()
+                ? PATIENCE_IN_OVERLOAD_NANOS
+                : Math.clamp(
+                        spareNanos - expectedNanos,
+                        PATIENCE_IN_OVERLOAD_NANOS * (overload.isShedding() ? 1 : 2),
+                        PATIENCE_NANOS);
+        return nowNanos - submission.queuedNanos > patienceNanos
+                || nowNanos - submission.arrivedNanos > Math.max(PATIENCE_NANOS, spareNanos);
+    }
+
+    void onLetIn(Sender sender, int transfers) {
+        inFlight.add(transfers, loop.nowNanos());
+        limit.onUsed(inFlight());
+        sender.given += transfers;
+        sender.inFlight += transfers;
+    }
+
+    void onAnswered(Ticket ticket, boolean timedOut) {
+        long now = loop.nowNanos();
+        inFlight.onAnswered(ticket, timedOut, target.slowNanos(), now);
+        requestSize += ((ticket.submission.isPaced() ? 1 : ticket.submission.transfers.size()) - requestSize) / 256;
+        long tookNanos = Math.min(now - ticket.letInNanos, Timeline.BUDGET_NANOS);
+        ownLatencyNanos += (tookNanos - ownLatencyNanos) / 16;
+        long slowestNanos = Math.max(tookNanos, Math.max(ownLatencyNanos, latencyNanos));
+        if (slowestNanos < target.quickNanos()) {
+            limit.onQuickAnswer(ticket.company, slowestNanos, target.nanos());
+        }
+    }
+
+    /** After an outage the limit starts small, and slow start finds the rest. */
+    void onCrowd() {
+        limit.resize(Math.max(LIMIT_FOR_CROWD, floor()));
+    }
+
+    /** Large requests have a limit of their own. */
+    void steerBulk(ConcurrencyLimit bulk) {
+        bulk.steer(latencyNanos, target.bulkNanos(), 0);
+    }
+
+    /** {@code own} are this node's answers in the period, which the cluster's sums must include by now. */
+    void endPeriod(Load.Answers own, boolean hasBulk) {
+        throughput.endPeriod(own.count() - own.late());
+        overload.endPeriod(cluster, latencyNanos > target.nanos(), loop.nowNanos());
+        if (cluster.hasAnswers()) {
+            latencyNanos = cluster.latencyNanos();
+            target.endPeriod(cluster, overload.isShedding() || hasBulk);
+            limit.steer(latencyNanos, target.nanos(), cluster.lateShare());
+        } else if (inFlight() == 0 && cluster.queued() == 0) {
+            latencyNanos = ownLatencyNanos = target.levels().baseNanos();
+        }
+        limit.endPeriod(inFlight(), floor(), UNUSED + throughput.in(SLACK_NANOS), cap());
+    }
+
+    /** By the nodes' mean too, or one that has had little would go on getting little. */
+    private double cap() {
+        if (!overload.isShedding()) {
+            return Double.MAX_VALUE;
+        }
+        double mean = cluster.throughput().atBestIn(target.nanos()) / cluster.busyNodes();
+        return Math.max(LIMIT_FOR_CROWD, MOST_IN_OVERLOAD * Math.max(mean, throughput.atBestIn(target.nanos())));
+    }
+
+    /** Only in an overload is a request cut to the limit. It then begins once half of it fits, or half of the limit is free. */
+    private int roomBeside(int others, Submission submission) {
+        int free = Math.max(0, limit() - others);
+        int lines = Math.min(submission.waiting(), roomOf(submission.sender));
+        if (!overload.isShedding()) {
+            return free > 0 ? lines : 0;
+        }
+        return submission.hasBegun() || 2 * free >= Math.min(lines, limit()) ? Math.min(lines, free) : 0;
+    }
+
+    /** What a short pause has made late anyway does not keep out the transfers behind it. */
+    private int inTheWay() {
+        if (inFlight() < limit() || overload.isShedding() || cluster.overdue() > 0) {
+            return inFlight();
+        }
+        return Math.max(inFlight.young(loop.nowNanos()), inFlight() - (int) throughput.in(SLACK_NANOS));
+    }
+
+    /** However slow the answers are, it allows the rate that any cluster can carry. */
+    private double floor() {
+        double leastPerNano = FairShares.LEAST_PER_SECOND / Nanos.seconds(1);
+        double least = leastPerNano * (double) latencyNanos / Math.min(SMALLEST_CLUSTER, cluster.busyNodes());
+        double proven = throughput.in(FLOOR_NANOS);
+        if (overload.isYoung()) {
+            // Two requests often meet by chance.
+            double pair = Math.min(2 * requestSize, throughput.in(Nanos.seconds(1)));
+            proven = Math.max(throughput.in(FLOOR_AFTER_PAUSE_NANOS), pair);
+        }
+        return Math.max(LEAST_LIMIT, Math.max(least, proven));
+    }
+}

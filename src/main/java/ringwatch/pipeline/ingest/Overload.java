@@ -1,0 +1,120 @@
+package ringwatch.pipeline.ingest;
+
+import ringwatch.base.loop.Nanos;
+
+/**
+ * Says when to shed load. A burst or a stall leaves overdue transfers in the queues, which then drain. Only a queue that stands is an
+ * overload, as in CoDel. Meanwhile the concurrency limit keeps the cluster well, so there is no hurry to tell them apart. Owned by the
+ * front loop.
+ */
+final class Overload {
+    /** The longest stall that is sat out. */
+    static final long STALL_NANOS = Nanos.millis(1250);
+
+    /** Should it go on for longer, those that came in this much of it are still not shed. */
+    private static final long SPARED_NANOS = Nanos.seconds(1);
+
+    /** A queue stands if it still grows after so long, or after a stall. */
+    private static final long BURST_NANOS = Nanos.millis(400);
+
+    /** A period counts as stalled below this share of the usual throughput. */
+    private static final double STALLED_SPEED = 0.75;
+
+    /** A shorter one costs too few timeouts to refuse anybody for, and so few large requests can meet by chance. */
+    private static final int LEAST_STANDING = 50;
+
+    private static final int LEAST_REQUESTS = 7;
+
+    /** It also stands if it is longer than a stall would leave, by so many. */
+    private static final int LARGEST_BURST = 50 * Intake.MAX_UNPACED;
+
+    /** One node's part of such a queue is not let in before the reports of all have come. */
+    private static final int LARGEST_BURST_AT_NODE = LARGEST_BURST / 5;
+
+    /** A queue has drained once nothing has been overdue for so long. */
+    private static final long DRAINED_NANOS = Nanos.millis(300);
+
+    /** An overload ends so long after the last was shed, and sooner if that was few. */
+    private static final long CALM_NANOS = Nanos.seconds(1);
+
+    /** It ends so many times sooner while the cluster clearly does less than it can, unless most is shed. */
+    private static final int HASTE = 3;
+
+    private static final double SLACK_SPEED = 0.9;
+
+    /** A pause sheds some at any load, which must not keep an overload going. It takes this share of all, on average. */
+    private static final double LEAST_SHED = 0.02;
+
+    private volatile boolean isShedding;
+    private double sheddingLeftNanos;
+
+    // Of the present queue, if there is one.
+    private int mostOverdue;
+    private long overdueNanos;
+    private long ageNanos;
+    private long stalledNanos;
+    private long slowNanos;
+
+    /** From any thread. */
+    boolean isShedding() {
+        return isShedding;
+    }
+
+    /** Whether a node at which so many wait may let overdue ones in. */
+    boolean mayDrain(int waiting) {
+        return waiting < LARGEST_BURST_AT_NODE || ageNanos > 2 * Admission.PERIOD_NANOS;
+    }
+
+    /** Whether overdue transfers have only just appeared, as they do after any pause. */
+    boolean isYoung() {
+        return !isShedding && ageNanos <= BURST_NANOS;
+    }
+
+    /** Whether what waits has sat out most of a stall. It is then not shed, however long that goes on. */
+    boolean isInLongStall(ClusterLoad load) {
+        return !isShedding
+                && stalledNanos > STALL_NANOS / 2
+                && stalledNanos <= SPARED_NANOS
+                && load.throughput().speed() < 1 - STALLED_SPEED;
+    }
+
+    void begin() {
+        sheddingLeftNanos = CALM_NANOS;
+        isShedding = true;
+    }
+
+    /**
+     * When some nodes shed, all do. Else the others would queue what those refuse.
+     *
+     * @param isSlow the latency is over its target, which is how a slight excess begins
+     */
+    void endPeriod(ClusterLoad load, boolean isSlow, long nowNanos) {
+        boolean hasSlack = load.throughput().speed() < SLACK_SPEED;
+        double gainedNanos = Admission.PERIOD_NANOS
+                * (hasSlack ? HASTE * (load.shedPerAnswer() - 1) : load.shedPerAnswer() / LEAST_SHED - 1);
+        sheddingLeftNanos = stands(load, isSlow, nowNanos)
+                ? CALM_NANOS
+                : Math.clamp(sheddingLeftNanos + gainedNanos, 0, (double) CALM_NANOS);
+        isShedding = sheddingLeftNanos > 0;
+    }
+
+    private boolean stands(ClusterLoad load, boolean isSlow, long nowNanos) {
+        int overdue = load.overdue();
+        slowNanos = isSlow ? slowNanos + Admission.PERIOD_NANOS : 0;
+        if (overdue == 0 && !isSlow && (mostOverdue == 0 || nowNanos - overdueNanos > DRAINED_NANOS)) {
+            mostOverdue = 0;
+            ageNanos = 0;
+            stalledNanos = 0;
+            return false;
+        }
+        overdueNanos = overdue > 0 || isSlow ? nowNanos : overdueNanos;
+        ageNanos += Admission.PERIOD_NANOS;
+        stalledNanos += load.throughput().speed() < STALLED_SPEED ? Admission.PERIOD_NANOS : 0;
+        boolean isLong =
+                overdue > LEAST_STANDING && load.overdueRequests() > (slowNanos > BURST_NANOS ? 2 : LEAST_REQUESTS);
+        boolean grows = overdue > mostOverdue;
+        mostOverdue = Math.max(mostOverdue, overdue);
+        return (grows && isLong && ageNanos > BURST_NANOS + Math.min(stalledNanos, STALL_NANOS))
+                || overdue > LARGEST_BURST + load.throughput().in(STALL_NANOS);
+    }
+}

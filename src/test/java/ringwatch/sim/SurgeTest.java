@@ -1,0 +1,102 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Transfer;
+
+/** A surge or a stall must not become a collapse: not by its refusals, its late checks, or the noise of the hosts. */
+class SurgeTest {
+    /** Each is tried seven times. Refused at random, few would get in at the first. */
+    @ParameterizedTest
+    @EnumSource
+    void aSlightExcessRefusesTheSameFewAgainAndMostAreDecidedAtTheFirstTry(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(51);
+        var banks = new Banks(cluster);
+
+        banks.send(bottleneck.percent(70), ofSeconds(1));
+        banks.send(bottleneck.percent(125), ofSeconds(6));
+
+        var late = banks.between(4, 7);
+        assertThat(banks.inTimeAtFirstTry(4, 7)).isGreaterThan(3L * bottleneck.percent(60));
+        assertThat(late.refused()).isLessThan(3 * late.inTime());
+    }
+
+    /** Rings are among what is sent, and a checker holds each alert to five seconds. */
+    @ParameterizedTest
+    @CsvSource({"CHECKS, 30, 1", "WRITERS, 30, 1", "CHECKS, 45, 2", "WRITERS, 45, 2"})
+    void afterAllWritersHaveStalledForTwoSecondsRefusalsEndSoonAndAllIsNormalInThree(
+            Bottleneck bottleneck, int percent, int seconds) {
+        var cluster = bottleneck.cluster(52);
+        var banks = banksThatCloseRings(cluster);
+        banks.send(bottleneck.percent(percent), ofSeconds(2));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(2)));
+        banks.send(bottleneck.percent(percent), ofSeconds(7));
+
+        cluster.healAndCheck();
+        assertThat(cluster.alerts()).isNotEmpty();
+        assertThat(banks.between(4 + seconds, 9).refused()).isZero();
+        assertThat(banks.between(7, 9).inTime()).isEqualTo(banks.between(7, 9).tries());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"check", "write"})
+    void howeverLongAStallLastsUnderAFloodFewChecksAreOwed(String loop) {
+        var cluster = Bottleneck.CHECKS.cluster(53);
+        var banks = new Banks(cluster);
+        banks.send(Bottleneck.CHECKS.percent(70), ofSeconds(2));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, loop, Nanos.seconds(2)));
+        banks.begin(Banks.ALL, 2 * Bottleneck.CHECKS.capacity, ofSeconds(3));
+
+        for (int look = 0; look < 30; look++) {
+            cluster.runFor(ofMillis(100));
+            assertThat(cluster.witness.ledger.owed().size()).isLessThan(Bottleneck.CHECKS.capacity / 2);
+        }
+    }
+
+    /** Each hop takes so long that the slowest answers are over 95 ms when idle, and one host or another often stands still. */
+    @ParameterizedTest
+    @EnumSource
+    void noisyHostsRefuseNothingThatTheyCanCarryBeforeOrAfterAFlood(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(54);
+        cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(7)));
+        for (long at = 0; at < Nanos.seconds(14); at += Nanos.millis(cluster.scheduler.between(100, 300))) {
+            cluster.scheduler.after(at, () -> {
+                var host = cluster.scheduler.pick(cluster.hosts);
+                cluster.faults.stall(host, "front", Nanos.millis(cluster.scheduler.between(10, 45)));
+            });
+        }
+        var banks = new Banks(cluster);
+
+        banks.send(bottleneck.percent(60), ofSeconds(4));
+        banks.send(3 * bottleneck.capacity, ofSeconds(4));
+        banks.send(bottleneck.percent(60), ofSeconds(6));
+
+        assertThat(banks.between(0, 4).refused()).isZero();
+        assertThat(banks.between(5, 8).inTime()).isGreaterThan(3L * bottleneck.percent(60));
+        // The last resends come a second after the flood.
+        assertThat(banks.between(11, 14).refused()).isZero();
+    }
+
+    /** About every hundredth transfer closes a ring of three. */
+    private static Banks banksThatCloseRings(SimulatedCluster cluster) {
+        var banks = new Banks(cluster);
+        var legs = new ArrayDeque<Transfer>();
+        banks.transfers = () -> {
+            if (legs.isEmpty() && cluster.scheduler.chance(0.01)) {
+                legs.addAll(cluster.world.ring(3).legs());
+            }
+            return legs.isEmpty() ? cluster.world.harmless() : legs.remove();
+        };
+        return banks;
+    }
+}
