@@ -74,6 +74,22 @@ With routing gone, sealing and merging on one thread came next. `PileBenchmark` 
 A node has eleven times these heads, so indexing misses the cache more there: `ImportBenchmark` showed 470 ns for adding.
 Merging five runs at once would save about one pass more of three, by our count, for a tenth more memory at the end. We left it.
 
+## One node's threads
+
+`ImportBenchmark` with a tenth of the shards, in µs for each row of the import. One run each, on a machine at a load of 25 to 90, and the runs differ in length, so compactions are left out.
+Transfers moved to plain files between the first two rows, which is the column for appending, and is not this entry's gain.
+
+| | Million rows | Writer | Sealing, merging | Entering ids | Appending | Ledger |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Every row through the log | 100 | 0.36 | 0.22 | 0.08 | | 0.07 |
+| Portions and piles | 200 | 0.19 | 0.13 | 0.11 | 0.06 | 0.02 |
+| The same, with ids prefetched | 70 | 0.18 | 0.09 | 0.11 | 0.07 | 0.02 |
+| And no filter in the ids' memtable | 70 | 0.17 | 0.09 | 0.09 | 0.07 | 0.02 |
+| Prefetched, and a million ids gathered for a quarter of that | 70 | 0.17 | 0.11 | 0.06 | 0.06 | 0.02 |
+
+A third of the writer's samples lay on two cache misses for each id, so we expected prefetching to save a quarter. What it saved was within the noise, and
+"write: prefetch the ids of a chunk before ruling on them" was taken back. The memtable's filter stayed, since live transfers use it. The larger batches of ids stayed.
+
 ## Reference data
 
 It is 350 million rows and 7 GB, which the log carries in under three minutes. What held it at five was that every node unpacked every row three times.
@@ -84,6 +100,13 @@ It is 350 million rows and 7 GB, which the log carries in under three minutes. W
 | The mule filter | Before the first mule it looks only at rows in high-risk countries |
 | The writer | It hashes the columns, and unpacks its own rows |
 | The ledger again, since each part of `generate` was a file of its own, whose rows were held against the others' last 262,144 | All parts are one file |
+
+The first full-size load showed what we had missed. Its 18 loaders drifted apart, so that some sent identifiers while others still sent accounts. Those are two files, and
+the ledger kept their writes in one lane: each chunk was compared with the other file's last 262,144 rows on every node, and failed when more than those had come since it was read.
+Identifiers crawled at under 100,000 a second. We had seen this coming, and guessed that it would last seconds. Chunks of accounts and of identifiers now have a lane each, and never meet.
+
+The same profiles had the query loop at 0.45 of a core, asking the shards about each row whether someone else had changed it. The ledger can mostly tell that nobody has written a row of that kind
+since the import began (`LastWriters`), and then no shard is asked.
 
 Parcels would gain little more, and a precondition cannot be judged against rows that the ledger has not seen.
 
