@@ -114,3 +114,6 @@ Parcels would gain little more, and a precondition cannot be judged against rows
 
 The model of the edge store failed at once: a pile sorted void edges behind their equals, where a slice counts on their keeping their places.
 One of the first 60 simulated runs stopped a node, whose rebuilt shard went over all unannounced rows, those that it lacked too. We had made that an error rather than a skip for this reason.
+
+One of the next 1,000 found a parcel on only two disks, though none had failed. Its third keeper had been away, the log had been trimmed past it, and it set aside all its files, the parcel with them.
+A parcel stands in for the log, which is never set aside. Now it stays too.

@@ -8,6 +8,9 @@ import java.util.function.Function;
 
 /** A folder of files that are written once. A failed write or sync throws, and so stops the node. */
 public interface Disk {
+    /** Begins the names of the files that stand in for a part of the log. Like that, they outlast the stores beside them. */
+    String PARCEL_PREFIX = "parcel-";
+
     /** A file being written. Until it is finished, a crash may leave any part of it. */
     interface NewFile {
         void append(MemorySegment bytes);

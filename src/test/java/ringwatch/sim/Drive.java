@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import ringwatch.store.Disk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -75,6 +76,15 @@ final class Drive {
 
     void wipe() {
         replaceWith(new MemoryDisk(), new MemoryFactFolder());
+    }
+
+    /** As a node does with stores that it no longer trusts. Its parcels stay. */
+    void setAside() {
+        var old = disk;
+        wipe();
+        old.list().stream()
+                .filter(name -> name.startsWith(Disk.PARCEL_PREFIX))
+                .forEach(name -> disk.replace(name, old.read(name).orElseThrow()));
     }
 
     boolean isImpaired() {

@@ -192,7 +192,7 @@ final class Host {
     void onDamaged(Damaged damage) {
         scheduler.trace("damaged", damage.getMessage());
         killAndRestartSoon();
-        drive.wipe();
+        drive.setAside();
         wipes++;
         Checker.require(++wipesInARow <= MAX_WIPES_IN_A_ROW, "A wiped node recovers", id, damage.getMessage());
     }

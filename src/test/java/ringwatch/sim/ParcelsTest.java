@@ -40,6 +40,11 @@ class ParcelsTest {
     }
 
     @Test
+    void aKeeperThatTheLogHasOutrunStillKeepsItsParcels() {
+        assertThat(runUnderFaults(1109)).isPositive();
+    }
+
+    @Test
     void aLargeImportLeavesTheLogAndEachNodeGetsItsPortion() {
         var cluster = SimulatedCluster.withSeed(1, new Shape(23, 5, 24, ofSeconds(1), ofMinutes(10)));
         var loader = new Loader(cluster);

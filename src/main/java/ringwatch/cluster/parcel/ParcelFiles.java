@@ -19,7 +19,7 @@ public final class ParcelFiles {
     record Contents(Parcel parcel, List<Events.History> chunks) {}
 
     private static final Sealed<Contents> SEALED = new Sealed<>(Contents.class, 1);
-    private static final Pattern NAME = Pattern.compile("parcel-(\\d{1,18})-\\p{XDigit}+-\\d+");
+    private static final Pattern NAME = Pattern.compile(Disk.PARCEL_PREFIX + "(\\d{1,18})-\\p{XDigit}+-\\d+");
 
     private final Disk disk;
 
@@ -37,7 +37,7 @@ public final class ParcelFiles {
     }
 
     public static String nameOf(Parcel parcel) {
-        return "parcel-" + parcel.bornIndex() + "-" + Long.toHexString(parcel.sender()) + "-" + parcel.number();
+        return Disk.PARCEL_PREFIX + parcel.bornIndex() + "-" + Long.toHexString(parcel.sender()) + "-" + parcel.number();
     }
 
     static byte[] seal(Parcel parcel, List<Events.History> chunks) {

@@ -1,5 +1,6 @@
 package ringwatch.store.disk;
 
+import ringwatch.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,7 +114,9 @@ public final class SetAside {
     private static void moveFiles(Path from, Path to) throws IOException {
         Folders.create(to);
         for (var name : new FolderDisk(from).list()) {
-            Files.move(from.resolve(name), to.resolve(name));
+            if (!name.startsWith(Disk.PARCEL_PREFIX)) {
+                Files.move(from.resolve(name), to.resolve(name));
+            }
         }
         Folders.force(to);
         Folders.force(from);

@@ -119,6 +119,18 @@ class GraphFilesTest {
     }
 
     @Test
+    void parcelsStayWhenTheStoresAreSetAside(@TempDir Path other) throws IOException {
+        var graph = new GraphFiles(other);
+        var edges = new FolderDisk(graph.folder.edges());
+        edges.replace("parcel-1-a-1", new byte[1]);
+        edges.replace(Checkpoint.FILE, new byte[1]);
+
+        graph.onDamaged(new Damaged("The log is trimmed past this node"));
+
+        assertThat(edges.list()).containsExactly("parcel-1-a-1");
+    }
+
+    @Test
     void bothStoresMayBeOlderTogether() throws IOException {
         spoil(Part.EDGES, Harm.OLDER);
         spoil(Part.FACTS, Harm.OLDER);
