@@ -317,7 +317,8 @@ final class Parts {
 
     /** On the front loop. */
     void updateStatus() {
-        presence.hear(ownStatus());
+        var status = ownStatus();
+        presence.hear(checkpointer.isSettling() ? status.asSettling() : status);
         listKeeper.startIfNeeded(shards.background().loop());
     }
 

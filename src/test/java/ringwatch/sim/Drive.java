@@ -1,12 +1,12 @@
 package ringwatch.sim;
 
-import ringwatch.store.Disk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import ringwatch.base.loop.Nanos;
+import ringwatch.store.Disk;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.MemoryFactFolder;
 

@@ -37,7 +37,8 @@ public final class ParcelFiles {
     }
 
     public static String nameOf(Parcel parcel) {
-        return Disk.PARCEL_PREFIX + parcel.bornIndex() + "-" + Long.toHexString(parcel.sender()) + "-" + parcel.number();
+        return Disk.PARCEL_PREFIX + parcel.bornIndex() + "-" + Long.toHexString(parcel.sender()) + "-"
+                + parcel.number();
     }
 
     static byte[] seal(Parcel parcel, List<Events.History> chunks) {

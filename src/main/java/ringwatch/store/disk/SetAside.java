@@ -1,6 +1,5 @@
 package ringwatch.store.disk;
 
-import ringwatch.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.util.regex.Pattern;
 import org.apache.ratis.util.FileUtils;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.Volume;
+import ringwatch.store.Disk;
 
 /**
  * The files that a node no longer trusts. Those of the edges and of the facts each move into a numbered folder inside
