@@ -63,31 +63,6 @@ class ImportPaceTest {
                                 && !row.timedOut());
     }
 
-    /** The three copies of a shard checkpoint together, since the same rows fill them. */
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void inParcelsItGoesOnWhileOneGroupAfterAnotherStalls(long seed) {
-        var cluster = SimulatedCluster.withSeed(seed, new Shape(12, 0, 12, ofSeconds(30), ofMinutes(10)));
-        for (var host : cluster.hosts) {
-            host.parcelsAll = true;
-            cluster.faults.slowDisk(host, Nanos.millis(20), Nanos.micros(400));
-            for (int i = 0; i < 100; i++) {
-                cluster.scheduler.after(i * Nanos.millis(30), () -> loadOn(cluster, host));
-            }
-        }
-        var groups = cluster.witness.placement().copies().stream().distinct().toList();
-        int before = 0;
-        for (int second = 0; second < 12; second++) {
-            before = second == 4 ? loadedRows : before;
-            groups.get(second % groups.size())
-                    .forEach(node -> cluster.faults.stall(cluster.hosts.get(node), "write", Nanos.millis(900)));
-            cluster.runFor(ofSeconds(1));
-        }
-
-        // A group takes a quarter of the rows at 1.2 ms each, and stalls for 0.9 s in four. That allows 2,580 a second.
-        assertThat((loadedRows - before) / 8).isGreaterThan(2_300);
-    }
-
     private SimulatedCluster importingOnSlowMachines(long seed) {
         var cluster = SimulatedCluster.withSeed(seed, new Shape(6, 0, 12, ofSeconds(30), ofMinutes(10)));
         for (var host : cluster.hosts) {

@@ -44,12 +44,6 @@ final class ImportQueue {
     /** Nor one that is this old, which keeps notices well within the time after which transfers are refused. */
     private static final long SLOW_NOTICE_NANOS = Nanos.millis(700);
 
-    /**
-     * Parcels may wait longer. A notice waits for every group, and among many one is nearly always held up, so the others need work
-     * meanwhile. Transfers that come in the midst of such an import are refused for a moment.
-     */
-    private static final long SLOW_PARCEL_NANOS = Nanos.seconds(2);
-
     /** Beside live traffic, chunks wait for a writer that is this far behind. */
     private static final long LIVE_LAG_NANOS = Nanos.millis(100);
 
@@ -90,8 +84,7 @@ final class ImportQueue {
         }
 
         boolean isSlow(long nowNanos) {
-            long patienceNanos = isInParcel ? SLOW_PARCEL_NANOS : SLOW_NOTICE_NANOS;
-            return nowNanos - sentNanos >= (isSaved || isBeingPacked ? patienceNanos : SLOW_SAVE_NANOS);
+            return nowNanos - sentNanos >= (isSaved || isBeingPacked ? SLOW_NOTICE_NANOS : SLOW_SAVE_NANOS);
         }
 
         long lastPosition() {
@@ -247,9 +240,7 @@ final class ImportQueue {
                 : underWay.isEmpty() || keepsUp(inParcel);
         return isTurn
                 && (backlogs == null || !backlogs.anyTooLong())
-                && headroom.refusal()
-                        .filter(cause -> !(inParcel && !underWay.isEmpty() && cause.equals(Headroom.BEHIND)))
-                        .isEmpty();
+                && headroom.refusal().isEmpty();
     }
 
     private boolean writersAreCurrent() {

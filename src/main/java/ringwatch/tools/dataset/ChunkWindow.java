@@ -5,13 +5,13 @@ import ringwatch.base.loop.Nanos;
 
 /**
  * How many chunks may be unanswered. A slow cluster that is given too many answers none in time, and then spends itself
- * on their resends. So the window starts small, and keeps about two seconds of work waiting. Any thread may call.
+ * on their resends. So the window starts small, and keeps about a second of work waiting. Any thread may call.
  */
 final class ChunkWindow {
     static final int WIDEST = 512;
 
     private static final int NARROWEST = 2;
-    private static final long QUICK_NANOS = Nanos.seconds(2);
+    private static final long QUICK_NANOS = Nanos.seconds(1);
 
     /**
      * Once it has met a slow answer, a window grows by a fixed step for each windowful of quick ones, and shrinks by a share of

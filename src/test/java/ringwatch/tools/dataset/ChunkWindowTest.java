@@ -11,8 +11,8 @@ import ringwatch.base.loop.Nanos;
 
 class ChunkWindowTest {
     @ParameterizedTest
-    @CsvSource({"1, 512, 512", "200, 9, 11", "5000, 2, 2"})
-    void itSettlesAtTwoSecondsOfTheClustersWork(int millisEach, int least, int most) {
+    @CsvSource({"1, 512, 512", "100, 9, 11", "5000, 2, 2"})
+    void itSettlesAtASecondOfTheClustersWork(int millisEach, int least, int most) {
         var window = new ChunkWindow();
         for (int chunk = 0; chunk < 600; chunk++) {
             window.take();
@@ -29,7 +29,7 @@ class ChunkWindowTest {
         for (int round = 0; round < 100; round++) {
             var windows = round < 10 ? List.of(early) : List.of(early, late);
             long tookNanos = Nanos.millis(
-                    20L * windows.stream().mapToInt(ChunkWindow::size).sum());
+                    10L * windows.stream().mapToInt(ChunkWindow::size).sum());
             for (var window : windows) {
                 for (int left = window.size(); left > 0; left--) {
                     window.take();
