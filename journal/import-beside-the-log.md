@@ -110,10 +110,28 @@ since the import began (`LastWriters`), and then no shard is asked.
 
 Parcels would gain little more, and a precondition cannot be judged against rows that the ledger has not seen.
 
+## On real processes
+
+Five nodes on six cores of a machine at a load of over 100, at scale 0.003, one run each. A node of five needs 94 percent of the rows, so this shows only that a small cluster loses nothing.
+The new build has other changes too, such as plain files for transfers.
+
+| | Reference data: s; s of processor | History: s; s of processor |
+| --- | --- | --- |
+| `d409b654` | 13.7; 67 | 45; 244 |
+| `f8f6325c` | not noted; 45 | 42; 218 |
+
+At full size, on 33 graph nodes with 18 loaders, `07bea257` took 4.8 minutes for the reference data. That is no better than before, and we had expected three.
+RocksDB's compactions and entering facts were 46 percent of a node's samples. History ran at about 1.6 million rows a second in its first 80 s, which is twice the old rate and half of what the target needs.
+No thread had over a fifth of a node's samples and the loaders were half idle, so something waits, and we have not found what.
+
+We guessed that the pipeline was too shallow: a node sends no more once a chunk has waited 700 ms for its notice, and a notice waits for every group.
+"import: let parcels wait two seconds for their notice" allowed 2 s at the node and the loader. In a simulation whose groups stall in turn it gave 2,540 and 2,495 rows a second,
+against 2,318 and 2,575, where 2,580 is the most. So it was taken back. That simulation has no loader's window, and the change was not tried on many machines.
+
 ## What the tests caught
 
 The model of the edge store failed at once: a pile sorted void edges behind their equals, where a slice counts on their keeping their places.
 One of the first 60 simulated runs stopped a node, whose rebuilt shard went over all unannounced rows, those that it lacked too. We had made that an error rather than a skip for this reason.
 
-One of the next 1,000 found a parcel on only two disks, though none had failed. Its third keeper had been away, the log had been trimmed past it, and it set aside all its files, the parcel with them.
+One of the next 940 found a parcel on only two disks, though none had failed. Its third keeper had been away, the log had been trimmed past it, and it set aside all its files, the parcel with them.
 A parcel stands in for the log, which is never set aside. Now it stays too.
