@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
@@ -14,6 +15,7 @@ import ringwatch.cluster.parcel.Packer;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
+import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Filters;
@@ -38,6 +40,7 @@ public final class MuleCheck implements Check, Packer.Mules {
     private final LoadServer loads;
     private final Prober prober;
     private final Turns.Giver turns;
+    private final int scanEdges;
 
     /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. */
     public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings, HeapAccount heap) {
@@ -67,6 +70,7 @@ public final class MuleCheck implements Check, Packer.Mules {
             Turns.Giver turns,
             HeapAccount heap) {
         this.turns = turns;
+        this.scanEdges = limits.scanEdges();
         this.keys = keys;
         this.edges = edges;
         this.facts = facts;
@@ -86,6 +90,11 @@ public final class MuleCheck implements Check, Packer.Mules {
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
         MuleSearch.judge(keys, filters, turns, subject, reads, done);
+    }
+
+    @Override
+    public @Nullable HeadStart headStart(Subject atBase, Reads reads) {
+        return MuleSearch.headStart(keys, filters, turns, scanEdges, atBase, reads);
     }
 
     @Override

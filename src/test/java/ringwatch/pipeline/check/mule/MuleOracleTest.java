@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.mule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -19,10 +20,13 @@ import ringwatch.base.model.Iban;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.Graded;
+import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
@@ -132,6 +136,26 @@ class MuleOracleTest {
         assertThat(shapes).contains("weak by 1 + 0", "weak by 2 + 0", "weak by 1 + 1", "weak by 0 + 1");
     }
 
+    /** Flags, links, rejections and void legs all come between the base and the transfer. */
+    @Test
+    void agreesAfterAHeadStart() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        var shapes = new HashSet<String>();
+        int headStarts = 0;
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, found, seed % 4 == 0 ? 2 : 0);
+            world.startsEarly = true;
+            world.isGraded = seed % 3 > 0;
+            world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
+            world.save(world.isGraded ? world.anyGradedRules() : Graded.change(Rules.DEFAULT));
+            world.run();
+            shapes.addAll(world.shapes);
+            headStarts += world.headStarts;
+        }
+        assertThat(headStarts).isGreaterThan(10 * WORLDS);
+        assertThat(shapes).contains("strong by 1 + 0", "strong by 2 + 0", "weak by 2 + 0", "weak by 1 + 1");
+    }
+
     private record Node(MuleCheck check, MemoryDisk disk) {}
 
     private static final class World {
@@ -156,6 +180,10 @@ class MuleOracleTest {
         private final Set<Name> flaggedSuspects = new HashSet<>();
         private long keptPositions = Long.MAX_VALUE;
         private boolean isGraded;
+        private boolean startsEarly;
+        private final LogTail tail;
+        private final LongArrayList voids = new LongArrayList();
+        private int headStarts;
 
         /** Of graded findings: the strength, and how many steps are transfers and how many links. */
         private final Set<String> shapes = new HashSet<>();
@@ -200,6 +228,7 @@ class MuleOracleTest {
             int shards = oneOf(1, 5);
             keyBits = oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE);
             graph = new OneProcessGraph(new Keys(seed, shards, keyBits), seed);
+            tail = new LogTail(graph.keys());
         }
 
         long run() {
@@ -214,6 +243,9 @@ class MuleOracleTest {
                 }
                 if (suspects > 0) {
                     stirSuspects();
+                }
+                if (startsEarly && chance(15)) {
+                    saveVoid();
                 }
                 save(nextEvent());
                 if (chance(10)) {
@@ -354,6 +386,7 @@ class MuleOracleTest {
             var saved = graph.save(event);
             oracle.add(saved);
             log.add(saved);
+            tail.onSaved(List.of(saved));
             if (event instanceof Event.Live) {
                 subjects.add(graph.subjectOf(saved));
             }
@@ -363,12 +396,39 @@ class MuleOracleTest {
             }
         }
 
+        /** The log shows a transfer, where the graph gets no leg. */
+        private void saveVoid() {
+            var saved = graph.save(new Event.TokenRevoked(""));
+            oracle.add(saved);
+            log.add(saved);
+            tail.onSaved(List.of(new Saved(saved.position(), transfer(account(), account()))));
+            voids.add(saved.position());
+        }
+
+        /** Its answer may come before the notice or after it. */
+        private void judge(Check check, Subject subject) {
+            long base = Math.max(0, subject.position() - random.nextInt(1, 12));
+            var atBase = new Subject(base, subject.transfer(), subject.policy());
+            var start = startsEarly && tail.reaches(base) ? check.headStart(atBase, graph.reads()) : null;
+            if (start == null) {
+                check.judge(subject, graph.reads(), verdict -> verify(subject, verdict));
+                return;
+            }
+            headStarts++;
+            start.onSaved(subject.position(), tail.above(base), graph.reads());
+            tail.onAnnounced(voids.toLongArray());
+            if (chance(70)) {
+                runRound();
+            }
+            start.judge(subject, graph.reads(), verdict -> verify(subject, verdict));
+        }
+
         private void announceAndJudge() {
             graph.announce();
             if (!subjects.isEmpty()) {
                 var subject = chance(90) ? subjects.getLast() : subjects.get(random.nextInt(subjects.size()));
                 begun++;
-                anyNode().check.judge(subject, graph.reads(), verdict -> verify(subject, verdict));
+                judge(anyNode().check, subject);
                 verifyCountry(subject);
             }
         }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
@@ -12,6 +13,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.mule.filter.WantedKeys;
+import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 
 /**
@@ -102,6 +104,15 @@ public record Probe(
     @Override
     public long delayNanos() {
         return retry == Retry.LATER ? Nanos.millis(Math.min((long) attempt * attempt, LONGEST_PAUSE_MILLIS)) : 0;
+    }
+
+    /** What its shard would answer, from the asker's own neighbours and a scan of all the account's edges at its position. */
+    public Leads answerFrom(Consumer<Edges.Visitor> scan, WantedKeys neighbours) {
+        var isLead = leadsTo(target == null ? neighbours : new WantedKeys.Only(target));
+        var refs = new LongArrayList();
+        scan.accept((other, _, _, ref) -> !wants(ref) || !isLead.test(other) || refs.add(ref));
+        keepNewest(refs);
+        return refs.isEmpty() ? Leads.NONE : answer(refs, true);
     }
 
     boolean wants(long ref) {

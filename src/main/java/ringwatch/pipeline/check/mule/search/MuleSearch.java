@@ -20,6 +20,7 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.grade.Activity;
 import ringwatch.pipeline.check.grade.Grading;
@@ -64,8 +65,9 @@ public final class MuleSearch extends PathSearch {
 
     private record Lead(Name from, long ref) {}
 
-    private MuleSearch(Keys keys, Filters filters, Subject subject, Agenda agenda, Grading grading) {
-        super(keys, filters, subject, agenda);
+    private MuleSearch(
+            Keys keys, Filters filters, Subject subject, @Nullable ShortLists lists, Agenda agenda, Grading grading) {
+        super(keys, filters, subject, lists, agenda);
         this.grading = grading;
     }
 
@@ -75,6 +77,7 @@ public final class MuleSearch extends PathSearch {
         answers.serve(Claim.Held.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
         answers.serve(Claim.NotExempt.class, Boolean.class, (_, claim) -> claim.holdsIn(reference));
         answers.serve(StrongPathSearch.Holders.class, Names.class, (_, holders) -> holders.in(reference));
+        answers.serve(ShortLists.Wanted.class, ShortLists.Found.class, (_, wanted) -> wanted.in(edges));
         Activity.serve(answers, edges);
         Standing.serve(answers, keys, facts);
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
@@ -88,17 +91,49 @@ public final class MuleSearch extends PathSearch {
             Subject subject,
             Reads reads,
             Consumer<Optional<Evidence>> done) {
+        judge(keys, filters, turns, subject, null, reads, done);
+    }
+
+    /** It fetches the payee's edges if they are no more than so many. */
+    public static @Nullable HeadStart headStart(
+            Keys keys, Filters filters, Turns.Giver turns, int mostEdges, Subject atBase, Reads asOfBase) {
+        if (isExempt(keys, filters, atBase)) {
+            return null;
+        }
+        long payee = keys.key(atBase.transfer().payee());
+        var early = new EarlyListing(
+                payee, (subject, lists, reads, done) -> judge(keys, filters, turns, subject, lists, reads, done));
+        var wanted = new ShortLists.Wanted(payee, Math.min(mostEdges, ShortLists.MOST_EDGES), atBase.position());
+        asOfBase.ask(keys.shard(payee), wanted, early::onAnswer);
+        return early;
+    }
+
+    /** Half of all payees are known to be exempt and no mules, and need no search. */
+    private static boolean isExempt(Keys keys, Filters filters, Subject subject) {
         var payee = subject.transfer().payee();
         long key = keys.key(payee);
-        // Half of all payees are exempt, and need no search.
-        if (filters.hasFlags(subject.position())
+        return filters.hasFlags(subject.position())
                 && filters.table().isExempt(payee, key, subject.position()) == AccountTable.Known.YES
-                && !filters.table().isMule(payee, key, subject.position())) {
+                && !filters.table().isMule(payee, key, subject.position());
+    }
+
+    private static void judge(
+            Keys keys,
+            Filters filters,
+            Turns.Giver turns,
+            Subject subject,
+            @Nullable ShortLists lists,
+            Reads reads,
+            Consumer<Optional<Evidence>> done) {
+        if (isExempt(keys, filters, subject)) {
             done.accept(Optional.empty());
         } else {
             var grading = new Grading(
-                    subject, turns, (_, agenda) -> new StrongPathSearch(keys, filters, subject, agenda).begin(), done);
-            var search = new MuleSearch(keys, filters, subject, new Agenda(turns, subject, null), grading);
+                    subject,
+                    turns,
+                    (_, agenda) -> new StrongPathSearch(keys, filters, subject, lists, agenda).begin(),
+                    done);
+            var search = new MuleSearch(keys, filters, subject, lists, new Agenda(turns, subject, null), grading);
             search.begin();
             search.agenda.start(reads, search::onEnded);
         }
@@ -145,18 +180,26 @@ public final class MuleSearch extends PathSearch {
     private record Hop(Name from, long hub) {}
 
     private void ask(Path path, Probe probe) {
-        agenda.ask(keys.shard(probe.account()), probe, leads -> {
-            if (leads.refs().length > 0) {
-                grading.beginStrongSearch(position, agenda.reads());
-            }
-            for (long ref : leads.refs()) {
-                agenda.add(() -> read(path, probe.target() == null ? Level.NEIGHBOUR : Level.MULE, ref));
-            }
-            if (leads.beforeRef() != 0) {
-                Runnable next = () -> ask(path, probe.after(leads, spent.toLongArray()));
-                agenda.defer(probe.target() == null ? () -> unmaskThen(next) : next);
-            }
-        });
+        var lists = listsOf(probe.account());
+        if (lists == null) {
+            agenda.ask(keys.shard(probe.account()), probe, leads -> follow(path, probe, leads));
+        } else {
+            agenda.chargeQuestion();
+            follow(path, probe, probe.answerFrom(lists::forEach, neighbours()));
+        }
+    }
+
+    private void follow(Path path, Probe probe, Probe.Leads leads) {
+        if (leads.refs().length > 0) {
+            grading.beginStrongSearch(position, agenda.reads());
+        }
+        for (long ref : leads.refs()) {
+            agenda.add(() -> read(path, probe.target() == null ? Level.NEIGHBOUR : Level.MULE, ref));
+        }
+        if (leads.beforeRef() != 0) {
+            Runnable next = () -> ask(path, probe.after(leads, spent.toLongArray()));
+            agenda.defer(probe.target() == null ? () -> unmaskThen(next) : next);
+        }
     }
 
     /** A page of the hubs' transfers goes before each page of the payee's, so the shorter of the two lists ends the search. */

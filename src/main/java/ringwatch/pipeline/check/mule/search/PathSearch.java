@@ -23,12 +23,15 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
     final Subject subject;
     final long position;
     final Agenda agenda;
+    private final @Nullable ShortLists payeeLists;
     private final Map<Claim, Boolean> confirmed = new HashMap<>(0);
     private @Nullable MuleNeighbours neighbours;
     private boolean hasListed;
     private int staleAccounts;
 
-    PathSearch(Keys keys, Filters filters, Subject subject, Agenda agenda) {
+    /** The payee's lists, if it is given any, are as of the transfer's position. */
+    PathSearch(Keys keys, Filters filters, Subject subject, @Nullable ShortLists payeeLists, Agenda agenda) {
+        this.payeeLists = payeeLists;
         this.keys = keys;
         this.filters = filters;
         this.subject = subject;
@@ -165,6 +168,12 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
 
     private Links links(boolean lists) {
         return new Links(this, keys, agenda, neighbours(), position, lists);
+    }
+
+    /** Null if the account's shard must be asked. */
+    @Nullable
+    ShortLists listsOf(long account) {
+        return payeeLists != null && account == keys.key(subject.transfer().payee()) ? payeeLists : null;
     }
 
     MuleNeighbours neighbours() {

@@ -51,8 +51,8 @@ final class StrongPathSearch extends PathSearch {
     private final long muleMoney;
     private final Map<Name, Boolean> isHeldByFew = new HashMap<>(0);
 
-    StrongPathSearch(Keys keys, Filters filters, Subject subject, Agenda agenda) {
-        super(keys, filters, subject, agenda);
+    StrongPathSearch(Keys keys, Filters filters, Subject subject, @Nullable ShortLists lists, Agenda agenda) {
+        super(keys, filters, subject, lists, agenda);
         this.period = new Period(subject);
         this.muleMoney = subject.policy().rules().muleMoneyMinor();
     }
@@ -138,7 +138,14 @@ final class StrongPathSearch extends PathSearch {
     private void list(long account, Kind kind, Consumer<List<Edge>> then) {
         var question =
                 kind == Kind.CLOSE_TIES ? period.activity(account, 0) : period.earliestActivity(account, muleMoney);
-        agenda.add(() -> agenda.ask(keys.shard(account), question, found -> then.accept(found.edges())));
+        var lists = listsOf(account);
+        agenda.add(() -> {
+            if (lists == null) {
+                agenda.ask(keys.shard(account), question, found -> then.accept(found.edges()));
+            } else {
+                then.accept(question.by(lists::select));
+            }
+        });
     }
 
     /** As far as the account can tell whose activity this is, which is the one nearer to the payee. */
