@@ -1,5 +1,6 @@
 package ringwatch.client;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -33,6 +34,15 @@ public record FollowUps(RingwatchClient client) {
     /** NDJSON, or a pacs.002, pacs.004 or camt.056. The reply has a line for each, and one with 429 or 504 is to be sent again. */
     public CompletableFuture<Reply> outcomes(String contentType, byte[] body) {
         return client.call(Call.post("/v1/outcomes", contentType, body).asRepeatable());
+    }
+
+    /** Reports a transfer as fraud, which opens its one case. */
+    public CompletableFuture<Reply> report(String transfer, String why) {
+        return post("/v1/transfers/" + Call.encode(transfer) + "/report", object().put("why", why));
+    }
+
+    public CompletableFuture<Reply> trace(String transfer, int hops, Duration within) {
+        return client.get("/v1/transfers/" + Call.encode(transfer) + "/trace?hops=" + hops + "&within=" + within);
     }
 
     /** Approves or declines another name's request. */

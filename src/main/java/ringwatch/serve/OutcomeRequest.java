@@ -10,14 +10,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
@@ -30,7 +34,7 @@ import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.query.Read;
 
 /**
- * Finds the transfers that some lines are about, and saves their outcomes in order. They are offered on the precondition that those
+ * Finds the transfers that some lines are about, and saves their outcomes and reports of fraud in order. They are offered on the precondition that those
  * transfers have gained no others since they were read. If they have, the lines are judged again.
  */
 public final class OutcomeRequest {
@@ -44,14 +48,30 @@ public final class OutcomeRequest {
      *
      * @param ids all that the transfer could be saved under
      * @param meant picks, of the transfers that have those, the ones that it could be about
-     * @param wish null if the transfer is only to be found
+     * @param wish null if it tells of no outcome
+     * @param report why the transfer is fraud, or null. With neither, the transfer is only found
      */
-    public record Line(List<Name> ids, UnaryOperator<List<Transfer>> meant, OutcomeRules.@Nullable Wish wish) {}
+    public record Line(
+            List<Name> ids,
+            UnaryOperator<List<Transfer>> meant,
+            OutcomeRules.@Nullable Wish wish,
+            @Nullable String report) {
+        public Line(List<Name> ids, UnaryOperator<List<Transfer>> meant, OutcomeRules.@Nullable Wish wish) {
+            this(ids, meant, wish, null);
+        }
+
+        public Line reporting(String why) {
+            return new Line(ids, meant, null, why);
+        }
+    }
 
     /** What became of a line. */
     public sealed interface Fate {
         /** By this line, or by an earlier copy of it. */
         record Saved(OutcomeSink.Told told) implements Fate {}
+
+        /** By this line, or by anyone before. */
+        record Reported(Name transfer, String caseId) implements Fate {}
 
         record Found(TransferFile file) implements Fate {}
 
@@ -122,11 +142,14 @@ public final class OutcomeRequest {
         private final Map<Long, OutcomeHistory> grown = new LinkedHashMap<>();
         private final List<Event> events = new ArrayList<>();
         private final List<Fate> judged = new ArrayList<>();
+        private final Set<Precondition.Thing> reads = new LinkedHashSet<>();
         private final long readAt;
+        private final long announcedThrough;
         private final long nowMicros = service.nowMicros();
 
         Part(List<Line> part, Casework.Files found) {
             readAt = found.readAt();
+            announcedThrough = found.announcedThrough();
             found.items().forEach(file -> files.put(file.transfer().id(), file));
             part.forEach(line -> judged.add(judge(line)));
         }
@@ -142,7 +165,9 @@ public final class OutcomeRequest {
                 return meant.isEmpty() ? new Fate.Unmatched(!known.isEmpty()) : new Fate.Ambiguous(meant);
             }
             var file = Objects.requireNonNull(files.get(meant.getFirst()));
-            if (line.wish == null) {
+            if (line.report != null) {
+                return report(file, line.report);
+            } else if (line.wish == null) {
                 return new Fate.Found(file);
             }
             var history = grown.getOrDefault(file.position(), file.outcomes());
@@ -153,20 +178,34 @@ public final class OutcomeRequest {
                     var told = new OutcomeSink.Told(events.size() - PART_IDS, outcome);
                     events.add(new Event.OutcomeTold(outcome));
                     grown.put(file.position(), history.with(told));
+                    reads.add(new Precondition.Thing.Outcomes(file.position()));
                     yield new Fate.Saved(told);
                 }
             };
+        }
+
+        /** No alert may be ahead of its transfer's notice or row. */
+        private Fate report(TransferFile file, String why) {
+            var id = file.transfer().id();
+            if (file.position() > announcedThrough || file.lacksRow()) {
+                return new Fate.Failed(new Receipt.Refused("the transfer is not decided yet"));
+            }
+            if (file.caseOf(Reason.REPORT).isEmpty()
+                    && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {
+                reads.add(new Precondition.Thing.TransferRecord(file.position()));
+                events.add(new Event.Acted(Action.reporting(file.transfer(), file.position(), by, nowMicros, why)));
+            }
+            return new Fate.Reported(
+                    id, Alert.ofReport(file.transfer(), file.position()).caseId());
         }
 
         CompletableFuture<List<Fate>> offer(int triesLeft) {
             if (events.isEmpty()) {
                 return onSaved(0);
             }
-            var reads = grown.keySet().stream()
-                    .<Precondition.Thing>map(Precondition.Thing.Outcomes::new)
-                    .toList();
+
             return service.intake()
-                    .save(new Amendment(events, author, new Precondition(readAt, reads)))
+                    .save(new Amendment(events, author, new Precondition(readAt, List.copyOf(reads))))
                     .thenComposeAsync(
                             receipt -> switch (receipt) {
                                 case Receipt.Stored(long first) -> onSaved(first);

@@ -31,6 +31,11 @@ const VERBS = {
   false_alarm: ["False alarm", "closed it as a false alarm", CLOSING],
   reopen: ["Reopen", "reopened the case", "Puts the case back in the queue."],
   open_case: ["Open a case", "opened a case from a weak alert"],
+  report: [
+    "Report fraud",
+    "reported it as fraud",
+    "Opens a case with the trace of its money, and tells the banks of its two accounts.",
+  ],
   release: ["Release", "released the transfer", "Tells the payment switch to pay. This cannot be undone."],
   reject: ["Reject", "rejected the transfer", "Tells the payment switch not to pay. This cannot be undone."],
   flag_mule: [
@@ -130,7 +135,12 @@ export function closeDialogs() {
  */
 export async function act({ kind, id, name, ...seen }, action, why = "", despite = undefined) {
   /** @type {{ open_alert_count?: number, approval?: string }} */
-  const done = await json(pathOf(kind, id, "actions"), { action, why, despite, ...seen });
+  const done = await json(pathOf(kind, id, action === "report" ? "report" : "actions"), {
+    action,
+    why,
+    despite,
+    ...seen,
+  });
   const rest = done.open_alert_count ? " The case stays open, because new alerts came meanwhile." : "";
   toast(done.approval ? WAITS : `You ${VERBS[action]?.[1]}.${rest}`);
 }

@@ -92,7 +92,7 @@ export async function casePage(visit) {
         "div",
         "stack",
         transferCard(
-          `The transfer that ${alert.subject.decision === "approve" ? "raised the alert" : "was stopped"}`,
+          `The transfer that ${["hold", "review"].includes(alert.subject.decision ?? "") ? "was stopped" : "raised the alert"}`,
           alert.subject,
           visit.reload,
           file,
@@ -151,7 +151,13 @@ export async function transferPage(visit) {
     visit.reload,
   );
   return [
-    heading(transfer.id, "Transfer"),
+    heading(
+      transfer.id,
+      "Transfer",
+      el("a", { href: `#/trace/${encodeURIComponent(transfer.id)}` }, "Follow the money"),
+      !transfer.alerts.some(({ kind }) => kind === "report") &&
+        actionButton({ kind: "transfer", id: transfer.id }, "report", visit.reload),
+    ),
     ...transfer.objections.map(({ text }) => el("p", "notice", `Objection to a release: ${text}.`)),
     el(
       "div",

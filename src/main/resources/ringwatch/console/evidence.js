@@ -2,6 +2,7 @@
 import { card, el, table } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { accountHref, chip, endLink, link, money, short, span, stateOf, time } from "./show.js";
+import { traceCards } from "./trace.js";
 
 /**
  * A transfer, or a customer or identifier that two accounts share.
@@ -16,6 +17,7 @@ const PER_ROW = 5;
  * @param {AbortSignal} signal
  */
 export function evidence(alert, signal) {
+  if (alert.kind === "report") return [traceCards(alert.subject.id, signal)];
   if (alert.legs.length < alert.transfers.length) {
     return [card("Cited transfers, of which some are forgotten", el("p", "", alert.transfers.join(", ")))];
   }
@@ -75,9 +77,13 @@ function stepsToMule(alert) {
 function nodesOf(alert, steps) {
   const first = steps[0]?.from ?? "";
   const accounts = alert.accounts.includes(first) ? alert.accounts : [first, ...alert.accounts];
-  const end = { ring: "", mule: "mule", near_mule: "mule", high_risk_flow: `high-risk: ${alert.countries.join(", ")}` }[
-    alert.kind
-  ];
+  const end = {
+    ring: "",
+    report: "",
+    mule: "mule",
+    near_mule: "mule",
+    high_risk_flow: `high-risk: ${alert.countries.join(", ")}`,
+  }[alert.kind];
   return accounts.map((id, index) => {
     const isEnd = end !== "" && index === accounts.length - 1;
     const role = isEnd ? end : id !== first ? "" : end === "mule" ? "payer" : "start";

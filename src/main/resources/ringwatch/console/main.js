@@ -9,6 +9,7 @@ import { overviewPage, watchCluster } from "./overview.js";
 import { queuePage, timeoutsPage } from "./queues.js";
 import { rulesPage } from "./rules.js";
 import { setToken, shareToken, signOutEverywhere, token } from "./token.js";
+import { tracePage } from "./trace.js";
 
 /** @type {Map<string, (visit: Visit) => Promise<Child[]>>} */
 const PAGES = new Map([
@@ -20,6 +21,7 @@ const PAGES = new Map([
   ["changes", changesPage],
   ["case", casePage],
   ["transfer", transferPage],
+  ["trace", tracePage],
   ["search", searchPage],
   ["account", lookPage("account")],
   ["customer", lookPage("customer")],

@@ -15,6 +15,7 @@ const DEEDS = {
   false_alarm: "False alarm in",
   reopen: "Reopen",
   open_case: "Open a case from",
+  report: "Report as fraud",
   release: "Release",
   reject: "Reject",
   flag_mule: "Flag as a mule",

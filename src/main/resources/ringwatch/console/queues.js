@@ -29,7 +29,7 @@ const VIEWS = {
   unresolved: "Unresolved",
   closed: "Closed",
 };
-const REASONS = ["ring", "mule", "near_mule", "high_risk_flow"];
+const REASONS = ["ring", "mule", "near_mule", "high_risk_flow", "report"];
 
 /** @param {Visit} visit */
 export async function queuePage(visit) {
@@ -158,6 +158,7 @@ const describe = ({ kind, accounts }) =>
     mule: `Payment to the mule ${accounts.at(-1)}`,
     near_mule: `Payment near the mule ${accounts.at(-1)}`,
     high_risk_flow: `Trail of ${counting(accounts.length - 1, "leg")} to ${accounts.at(-1)}`,
+    report: `Reported payment to ${accounts.at(-1)}`,
   })[kind];
 
 /** @param {Visit} visit */

@@ -7,6 +7,8 @@ const WORDS = {
   mule: ["Mule", "red"],
   near_mule: ["Near a mule", "amber"],
   high_risk_flow: ["High-risk trail", "amber"],
+  report: ["Reported", "red"],
+  went_on: ["Some went on", "amber"],
   strong: ["Strong", "red"],
   weak: ["Weak", ""],
   timeout: ["Timeout", ""],

@@ -1,5 +1,5 @@
 // The API's answers, as far as the console reads them. openapi.json describes them in full.
-type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow";
+type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "report";
 type Strength = "strong" | "weak";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };
@@ -24,6 +24,14 @@ interface Change {
   approved_by?: string | null;
   kind: string;
   what: Record<string, unknown>;
+}
+
+type Payment = Pick<Transfer, "id" | "payer" | "payee" | "amount" | "time">;
+
+interface Trace extends Payment {
+  legs: (Payment & { traced: string })[];
+  resting: { account: string; amount: string; ended?: string }[];
+  complete: boolean;
 }
 
 type Approval = Change & { id: string; role: string };

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Reason;
 
 /** Each reason that holds raises one alert, with evidence that the oracle accepts, at one place in the feed. */
 final class OneSoundAlert implements Checker {
@@ -37,6 +40,16 @@ final class OneSoundAlert implements Checker {
 
     private void check(Alert alert) {
         require(ids.add(Witness.alertKey(alert.position(), alert.evidence().kind())), "An alert is raised once", alert);
+        if (alert.evidence().kind() == Reason.REPORT) {
+            require(
+                    witness.saved.stream()
+                            .anyMatch(saved -> saved.event() instanceof Event.Acted(var action)
+                                    && action.verb() == Action.Verb.REPORT
+                                    && action.transferPosition() == alert.position()),
+                    "A report's alert has its report",
+                    alert);
+            return;
+        }
         require(
                 witness.at(alert.position(), alert.transfer())
                         .filter(first ->

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Numbering;
@@ -67,7 +68,8 @@ final class RefusedIsNotSaved implements Checker {
         return event instanceof Event.Forgot
                 || event instanceof Event.MemberChanged
                 || event instanceof Event.OutcomeTold
-                || (event instanceof Event.Acted(var action) && action.by().equals(Signature.EXPIRY))
+                || (event instanceof Event.Acted(var action)
+                        && (action.by().equals(Signature.EXPIRY) || action.verb() == Action.Verb.REPORT))
                 || (event instanceof Event.TokenRevoked(var hash) && expires(hash))
                 || (event instanceof Event.FileImported file && importedFiles.add(file.digest()));
     }

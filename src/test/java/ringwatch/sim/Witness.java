@@ -136,6 +136,10 @@ final class Witness {
                     alerts.add(alert);
                     announcedAtAlert.put(alert.number(), announcedThrough);
                 }
+                case Change.Reported(var alert) -> {
+                    alerts.add(alert);
+                    announcedAtAlert.put(alert.number(), announcedThrough);
+                }
                 case Change.Trimmed(long through) -> {
                     scheduler.trace("trimmed through", through);
                     trimmedThrough = Math.max(trimmedThrough, through);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param by the name of the author's token
  * @param seen the position of the last action on the subject that the author had seen, or 0
  * @param alertsThrough the number of the last alert that closing or opening a case deals with. Other verbs have 0
- * @param opened the weak alert that a case is opened from. The log brings it to that case's shard
+ * @param opened the weak alert that a case is opened from. The log brings it to that case's shard. For a report, the alert that it raises
  * @param transferPosition which of the transfers that have had its id a release or rejection is for. 0 in formats 1 and 2
  * @param overruled the objections that a release was made against, as a clause. Empty if there were none
  * @param amountMinor that of the transfer which a release or rejection is for. 0 before format 4
@@ -65,7 +65,9 @@ public record Action(
         EXEMPT,
         UNEXEMPT,
         @Since(4)
-        OPEN_CASE;
+        OPEN_CASE,
+        @Since(4)
+        REPORT;
 
         public boolean closesCase() {
             return this == CONFIRM || this == FALSE_ALARM;
@@ -119,6 +121,23 @@ public record Action(
                 0,
                 "",
                 0,
+                "");
+    }
+
+    public static Action reporting(Transfer transfer, long position, String by, long atMicros, String why) {
+        return new Action(
+                Target.TRANSFER,
+                transfer.id(),
+                Verb.REPORT,
+                by,
+                atMicros,
+                why,
+                0,
+                0,
+                Alert.ofReport(transfer, position),
+                position,
+                "",
+                transfer.amountMinor(),
                 "");
     }
 

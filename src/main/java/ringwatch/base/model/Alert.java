@@ -23,6 +23,21 @@ public record Alert(
         long madeAtMicros) {
     private static final int CASE_ID_BYTES = 16;
 
+    /** Its number and its times are those of the place in the log at which the report is saved. */
+    public static Alert ofReport(Transfer transfer, long position) {
+        var evidence = new Evidence(
+                Reason.REPORT,
+                List.of(transfer.id()),
+                Stream.of(transfer.payer(), transfer.payee()).distinct().toList(),
+                List.of(),
+                position);
+        return new Alert(0, transfer.id(), position, transfer.amountMinor(), evidence, 0, 0);
+    }
+
+    public Alert raisedAs(long place, long announced, long atMicros) {
+        return new Alert(place, transfer, position, amountMinor, evidence, announced, atMicros);
+    }
+
     public String id() {
         return transfer + "/" + evidence.kind().label();
     }
@@ -45,6 +60,7 @@ public record Alert(
             case RING -> "ring-" + digest(accounts);
             case MULE, NEAR_MULE -> "mule-" + digest(List.of(accounts.getLast()));
             case HIGH_RISK_FLOW -> "flow-" + digest(List.of(accounts.getLast()));
+            case REPORT -> "report-" + digest(evidence.transfers());
             case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
         };
     }

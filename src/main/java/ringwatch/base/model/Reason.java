@@ -8,7 +8,10 @@ public enum Reason {
     MULE(Decision.HOLD),
     NEAR_MULE(Decision.REVIEW),
     HIGH_RISK_FLOW(Decision.REVIEW),
-    TIMEOUT(Decision.REVIEW);
+    TIMEOUT(Decision.REVIEW),
+    /** Someone has reported the transfer as fraud. That raises an alert, and is in no row. */
+    @Since(4)
+    REPORT(Decision.APPROVE);
 
     private final Decision leadsTo;
     private final String label = name().toLowerCase(Locale.ROOT);

@@ -2,6 +2,7 @@ package ringwatch.cluster.ledger;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Alert;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
@@ -13,6 +14,7 @@ public sealed interface Change
                 Change.OutOfTurn,
                 Change.Lapsed,
                 Change.Signed,
+                Change.Reported,
                 Change.Announced,
                 Rows,
                 Alerted,
@@ -40,6 +42,9 @@ public sealed interface Change
 
     /** Who made the changes that were just accepted, and the rules before them. */
     record Signed(List<SignedChange> changes, Rules before) implements Change {}
+
+    /** A report of fraud has raised its alert. */
+    record Reported(Alert alert) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones. */
     record Announced(long through, long[] voids, List<Saved> events) implements Change {}

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
@@ -378,8 +379,17 @@ public final class Ledger {
                 changes);
         if (chunk == null && !saved.isEmpty()) {
             changes.add(new Change.Signed(approvals.sign(saved, signature), rules));
+            saved.forEach(each -> raiseIfReport(each.event(), signature.atMicros(), changes));
         } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
             saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
+        }
+    }
+
+    private void raiseIfReport(Event event, long wallMicros, List<Change> changes) {
+        if (event instanceof Event.Acted(var action)
+                && action.verb() == Action.Verb.REPORT
+                && action.opened() != null) {
+            changes.add(new Change.Reported(action.opened().raisedAs(owed.nextAlert(), announcedThrough, wallMicros)));
         }
     }
 

@@ -147,6 +147,11 @@ public final class OwedChecks {
         return alerts;
     }
 
+    /** Takes the next place in the feed for an alert that no check has raised. */
+    long nextAlert() {
+        return ++alerts;
+    }
+
     void add(Block block, BatchId batch) {
         debts.add(block, batch);
     }

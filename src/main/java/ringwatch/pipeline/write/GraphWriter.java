@@ -133,6 +133,7 @@ public final class GraphWriter {
                 case Change.Announced notice -> announce(index, notice);
                 case Rows rows -> record(rows);
                 case Alerted alerted -> record(alerted);
+                case Change.Reported(var alert) -> record(alert);
                 case Change.Placed(var placement, long lastPosition) -> {
                     writeFacts();
                     holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
@@ -226,7 +227,7 @@ public final class GraphWriter {
             batch.addAll(Indexes.factsOf(keys, position, action.asKept()));
         }
         var opened = action.opened();
-        if (opened != null && holdings.holds(OpenedCases.shardOf(keys, opened))) {
+        if (opened != null && opened.evidence().weak() && holdings.holds(OpenedCases.shardOf(keys, opened))) {
             batch.addAll(OpenedCases.factsOf(keys, position, opened));
         }
         var cutoff = cutoffs.at(position);

@@ -29,7 +29,8 @@ final class CaseRoutes {
     private static final int MAX_ROWS = 200;
     private static final int USUAL_ALERTS = 20;
     private static final int BYTES_PER_ALERT = 4096;
-    static final List<Reason> ALERTED = List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW);
+    static final List<Reason> ALERTED =
+            List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW, Reason.REPORT);
 
     private final Service service;
     private final Currency currency;

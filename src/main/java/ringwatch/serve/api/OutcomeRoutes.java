@@ -17,6 +17,7 @@ import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
@@ -30,7 +31,7 @@ import ringwatch.serve.iso.FollowUp;
 import ringwatch.serve.iso.FollowUpReader;
 import ringwatch.serve.iso.References;
 
-/** What became of payments, as JSON, pacs.002 and pacs.004. A bank's token finds only its own transfers. */
+/** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
 final class OutcomeRoutes {
     private static final int MAX_REASON_CHARS = 35;
 
@@ -49,6 +50,17 @@ final class OutcomeRoutes {
     void addTo(Routes routes) {
         routes.add("POST", "/v1/transfers/{id}/outcome", Access.BANK, this::ofOne);
         routes.add("POST", "/v1/outcomes", Access.BANK, this::ofMany);
+        routes.add("POST", "/v1/transfers/{id}/report", Access.ANY_TOKEN, this::report);
+    }
+
+    private CompletionStage<Reply> report(Call call) {
+        var why = Actions.why(call.json(), Action.Verb.REPORT, Actions.MAX_WHY_CHARS);
+        var statement = new Statement(lineFor(call, call.parameter("id"), null).reporting(why), null);
+        return OutcomeRequest.save(
+                        service, List.of(statement.line), call.caller().name(), call.author(), call.executor())
+                .thenApply(fates -> fates.getFirst() instanceof Fate.Failed(var receipt)
+                        ? OutcomeViews.failure(receipt).reply()
+                        : answer(call, statement, fates.getFirst()).reply());
     }
 
     private CompletionStage<Reply> ofOne(Call call) {
@@ -97,6 +109,7 @@ final class OutcomeRoutes {
         return OutcomeRequest.save(service, lines, call.caller().name(), call.author(), call.executor())
                 .thenApply(fates -> {
                     if (!fates.isEmpty()
+                            && fates.stream().allMatch(Fate.Failed.class::isInstance)
                             && fates.getFirst() instanceof Fate.Failed(var receipt)
                             && !(receipt instanceof Receipt.Unknown)) {
                         throw OutcomeViews.failure(receipt);
@@ -125,7 +138,7 @@ final class OutcomeRoutes {
     }
 
     /** The id is exact, but that a UETR is found in any letter case. */
-    static OutcomeRequest.Line lineFor(Call call, String transfer, OutcomeRules.@Nullable Wish wish) {
+    private static OutcomeRequest.Line lineFor(Call call, String transfer, OutcomeRules.@Nullable Wish wish) {
         var exact = Name.of(call.idPrefix() + transfer);
         return new OutcomeRequest.Line(
                 List.of(exact, Name.of(call.idPrefix() + References.uetr(transfer))),
@@ -154,7 +167,10 @@ final class OutcomeRoutes {
                                         .filter(it -> fit.apply(it) != FollowUp.Fit.NONE)
                                         .toList()
                                 : List.of(),
-                        source.outcome(currency).orElse(null)),
+                        source.outcome(currency).orElse(null),
+                        source.fraudReason()
+                                .map(code -> "Recalled with the reason " + code)
+                                .orElse(null)),
                 source);
     }
 
@@ -171,6 +187,11 @@ final class OutcomeRoutes {
                             CaseViews.outcome(told, currency).write(json);
                         },
                         true);
+            case Fate.Reported(var id, var caseId) ->
+                new Answer(200, json -> {
+                    json.writeStringProperty("transfer", shown.apply(id));
+                    json.writeStringProperty("case", caseId);
+                });
             case Fate.Found(var file) ->
                 new Answer(200, json -> {
                     json.writeStringProperty(

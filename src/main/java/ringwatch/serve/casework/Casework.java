@@ -27,7 +27,7 @@ public final class Casework {
     public record Overview(List<Pulse.Second> seconds, List<Member> members, long owedChecks) {}
 
     /** They have at least all that was saved through a position. */
-    public record Files(List<TransferFile> items, long readAt) {}
+    public record Files(List<TransferFile> items, long readAt, long announcedThrough) {}
 
     /** The front loop, with the state that it owns. */
     public record Front(Loop loop, Ledger ledger, Pulse pulse) {}
@@ -86,7 +86,10 @@ public final class Casework {
     /** Of those of the transfers that exist. */
     public CompletableFuture<Read<Files>> files(List<Name> ids) {
         return inquiries.ofShards((moment, reads, done) -> readers.archive.askTransfers(
-                reads, ids, items -> done.accept(new Read.Found<>(new Files(items, moment.lastPosition())))));
+                reads,
+                ids,
+                items -> done.accept(
+                        new Read.Found<>(new Files(items, moment.lastPosition(), moment.announcedThrough())))));
     }
 
     /** Of those of the transfers that exist. */
@@ -142,6 +145,26 @@ public final class Casework {
                 new CaseFile.PageOf(id, after, moment.alerts(), limit),
                 moment.lastPosition(),
                 file -> done.accept(Read.of(file))));
+    }
+
+    /** Where a transfer's money went. */
+    public CompletableFuture<Read<Trace>> trace(TransferFile origin, int hops, long withinMicros) {
+        return inquiries.ofShards((moment, reads, done) ->
+                readers.tracer.trace(reads, origin, new Tracer.Bounds(hops, withinMicros), moment, found(done)));
+    }
+
+    /** A page of the strong alerts on one bank's accounts. Its cursors are those of the feed of alerts. */
+    public CompletableFuture<Read<Results.Page<BankAlerts.Item>>> alertsOfBank(String bank, long after, int limit) {
+        return inquiries.ofShards((moment, reads, done) -> {
+            long forgotten = moment.cutoff().alerts();
+            if (after > moment.alerts()) {
+                done.accept(new Read.Missing<>());
+            } else if (after != 0 && Math.max(0, after) < forgotten) {
+                done.accept(new Read.Found<>(new Results.Page<>(List.of(), forgotten, true)));
+            } else {
+                readers.bankAlerts.page(reads, bank, Math.max(after, forgotten), moment.alerts(), limit, found(done));
+            }
+        });
     }
 
     /** Strong and weak. */

@@ -56,9 +56,12 @@ final class DueTransfers {
             if (key > through[0] && position > archive.facts.cutoff().records()) {
                 var file = archive.transfer(shard, position);
                 var row = file.stored().row();
-                if (position > ask.wanted.through || row == null || row.decidedAtMicros() > ask.wanted.decidedBy) {
+                if (position > ask.wanted.through
+                        || file.lacksRow()
+                        || (row != null && row.decidedAtMicros() > ask.wanted.decidedBy)) {
                     return false;
-                } else if (file.isWaiting()
+                } else if (row != null
+                        && file.isWaiting()
                         && row.timedOut() == byRow
                         && (!ask.wanted.withoutAlerts || file.findings().isEmpty())) {
                     items.add(new Due(key, row.id(), position));

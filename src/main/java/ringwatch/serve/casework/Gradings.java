@@ -132,7 +132,7 @@ final class Gradings {
                                 .distinct()
                                 .map(link -> new IsWidelyHeld(
                                         Name.of(link), exhibit.alert().position())));
-            case MULE, TIMEOUT -> Stream.of();
+            case MULE, TIMEOUT, REPORT -> Stream.of();
         };
     }
 

@@ -40,7 +40,9 @@ public record History(List<Entry> entries) {
      * someone who has seen what colleagues did to it. Notes, flags and new cases get in nobody's way.
      */
     public Optional<Entry> clashOf(Action next) {
-        if (next.verb() == Action.Verb.NOTE || next.verb() == Action.Verb.OPEN_CASE) {
+        if (next.verb() == Action.Verb.NOTE
+                || next.verb() == Action.Verb.OPEN_CASE
+                || next.verb() == Action.Verb.REPORT) {
             return Optional.empty();
         }
         return switch (next.target()) {
@@ -109,7 +111,7 @@ public record History(List<Entry> entries) {
                     .filter(entry ->
                             entry.position > next.seen() && next.atMicros() - entry.action.atMicros() < RESEND_MICROS);
         }
-        return last(action -> action.verb() != Action.Verb.NOTE)
+        return last(action -> action.verb() != Action.Verb.NOTE && action.verb() != Action.Verb.REPORT)
                 .filter(entry -> next.target() != Action.Target.ACCOUNT && isSame.test(entry.action))
                 .filter(entry -> next.target() != Action.Target.CASE || entry.position > next.seen());
     }

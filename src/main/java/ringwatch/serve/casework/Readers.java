@@ -16,6 +16,8 @@ public final class Readers {
     final Neighbours neighbours;
     final Exhibits exhibits;
     final AccountAlerts accountAlerts;
+    final Tracer tracer;
+    final BankAlerts bankAlerts;
 
     private final CitingCases citingCases;
     private final Gradings gradings;
@@ -28,6 +30,8 @@ public final class Readers {
         timeouts = new TimeoutQueue(archive, standings, holdings);
         resolutions = new Resolutions(archive, citingCases);
         neighbours = new Neighbours(archive, edges);
+        tracer = new Tracer(archive, edges);
+        bankAlerts = new BankAlerts(archive);
         gradings = new Gradings(archive, edges);
         exhibits = new Exhibits(archive, gradings);
         accountAlerts = new AccountAlerts(archive, exhibits);
@@ -41,6 +45,8 @@ public final class Readers {
         resolutions.serve(answers);
         neighbours.serve(answers);
         gradings.serve(answers);
+        bankAlerts.serve(answers);
+        tracer.serve(answers);
         accountAlerts.serve(answers);
         CaseStatus.serve(archive, answers);
         Oversight.serve(archive, answers);

@@ -42,6 +42,9 @@ public final class Sentence {
                                 paid,
                                 count(evidence.accounts().size() - 1, "step"),
                                 evidence.accounts().getLast());
+            case REPORT ->
+                "%s was sent to %s, and has been reported as fraud."
+                        .formatted(paid, evidence.accounts().getLast());
             case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
         };
     }

@@ -38,7 +38,7 @@ public final class StrengthSentence {
     }
 
     private String strength() {
-        if (evidence.kind() != Reason.MULE && !rules.graded()) {
+        if (evidence.kind() != Reason.MULE && evidence.kind() != Reason.REPORT && !rules.graded()) {
             return "the policy was strict, which makes every finding so";
         }
         var others = count(rules.busyLimit(), "other transfer");
@@ -51,6 +51,7 @@ public final class StrengthSentence {
                 "its last %d legs are within %s of this transfer, and no account between them had more than %s of half that size or more within %s"
                         .formatted(rules.flowMinLegs(), span(recentMicros()), others, span(rules.busyWindowMicros()));
             case NEAR_MULE -> strengthOfPath(others);
+            case REPORT -> "a report of fraud always is";
             case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
         };
     }

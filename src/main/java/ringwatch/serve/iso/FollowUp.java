@@ -162,10 +162,17 @@ public final class FollowUp {
                 .map(told -> new OutcomeRules.Wish(told, "", 0, 0, reason));
     }
 
+    /** For a recall, the first of its reasons that means fraud. */
+    public Optional<String> fraudReason() {
+        return reasons()
+                .filter(code -> kind == Kind.RECALL && List.of("FRAD", "FR01").contains(code))
+                .findFirst();
+    }
+
     /** Why it has no {@link #outcome}. */
     public String whyNoOutcome() {
         if (kind == Kind.RECALL) {
-            return "a recall moves no money";
+            return "a recall moves no money, and its reason is not fraud";
         }
         return switch (status()) {
             case "" -> "it has no status";

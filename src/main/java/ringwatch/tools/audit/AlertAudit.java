@@ -2,6 +2,8 @@ package ringwatch.tools.audit;
 
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
@@ -9,6 +11,9 @@ import ringwatch.base.model.Reason;
 /** Takes every alert of the feed, and holds them against the rows and against the transfers that they cite. */
 final class AlertAudit {
     private final Object2IntMap<Name> alerted = new Object2IntOpenHashMap<>();
+    /** No row has a reason for these. */
+    private final Set<Name> reported = new HashSet<>();
+
     private final Faults unmatched = new Faults();
     private final Sample<ShownAlert> sample;
     private long alerts;
@@ -19,6 +24,11 @@ final class AlertAudit {
     }
 
     void onAlert(ShownAlert alert) {
+        if (alert.kind() == Reason.REPORT) {
+            unmatched.unless(reported.add(alert.transfer()), () -> "alert " + alert.id() + " was raised twice");
+            alerts++;
+            return;
+        }
         int earlier = alerted.getInt(alert.transfer());
         unmatched.unless(!Reasons.has(earlier, alert.kind()), () -> "alert " + alert.id() + " was raised twice");
         alerted.put(alert.transfer(), earlier | Reasons.of(alert.kind(), alert.weak()));

@@ -180,7 +180,7 @@ class CallsTest {
         node.receipt = () -> new Receipt.Loaded(List.of());
         var rows = List.<Event>of(new Event.HighRisk("IR", false), new Event.HighRisk("KP", false));
 
-        assertThat(admin.get("/v1/imports").ok()).isEqualTo(tree("{'position':7}"));
+        assertThat(admin.get("/v1/imports").ok()).isEqualTo(tree("{'position':7,'settling':0}"));
         assertThat(admin.post("/v1/imports/abc/begin?position=7", "").ok()).isEqualTo(tree("{'began':5}"));
         assertThat(put(Codec.of(ImportChunk.class).encode(new ImportChunk(rows)))
                         .ok())

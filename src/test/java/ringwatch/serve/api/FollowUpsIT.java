@@ -128,6 +128,94 @@ class FollowUpsIT extends ConsoleStory {
         send(north, Messages.document("M1", Messages.transaction("p1", "100"))).isProblem(400, "pacs.004");
     }
 
+    @Test
+    void aReportOpensOneCaseThatShowsWhereTheMoneyWent() throws Exception {
+        north.submitLines(
+                        transfer("scam", "VICTIM", "FIRST", "9000"),
+                        transfer("s1", "FIRST", "LEFT", "5000"),
+                        transfer("s2", "FIRST", "RIGHT", "3500"),
+                        transfer("s3", "LEFT", "POOL", "4000"),
+                        transfer("s4", "RIGHT", "POOL", "7000"),
+                        transfer("s5", "POOL", "CASH", "6000"),
+                        transfer("recalled"))
+                .lines();
+        var recall =
+                "<FIToFIPmtCxlReq><Undrlyg><TxInf><OrgnlTxId>%s</OrgnlTxId><CxlRsnInf><Rsn><Prtry>%s</Prtry></Rsn></CxlRsnInf></TxInf></Undrlyg></FIToFIPmtCxlReq>";
+
+        var id = north.post("/v1/transfers/scam/report", "{'why':'an investment scam'}")
+                .ok()
+                .get("case")
+                .asString();
+
+        south.post("/v1/transfers/scam/report", "{'why':'not ours'}").isProblem(404, "none matches");
+        assertThat(send(north, recall.formatted("scam", "FRAD"))
+                        .lines()
+                        .getFirst()
+                        .get("case")
+                        .asString())
+                .isEqualTo(id);
+        assertThat(send(north, recall.formatted("recalled", "DUPL"))
+                        .lines()
+                        .getFirst()
+                        .has("ignored"))
+                .isTrue();
+        assertThat(CaseworkStory.ids(ana.get("/v1/cases")))
+                .filteredOn(each -> each.startsWith("report-"))
+                .containsExactly(id);
+        assertThat(ana.get("/v1/transfers/north:scam/trace").ok().get("resting"))
+                .isEqualTo(
+                        Caller.tree(
+                                "[{'account':'CASH','amount':'6000.00'},{'account':'POOL','amount':'1500.00'},{'account':'LEFT','amount':'1000.00'},{'account':'FIRST','amount':'500.00'}]"));
+        assertThat(ana.get("/v1/transfers/north:scam/trace?hops=2")
+                        .ok()
+                        .get("complete")
+                        .asBoolean())
+                .isFalse();
+        ana.get("/v1/transfers/north:scam/trace?hops=9").isProblem(400, "hops");
+        north.get("/v1/transfers/scam/trace").isProblem(403, "bank");
+        assertThat(cluster.run("audit").out()).doesNotContain("report");
+        browser.press("Cases");
+        browser.press("Reported payment to FIRST");
+        browser.sees("an investment scam", "6,000.00");
+        browser.seesInGraph("VICTIM", "3,500.00");
+        picture("caseOfAReport");
+        browser.act("Confirm fraud", "frozen");
+        browser.sees("Closed: fraud");
+        browser.press("All payments, more hops or a longer time");
+        browser.sees("Where 9,000.00 EUR went", "north:s5");
+    }
+
+    @Test
+    void aBankIsToldOfARingThroughItsAccountAndOfNothingElse() throws Exception {
+        admin.post(
+                        "/v1/accounts",
+                        Reply.NDJSON,
+                        Caller.quoted("{'account':'RA','bank':'north'}\n{'account':'RB','bank':'south'}"))
+                .lines();
+        north.submitLines(
+                        CaseworkStory.timed("r1", "RA", "RB", "100", "10:00"),
+                        CaseworkStory.timed("r2", "RB", "RC", "95", "10:01"),
+                        CaseworkStory.timed("r3", "RC", "RA", "90", "10:02"))
+                .lines();
+        caseOf("north:r3");
+        admin.overwrite("/v1/accounts", "{'account':'RC','bank':'south'}").ok();
+
+        var page = south.get("/v1/account-alerts").ok();
+
+        var id = page.at("/items/0/id").asString();
+        assertThat(page.get("items")).isEqualTo(Caller.tree("""
+[{'id':'%s','kind':'ring','accounts':['RB'],'legs':[
+ {'account':'RB','direction':'in','amount':'100.00','time':'2027-01-04T10:00:00.000000Z'},
+ {'account':'RB','direction':'out','amount':'95.00','time':'2027-01-04T10:01:00.000000Z'}]}]""".formatted(id)));
+        assertThat(south.get("/v1/account-alerts?after=" + page.get("next").asString())
+                        .ok()
+                        .get("items"))
+                .isEmpty();
+        assertThat(north.get("/v1/account-alerts").body()).contains("RA").doesNotContain(id, "RB", "RC", "95.00");
+        assertThat(admin.as("bank", "west").get("/v1/account-alerts").ok().get("items"))
+                .isEmpty();
+    }
+
     private static Caller.Got send(Caller sender, String xml) {
         return sender.post("/v1/outcomes", Reply.XML, xml);
     }
