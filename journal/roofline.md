@@ -76,3 +76,15 @@ small machines two thirds of the mesh's time is in the kernel, and a transfer st
 [Counting them](halving-the-packets.md) showed that about a third went to copies that only looked quicker. That entry has what each cause needs: about 2,300 packets a second
 for a graph node at 30,000, where it sent 4,000. `bench --costs` now prints them by the message that made each leave, with TCP's bare segments and the parts of a question's trip.
 The front loop's row now includes the main line's sockets, and `check-sockets` has the questions' sockets and the answers that are made there.
+
+## The way in, at 60,000 a second
+
+`37b8aaa1` at scale 0.1 on 38 machines, in µs for each transfer. The last column is the same work in a warm loop, on one machine.
+
+| Threads | Needs | Took | Of that, sleeping, waking and the kernel | Warm |
+| --- | ---: | ---: | ---: | --- |
+| HTTP | 18 | 61 | about 12 | 3 for parsing and the reply, and 18 with the codec and a socket |
+| The front loops | 10 | 89 | about 22 | 4 for 38 ledgers |
+| The writers | 20 | 39 | about 2 | not timed |
+
+The front loops took 5.4 cores, and 5.7 at half the rate at full size, so their cost is nearly all fixed. [The way in](the-way-in.md) has what was trimmed since, and why the rest stays.
