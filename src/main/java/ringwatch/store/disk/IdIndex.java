@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,27 +83,31 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     private final Column column;
 
     /** Guarded by the write buffer's lock. */
-    private final SeenIds seen;
+    private @Nullable SeenIds seen;
 
     /** Likewise. */
     private final MissedIds missed = new MissedIds();
 
-    /** Likewise: whether the filter also has the ids of earlier starts. */
+    /** Likewise: whether the filter also has the ids from before it began. */
     private boolean hasSeenAll;
 
     private final Consumer<IdIndex> onUnfiltered;
 
     /** @param onUnfiltered runs under the lock for each look-up that the filter could not help with */
-    IdIndex(Column column, SeenIds seen, int limit, Executor background, Consumer<IdIndex> onUnfiltered) {
+    IdIndex(Column column, int limit, Executor background, Consumer<IdIndex> onUnfiltered) {
         super(limit, background);
         this.column = column;
-        this.seen = seen;
         this.onUnfiltered = onUnfiltered;
     }
 
-    /** For ids that an earlier start stored. */
+    /** It gets all ids that are added from now on. */
+    synchronized void beginFilter(SeenIds empty) {
+        seen = empty;
+    }
+
+    /** For ids that were added before the filter began. */
     synchronized void see(LongList places) {
-        places.forEach(seen::add);
+        places.forEach(Objects.requireNonNull(seen)::add);
     }
 
     synchronized void onSeenAll() {
@@ -116,7 +121,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         long place = placeOf(fact.shard(), fact.key());
         long position = FactKey.number(fact.key());
         boolean wasMissed = missed.onAdded(generation, place);
-        boolean isNew = (seen.add(place) && hasSeenAll) || wasMissed;
+        boolean isNew = (seen != null && seen.add(place) && hasSeenAll) || wasMissed;
         if (!fill(1).add(generation, place, position, isNew)) {
             var _ = fill(OTHER_WEIGHT);
         }
@@ -130,7 +135,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         long added;
         // In the order that a fact moves, so that none is missed.
         synchronized (this) {
-            if (!hasSeenAll) {
+            if (seen == null || !hasSeenAll) {
                 onUnfiltered.accept(this);
             } else if (!seen.mayHave(place)) {
                 return;

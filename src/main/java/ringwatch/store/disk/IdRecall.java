@@ -12,7 +12,7 @@ import ringwatch.store.Table;
 
 /**
  * Reads the ids of earlier starts into the filter, on a third of a core. It waits until look-ups have shown that there is traffic
- * to gain from it, which also keeps it out of the way of the start.
+ * to gain from it, which also keeps it out of the way of the start. Until then the filter takes no memory.
  */
 final class IdRecall {
     private static final Logger LOG = LoggerFactory.getLogger(IdRecall.class);
@@ -25,9 +25,11 @@ final class IdRecall {
 
     private final Database database;
     private final Column column;
+    private final long filterBytes;
     private long lookupsLeft;
 
-    IdRecall(Database database) {
+    IdRecall(Database database, long filterBytes) {
+        this.filterBytes = filterBytes;
         this.database = database;
         this.column = database.column(Family.IDS);
         lookupsLeft = database.call(() -> database.db.getLongProperty(column.family(), "rocksdb.estimate-num-keys"))
@@ -43,6 +45,8 @@ final class IdRecall {
 
     private void run(IdIndex index) {
         try {
+            index.beginFilter(new SeenIds(filterBytes));
+            database.step(index::drain);
             for (int shard = 0; shard < 1 << Byte.SIZE; shard++) {
                 for (var from = FactKey.NONE; from != null; ) {
                     from = step(index, shard, from);

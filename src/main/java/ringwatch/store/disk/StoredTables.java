@@ -41,11 +41,11 @@ final class StoredTables {
     private static IdIndex idIndex(Database database, long memoryBytes, Executor background) {
         var index = new IdIndex(
                 database.column(Family.IDS),
-                new SeenIds(memoryBytes / SEEN_IDS_DIVISOR),
                 (int) (memoryBytes / MEMORY_PER_ID),
                 background,
-                new IdRecall(database)::onUnfiltered);
+                new IdRecall(database, memoryBytes / SEEN_IDS_DIVISOR)::onUnfiltered);
         if (database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0) {
+            index.beginFilter(new SeenIds(memoryBytes / SEEN_IDS_DIVISOR));
             index.onSeenAll();
         }
         return index;

@@ -131,6 +131,7 @@ class RocksFactStoreTest {
             facts.flush();
         }
         try (var facts = open()) {
+            facts.write(id(70_000, 3));
             for (int number = 0; number < 30_000; number++) {
                 assertThat(positionsOf(facts, number)).containsExactly(1L);
                 facts.write(id(number, 2));
@@ -146,6 +147,7 @@ class RocksFactStoreTest {
             IntStream.range(0, 60_000)
                     .forEach(number -> assertThat(positionsOf(facts, number)).containsExactly(1L, 2L));
             assertThat(positionsOf(facts, 60_000)).isEmpty();
+            assertThat(positionsOf(facts, 70_000)).containsExactly(3L);
         }
     }
 
