@@ -118,7 +118,7 @@ The new build has other changes too, such as plain files for transfers.
 | | Reference data: s; s of processor | History: s; s of processor |
 | --- | --- | --- |
 | `d409b654` | 13.7; 67 | 45; 244 |
-| `f8f6325c` | not noted; 45 | 42; 218 |
+| `f8f6325c` | 11.3; 45 | 42; 218 |
 
 At full size, on 33 graph nodes with 18 loaders, `07bea257` took 4.8 minutes for the reference data. That is no better than before, and we had expected three.
 RocksDB's compactions and entering facts were 46 percent of a node's samples. History ran at about 1.6 million rows a second in its first 80 s, which is twice the old rate and half of what the target needs.
