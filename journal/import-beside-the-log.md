@@ -135,3 +135,4 @@ One of the first 60 simulated runs stopped a node, whose rebuilt shard went over
 
 One of the next 940 found a parcel on only two disks, though none had failed. Its third keeper had been away, the log had been trimmed past it, and it set aside all its files, the parcel with them.
 A parcel stands in for the log, which is never set aside. Now it stays too.
+A reading of the code found the same fault in the upgrade, which clears a node's caches at each start by deleting every file that it does not know.

@@ -78,6 +78,7 @@ public final class Respelling {
             disk.list().stream()
                     .filter(name ->
                             !name.equals(Checkpoint.FILE) && !name.endsWith(".run") && !name.startsWith(Findings.FILE))
+                    .filter(name -> !name.startsWith(Disk.PARCEL_PREFIX))
                     .forEach(disk::delete);
             findings.reach(findings.stage());
         }

@@ -175,6 +175,17 @@ class RespellingTest {
     }
 
     @Test
+    void theFilesThatGoAtAStartIncludeNoParcel() {
+        var disk = new MemoryDisk();
+        disk.replace("parcel-1-a-1", new byte[1]);
+        disk.replace("mules", new byte[1]);
+
+        var _ = Respelling.prepare(CONFIG, disk);
+
+        assertThat(disk.list()).contains("parcel-1-a-1").doesNotContain("mules");
+    }
+
+    @Test
     void edgesThatWaitInFilesEndTheSameWhereverTheRewriteCrashesAndNoSuchFileStays() {
         var events = events(4);
         var expected =
