@@ -16,7 +16,7 @@ We counted packets by the message that caused them (`305f7dbc`), and worked out 
 | Pings of presence | 50 | 150 | By the period |
 | Polls of the leader, confirmations, loads, news of legs | 100 | 150 | By the periods |
 
-Ten links at one packet in 8 ms cannot send 2,900 packets. **The rest went to other zones.** An asker leaves its home copy when another is 30% and 3 ms quicker, and it timed whole round trips.
+Ten links at one packet in 8 ms cannot send 2,900 packets. **Much of the rest went to other zones.** An asker leaves its home copy when another is 30% and 3 ms quicker, and it timed whole round trips.
 On a busy link those include two waits for a tick, and an idle link sends at once. So every idle link looked 8 ms quicker, and got questions until it was as busy as home. The margin was set
 when a tick was 3 ms, and nobody looked again when it became 8.
 
@@ -29,11 +29,11 @@ The rows marked * are from one cluster whose nodes changed that one setting betw
 | Change | By itself |
 | --- | --- |
 | * Copies are compared without the waits for packets. Each link adds how long it held a question or an answer to a field at the frame's end, as PTP's transparent clocks do | Packets of questions: 6,880 to 4,520. A trip's median rose from 8.5 ms to 9.9, since the idle links really were quicker |
-| A link rests after each packet. Before, a busy link whose tick found nothing became idle, and then sent twice in a tick | Not counted apart. It is most of the step from 8,810 to 6,880 |
+| A link rests after each packet. Before, a busy link whose tick found nothing became idle, and then sent twice in a tick | Not counted apart. We suspect that it is most of the step from 8,810 to 6,880 |
 | * The two ends take turns: a link whose last packet is unanswered rests a tick longer | Bare acknowledgements: 0.41 for each packet to 0.39, which is near the noise |
 | * Small messages are answered on the thread that read them | Switches of the check loops: 11,800 to 8,800, and no more on the sockets' thread |
 | The front loop runs on the main line's thread, and questions have a line of their own | Switches of the sockets' thread and the front loop together: 35,600 to 23,400, with the fewer packets |
-| From 13 nodes on, offers wait for the writer's next report, which no longer waits for a gap | Packets to the leader: 3,590 to 2,720. On 38 machines, 9,600 to 6,200 in an overload. A transfer waits about 2 ms longer to leave |
+| From 13 nodes on, offers wait for the writer's next report, which no longer waits for a gap | Packets to the leader: 3,590 to 2,720. On 38 machines, 9,600 and 11,400 to 6,200 and 6,000 in two overloads. A transfer waits about 2 ms longer to leave |
 | Two nodes without a seat ping each other less often while transfers flow | 1,030 to 800. The gap is 340 ms there, and 750 at full size |
 | * Ordinary answers do not end a check loop's *nap* of 2 ms, while they come over 1,000 times a second | Nothing, since three peers never send that often. On 38 machines the two loops that check woke 49,000 and 52,000 times in two overloads, against 51,000 and 62,000. That is only a direction |
 | **All** | **Packets: 19,100 to 13,800. Switches of these threads: 51,800 to 32,100** |
@@ -52,7 +52,15 @@ refuse one transfer of the other bank. That story is marginal: of seeds 1 to 4 i
 ### What the first version got wrong
 
 - **It rested as long on five nodes as on 38.** That took a trip from 6.6 ms to 9.3, to save 400 packets a second. With rests a tick shorter it took 6.2 at 10,000 a second. Now few busy links rest less.
-- **Pings of presence doubled in an overload**, to 8,000 and 12,000 packets a second on 38 machines. Each reminder also doubted its node, and those pings had travelled with the questions. Now only silence casts doubt, and not an answer that overtook another.
+- **Pings of presence rose in an overload**, from 6,200 and 8,800 packets a second on 38 machines to 7,700 and 12,100. Each reminder also doubted its node, and those pings had travelled with the questions. Now only silence casts doubt, and not an answer that overtook another.
+
+Neither cure was measured afterwards.
+
+### On 38 machines
+
+The one comparison so far gives no verdict. The nodes were not warmed, so 80,000 and 85,000 a second met cold compilers, and both builds collapsed. The old one sent 125,000 and 160,000 packets a second,
+and the first version 118,000 and 125,000, at other throughputs. The first version timed out more: 5.2 and 7.9 percent, for 5.0 and 2.6. **In an overload nearly half of its packets were urgent**, since slow
+checks grow old, and the cap on each link hardly bound. A budget for the whole node, spent on the oldest checks first, is the next thing to try.
 
 ## No schedule beats the others by much
 

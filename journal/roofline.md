@@ -73,7 +73,7 @@ small machines two thirds of the mesh's time is in the kernel, and a transfer st
 
 ## Packets, by their cause
 
-[Counting them](halving-the-packets.md) showed that about a third went to copies that only looked quicker. That entry has what each cause needs: about 2,300 packets a second
+[Counting them](halving-the-packets.md) showed that many went to copies that only looked quicker, by our reckoning a quarter. That entry has what each cause needs: about 2,300 packets a second
 for a graph node at 30,000, where it sent 4,000. `bench --costs` now prints them by the message that made each leave, with TCP's bare segments and the parts of a question's trip.
 The front loop's row now includes the main line's sockets, and `check-sockets` has the questions' sockets and the answers that are made there.
 
