@@ -88,3 +88,16 @@ The front loop's row now includes the main line's sockets, and `check-sockets` h
 | The writers | 20 | 39 | about 2 | not timed |
 
 The front loops took 5.4 cores, and 5.7 at half the rate at full size, so their cost is nearly all fixed. [The way in](the-way-in.md) has what was trimmed since, and why the rest stays.
+
+## The checks, in one thread
+
+`SearchBenchmark` at scale 0.1 under `graded`, for all three checks of a transfer with their answers and codecs. [The whole check's tail](the-whole-checks-tail.md) has the method, and what each change gained.
+
+| For each transfer | Needs | Before | After |
+| --- | --- | ---: | ---: |
+| Questions | About 3: the two ends, and a ring's names | 6.1 | 4.8 |
+| Probes | 5, if no edge that leads nowhere were listed | 11.3 | 8.9 |
+| KB allocated; for a ring check of one round | A few | 61; 12.5 | 50; 11.3 |
+| µs, on an overloaded machine | 45 | 241 to 273 | 206 to 223 |
+
+The last row's "before" already has the cached lists. None of this was measured on many machines.
