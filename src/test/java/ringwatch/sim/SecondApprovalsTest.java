@@ -136,6 +136,18 @@ class SecondApprovalsTest {
     }
 
     @Test
+    void aResentReleaseDoesNotVouchForWhatCameSinceItsFirstCopy() {
+        var large = hold("large", 1000);
+        var release = staff.resolution(ana, Action.Verb.RELEASE, large);
+        var request = ask(ana, release);
+        long position = cluster.witness.first(large.id()).orElseThrow().position();
+        staff.save(ada, new Event.Acted(Action.reporting(large, position, "ada", 1, "a scam")));
+
+        assertThat(ask(ana, release).id()).isEqualTo(request.id());
+        assertThat(staff.answer(ben, request, true)).isInstanceOf(Fate.Refused.class);
+    }
+
+    @Test
     void aRequestEndsWithItsTokenAndWithItsTransfersRejection() {
         var large = hold("large", 1000);
         var release = ask(ben, staff.resolution(ben, Action.Verb.RELEASE, large));

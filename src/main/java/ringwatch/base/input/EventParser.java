@@ -64,14 +64,8 @@ public final class EventParser {
         var payer = Name.of(asAccount.apply("payer", required(row, "payer", Names.AN_ID)));
         var payee = Name.of(asAccount.apply("payee", required(row, "payee", Names.AN_ID)));
         var amount = required(row, "amount", Amounts.AN_AMOUNT);
-        var code = optional(row, "currency", (_, text) -> text.strip());
-        if (code != null) {
-            Currencies.require(currency, "currency", code);
-        }
         var qualifiers = strict ? row.qualifiers() : Qualifiers.NONE;
-        qualifiers.requireCurrency(row, currency, code != null);
-        qualifiers.requireUnscaled(row, amount, currency);
-        qualifiers.requireState(row, states);
+        requirePlainMoney(row, qualifiers, amount, states);
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
         int offsetMicros = time == null ? 0 : offsetMicros(row);
@@ -85,6 +79,24 @@ public final class EventParser {
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
                 fingerprint(row, offsetMicros),
                 reading(row));
+    }
+
+    /** Of a row with an {@code outcome}, whose other fields must not change its meaning. 0 if it has no amount. */
+    public long amountIfAny(Fields row) {
+        var amount = row.get("amount");
+        Fields others = name -> name.equals("outcome") ? null : row.anyValue(name);
+        requirePlainMoney(others, row.qualifiers(), amount == null ? "1" : amount, States.LIVE);
+        return amount == null ? 0 : Amounts.parse(amount, currency);
+    }
+
+    private void requirePlainMoney(Fields row, Qualifiers qualifiers, String amount, States states) {
+        var code = optional(row, "currency", (_, text) -> text.strip());
+        if (code != null) {
+            Currencies.require(currency, "currency", code);
+        }
+        qualifiers.requireCurrency(row, currency, code != null);
+        qualifiers.requireUnscaled(row, amount, currency);
+        qualifiers.requireState(row, states);
     }
 
     private static int offsetMicros(Fields row) {

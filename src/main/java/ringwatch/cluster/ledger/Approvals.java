@@ -128,6 +128,8 @@ public final class Approvals {
     void note(Saved saved) {
         long position = saved.position();
         switch (saved.event()) {
+            // A release may be sent again with no view, and so vouches for nothing that came since its first copy.
+            case Event.Requested(var request) when request.isResend() && isRelease(request) -> {}
             case Event.Requested(var request) ->
                 waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
             case Event.Answered(var id, boolean approves, var by, long _) ->
@@ -206,10 +208,12 @@ public final class Approvals {
         }
     }
 
+    private static boolean isRelease(ApprovalRequest request) {
+        return request.change() instanceof Event.Acted(var action) && action.verb() == Action.Verb.RELEASE;
+    }
+
     private static boolean isFor(ApprovalRequest request, long transferPosition) {
-        return request.change() instanceof Event.Acted(var action)
-                && action.verb() == Action.Verb.RELEASE
-                && action.transferPosition() == transferPosition;
+        return isRelease(request) && ((Event.Acted) request.change()).action().transferPosition() == transferPosition;
     }
 
     private static Signature approved(Signature asker, Signature approver) {

@@ -103,7 +103,7 @@ public final class ApiServer implements AutoCloseable {
         var routes = new Routes();
         new TransferRoutes(service, parser, names, config.currency()).addTo(routes);
         new TransferStatusRoutes(service, config.currency()).addTo(routes);
-        new OutcomeRoutes(service, config.currency()).addTo(routes);
+        new OutcomeRoutes(service, parser, config.currency()).addTo(routes);
         new TraceRoutes(service, config.currency()).addTo(routes);
         new BankAlertRoutes(service, config.currency(), config.lineage()).addTo(routes);
         new ReferenceRoutes(service, parser, names, config.currency()).addTo(routes);

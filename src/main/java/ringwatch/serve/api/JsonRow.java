@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -48,6 +50,11 @@ final class JsonRow implements Fields {
     /** Whether the field is there at all, if only as null. */
     boolean has(String name) {
         return values.containsKey(name);
+    }
+
+    /** The first field in the alphabet whose name holds a match. */
+    Optional<String> nameWith(Pattern part) {
+        return values.keySet().stream().filter(part.asPredicate()).sorted().findFirst();
     }
 
     /** For settings, where a misspelt field would otherwise leave things as they are without a word. */

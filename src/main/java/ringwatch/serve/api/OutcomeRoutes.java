@@ -9,12 +9,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
@@ -34,15 +35,18 @@ import ringwatch.serve.iso.References;
 /** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
 final class OutcomeRoutes {
     private static final int MAX_REASON_CHARS = 35;
+    private static final Pattern OTHER_AMOUNT = Pattern.compile("^(?!amount$).*(?i:amount|amt|sum|value|returned)");
 
     /** A line, and the message's transaction that it came from, if any. */
     private record Statement(
             OutcomeRequest.Line line, @Nullable FollowUp source) {}
 
     private final Service service;
+    private final EventParser parser;
     private final Currency currency;
 
-    OutcomeRoutes(Service service, Currency currency) {
+    OutcomeRoutes(Service service, EventParser parser, Currency currency) {
+        this.parser = parser;
         this.service = service;
         this.currency = currency;
     }
@@ -122,18 +126,19 @@ final class OutcomeRoutes {
 
     private Statement fromJson(Call call, String transfer, Fields row) {
         var kind = Choices.one("outcome", row.get("outcome"), List.of(PaymentOutcome.Kind.values()));
-        var amount = row.get("amount");
-        var code = row.get("currency");
-        if (code != null && !code.equalsIgnoreCase(currency.getCurrencyCode())) {
-            throw new BadInput("currency", code, currency + ", the settlement currency");
+        long amountMinor = parser.amountIfAny(row);
+        if (amountMinor == 0 && kind == PaymentOutcome.Kind.RETURNED && row instanceof JsonRow json) {
+            // A misspelt amount would return all of it, for good.
+            json.nameWith(OTHER_AMOUNT).ifPresent(name -> {
+                throw new BadInput(BadInput.shown(name) + ": unknown field, expected amount");
+            });
         }
         var reason = Objects.requireNonNullElse(row.get("reason"), "");
         if (reason.length() > MAX_REASON_CHARS || !BadInput.shown(reason).equals(reason)) {
             throw new BadInput("reason", reason, "a code of up to " + MAX_REASON_CHARS + " characters");
         }
         var returnId = kind == PaymentOutcome.Kind.RETURNED ? Names.id("id", required(row, "id")) : "";
-        var wish =
-                new OutcomeRules.Wish(kind, returnId, amount == null ? 0 : Amounts.parse(amount, currency), 0, reason);
+        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason);
         return new Statement(lineFor(call, transfer, wish), null);
     }
 
@@ -207,7 +212,7 @@ final class OutcomeRoutes {
                                                 .flatMap(FollowUp::obstacle)
                                                 .orElse(
                                                         contradicted && statement.source != null
-                                                                ? "the one with that id has another amount or end-to-end id, or nothing else to show that it is meant"
+                                                                ? "the one with that id has another amount, message or end-to-end id, or nothing else to show that it is meant"
                                                                 : "none is saved under that id"))
                         .answer();
             case Fate.Ambiguous(var ids) ->

@@ -41,7 +41,7 @@ public final class FollowUp {
     public enum Fit {
         /** Something that it says of its payment differs. */
         NONE,
-        /** Only the {@code TxId} agrees, and its own payment has a UETR. That is no match, but enough to make another one unsure. */
+        /** Of its ids only the {@code TxId} agrees, and its own payment has a UETR. That is no match, but enough to make another one unsure. */
         DOUBTFUL,
         GOOD
     }
@@ -121,12 +121,18 @@ public final class FollowUp {
                 .or(() -> own.one("OrgnlTxRef/IntrBkSttlmAmt"))
                 .map(stated -> isIn(currency, stated) ? Amounts.parse(stated.text(), currency) : 0);
         var uetrs = uetrs();
+        var messages = own.id("OrgnlGrpInf/OrgnlMsgId")
+                .map(List::of)
+                .orElseGet(() -> groups.stream()
+                        .flatMap(group -> group.id("OrgnlMsgId").stream())
+                        .toList());
         return (saved, idInItsSpace) -> {
             var signs = Stream.concat(
                             endToEnd.flatMap(id -> Identity.hadEndToEndId(saved, id)).stream(),
-                            amount.map(minor -> minor == saved.amountMinor()).stream())
+                            Identity.cameInOneOf(saved, messages).stream())
                     .toList();
-            if (signs.contains(false)) {
+            if (signs.contains(false)
+                    || amount.filter(minor -> minor != saved.amountMinor()).isPresent()) {
                 return Fit.NONE;
             }
             return uetrs.isEmpty() || uetrs.contains(idInItsSpace) || !signs.isEmpty() ? Fit.GOOD : Fit.DOUBTFUL;

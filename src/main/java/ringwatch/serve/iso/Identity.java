@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,14 +59,19 @@ final class Identity {
         return mark.isEmpty() ? endToEnd : " " + mark + " " + endToEnd;
     }
 
-    /** Whether a saved payment had this end-to-end id. Nothing if it had none, or was not saved with it. */
+    /** Whether a saved payment had this end-to-end id. Nothing if it was not saved with that. */
     static Optional<Boolean> hadEndToEndId(Transfer saved, String endToEnd) {
-        Predicate<String> isKey = id -> Stream.of(id, " t " + id)
-                .anyMatch(key -> Fingerprint.digest(key) == saved.print().key());
-        boolean isKnown = saved.print().hasKey()
-                && saved.print().kind() != Fingerprint.Kind.KEY_ALONE
-                && !isKey.test("NOTPROVIDED");
-        return Optional.of(isKey.test(endToEnd)).filter(_ -> isKnown);
+        var print = saved.print();
+        return Optional.of(
+                        Stream.of(endToEnd, " t " + endToEnd).anyMatch(key -> Fingerprint.digest(key) == print.key()))
+                .filter(_ -> print.hasKey() && print.kind() != Fingerprint.Kind.KEY_ALONE);
+    }
+
+    /** Whether a saved payment came in a message with one of these ids. Nothing if there are none, or it was not saved with its own. */
+    static Optional<Boolean> cameInOneOf(Transfer saved, List<String> messageIds) {
+        long digest = saved.print().message();
+        return Optional.of(messageIds.stream().anyMatch(id -> Fingerprint.digest("MsgId " + id) == digest))
+                .filter(_ -> digest != 0 && !messageIds.isEmpty());
     }
 
     /** Empty for a payment that its UETR, or the moment of its acceptance, identifies in any message. Midnight is only a date. */

@@ -5,6 +5,7 @@ import static ringwatch.serve.api.Caller.transfer;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,6 +39,17 @@ class FollowUpsIT extends ConsoleStory {
         assertThat(north.post(path, part).ok()).isEqualTo(north.post(path, part).ok());
         north.post(path, part.replace("30", "31")).isProblem(409, "another amount");
         north.post(path, "{'outcome':'returned','id':'R2','amount':'70.01'}").isProblem(409, "exceed");
+        for (var odd : List.of(
+                "'amount':1,'ccy':'JPY'",
+                "'amount':1,'unit':'cents'",
+                "'amount':1,'status':'cancelled'",
+                "'Amount':1",
+                "'returned_amount':1")) {
+            assertThat(north.post(path, "{'outcome':'returned','id':'R3'," + odd + "}")
+                            .status())
+                    .as(odd)
+                    .isEqualTo(400);
+        }
         north.post(path, "{'outcome':'returned'}").isProblem(400, "id");
         south.post(path, "{'outcome':'returned','id':'R2'}").isProblem(404, "none matches");
         south.post("/v1/transfers/north:j1/outcome", "{'outcome':'returned','id':'R2'}")
@@ -108,9 +120,30 @@ class FollowUpsIT extends ConsoleStory {
     }
 
     @Test
+    void anotherPaymentWithTheSameTxIdIsNotTakenForTheOneThatIsMeant() {
+        south.submitXml(Messages.document("MS", Messages.transaction("0001", "900")), Reply.XML);
+        var inMessage = "<OrgnlGrpInf><OrgnlMsgId>%s</OrgnlMsgId></OrgnlGrpInf>";
+        var equalAmount = "<OrgnlUETR>" + UETR.replace('8', '7')
+                + "</OrgnlUETR><OrgnlIntrBkSttlmAmt Ccy='EUR'>900</OrgnlIntrBkSttlmAmt>";
+
+        var lines = send(
+                admin,
+                report(
+                        status("0001", "RJCT", ""),
+                        status("0001", "RJCT", inMessage.formatted("MN")),
+                        status("0001", "RJCT", inMessage.formatted("MS") + "<OrgnlEndToEndId>other</OrgnlEndToEndId>"),
+                        status("0001", "ACSC", inMessage.formatted("MS"))));
+
+        assertThat(lines.statuses()).containsExactly(404, 404, 404, 200);
+        assertThat(send(admin, "<FIToFIPmtStsRpt>" + status("0001", "ACSC", equalAmount) + "</FIToFIPmtStsRpt>")
+                        .statuses())
+                .containsExactly(404);
+    }
+
+    @Test
     void aNodesOwnRefusalCancelsNothingAndChargesMakeAReturnWhole() {
         north.submitXml(Messages.document("M1", Messages.transaction("p1", "100")), Reply.XML);
-        var conflict = north.submitXml(Messages.document("M2", Messages.transaction("p1", "7")), Reply.XML)
+        var conflict = north.submitXml(Messages.document("M1", Messages.transaction("p1", "7")), Reply.XML)
                 .body();
         var afterRecall = """
                 <PmtRtr><GrpHdr><MsgId>R</MsgId></GrpHdr><TxInf><OrgnlTxId>p1</OrgnlTxId>
