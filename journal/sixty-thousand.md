@@ -19,3 +19,10 @@ We had expected 60,000 to miss, as 65,000 had on half as much data. So the size 
 - A graph machine switched threads 48,000 times a second at 60,000. Only 11,000 of those were ours, and most of the rest the tunnel's.
 - Checks took 40% of a graph node, the mesh 19, the front loop 11, HTTP 7 and the writer 6. Reads of RocksDB were 11%.
 - At 85,000 `bench` saw alerts 7 s late. Its one reader of the feed got a page in 0.4 to 2 s, so the reader may have been what was late.
+
+## The second question
+
+Answering on the sockets' thread and letting links take turns halved the packets of 17 local nodes. Does that lower the cores and the timeouts where a packet costs ten times as much? Old and new take turns on the same small data.
+
+**We got no answer.** Four of the eight runs never began, because we gave the clients under 25 s to get ready, and made that mistake twice. They were the ones that should have warmed the nodes. So 80,000 and 85,000 a second
+met cold compilers, and both builds collapsed, with 2 to 8% timeouts and alerts 50 to 90 s late. That shows only that a cluster which has just started must not be given its peak, and that the old admission did not save it.
