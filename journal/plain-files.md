@@ -124,3 +124,8 @@ A first test of the turns seemed to show that RocksDB ignores a new trigger for 
 | Deleting files only after the notes are flushed | `PowerCutsTest`, 6 seeds of 40 |
 | The second block for late facts | The count of reads in `SplitFactStoreTest` |
 | Holding a reminder behind a message that waits for the disk | At first nothing, since a hedge hid the loss. The test now lets only the home copy answer, and fails |
+
+## Refilling the filter of ids lost
+
+We took it out again after one run at full size; `26545013` has it. All 33 nodes began to refill within the same minute, when traffic had passed the threshold, and each then spent a third of a core for over five minutes.
+That was 138 µs a transfer at 45,000 a second, to save about 12 later, and it came just when the compilers and caches were cold too. A small store had hidden that: the cost grows with the data, and the gain only with the rate.

@@ -8,16 +8,13 @@ import com.esotericsoftware.kryo.io.Input;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import ringwatch.base.model.Invariant;
@@ -83,35 +80,15 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     private final Column column;
 
     /** Guarded by the write buffer's lock. */
-    private @Nullable SeenIds seen;
+    private final @Nullable SeenIds seen;
 
     /** Likewise. */
     private final MissedIds missed = new MissedIds();
 
-    /** Likewise: whether the filter also has the ids from before it began. */
-    private boolean hasSeenAll;
-
-    private final Consumer<IdIndex> onUnfiltered;
-
-    /** @param onUnfiltered runs under the lock for each look-up that the filter could not help with */
-    IdIndex(Column column, int limit, Executor background, Consumer<IdIndex> onUnfiltered) {
+    IdIndex(Column column, @Nullable SeenIds seen, int limit, Executor background) {
         super(limit, background);
         this.column = column;
-        this.onUnfiltered = onUnfiltered;
-    }
-
-    /** It gets all ids that are added from now on. */
-    synchronized void beginFilter(SeenIds empty) {
-        seen = empty;
-    }
-
-    /** For ids that were added before the filter began. */
-    synchronized void see(LongList places) {
-        places.forEach(Objects.requireNonNull(seen)::add);
-    }
-
-    synchronized void onSeenAll() {
-        hasSeenAll = true;
+        this.seen = seen;
     }
 
     @Override
@@ -121,7 +98,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         long place = placeOf(fact.shard(), fact.key());
         long position = FactKey.number(fact.key());
         boolean wasMissed = missed.onAdded(generation, place);
-        boolean isNew = (seen != null && seen.add(place) && hasSeenAll) || wasMissed;
+        boolean isNew = (seen != null && seen.add(place)) || wasMissed;
         if (!fill(1).add(generation, place, position, isNew)) {
             var _ = fill(OTHER_WEIGHT);
         }
@@ -135,9 +112,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         long added;
         // In the order that a fact moves, so that none is missed.
         synchronized (this) {
-            if (seen == null || !hasSeenAll) {
-                onUnfiltered.accept(this);
-            } else if (!seen.mayHave(place)) {
+            if (seen != null && !seen.mayHave(place)) {
                 return;
             }
             addBuffered(filling(), generation, place, positions);
@@ -214,7 +189,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         }
     }
 
-    static long placeOf(int shard, byte[] key) {
+    private static long placeOf(int shard, byte[] key) {
         long place = shard;
         for (int i = Integer.BYTES; i < STEM_BYTES; i++) {
             place = place << Byte.SIZE | Byte.toUnsignedInt(key[i]);

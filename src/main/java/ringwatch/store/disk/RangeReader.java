@@ -37,12 +37,6 @@ final class RangeReader implements AutoCloseable {
     /** Null at the end, after which it must not be called again. */
     @Nullable
     Entry next() throws RocksDBException {
-        var key = nextKey();
-        return key == null ? null : new Entry(key, iterator.value());
-    }
-
-    /** The same, without the value. */
-    byte @Nullable [] nextKey() throws RocksDBException {
         if (start != null) {
             iterator.seek(start);
             start = null;
@@ -54,7 +48,7 @@ final class RangeReader implements AutoCloseable {
             return null;
         }
         var key = iterator.key();
-        return Arrays.copyOfRange(key, HEADER_BYTES, key.length);
+        return new Entry(Arrays.copyOfRange(key, HEADER_BYTES, key.length), iterator.value());
     }
 
     @Override

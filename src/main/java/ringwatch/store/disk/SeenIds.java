@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * A Bloom filter of all ids in a store, with each one's bits in one word. It turns a new id away with one fetch from
- * memory, where RocksDB needs one or two for each level. It is not saved: an {@link IdRecall} fills it after a restart.
- * Past its capacity it lets more and more through, and stays right.
+ * memory, where RocksDB needs one or two for each level. It is not saved, so only a store that began empty has one: that
+ * is when the large import comes. Past its capacity it lets more and more through, and stays right.
  */
 final class SeenIds {
     private static final int BITS_PER_ID = 5;

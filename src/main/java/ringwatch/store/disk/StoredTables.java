@@ -19,36 +19,27 @@ final class StoredTables {
     /** Of any other look-up table. More would gain little, and lengthen the collector's pauses and the wait of a scan. */
     private static final int MOST_FACTS = 2048;
 
-    /** The filter of ids takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
+    /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
     private static final int SEEN_IDS_DIVISOR = 4;
 
     private final Map<Table, StoredTable> tables = new EnumMap<>(Table.class);
 
     StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
+        boolean hasNoIds =
+                database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0;
+        var seen = hasNoIds ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
         int references = (int) (memoryBytes / MEMORY_PER_REFERENCE);
         for (var table : Table.values()) {
             var column = database.column(table == Table.IDS ? Family.IDS : Family.LOOKUPS);
             var stored = new SingleFacts(column, table, deletions);
             if (table == Table.IDS) {
-                tables.put(table, new IdTable(idIndex(database, memoryBytes, background), stored));
+                var buffer = new IdIndex(column, seen, (int) (memoryBytes / MEMORY_PER_ID), background);
+                tables.put(table, new IdTable(buffer, stored));
             } else {
                 int limit = table == Table.REFERENCE ? references : Math.min(references, MOST_FACTS);
                 tables.put(table, new LookupTable(new TableWriteBuffer(column, limit, background), stored));
             }
         }
-    }
-
-    private static IdIndex idIndex(Database database, long memoryBytes, Executor background) {
-        var index = new IdIndex(
-                database.column(Family.IDS),
-                (int) (memoryBytes / MEMORY_PER_ID),
-                background,
-                new IdRecall(database, memoryBytes / SEEN_IDS_DIVISOR)::onUnfiltered);
-        if (database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0) {
-            index.beginFilter(new SeenIds(memoryBytes / SEEN_IDS_DIVISOR));
-            index.onSeenAll();
-        }
-        return index;
     }
 
     StoredTable of(Table table) {

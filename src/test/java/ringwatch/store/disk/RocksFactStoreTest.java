@@ -125,7 +125,7 @@ class RocksFactStoreTest {
     }
 
     @Test
-    void theIdsOfAnEarlierStartAreFoundBeforeWhileAndAfterTheFilterRecallsThem() throws InterruptedException {
+    void theIdsOfAnEarlierStartAreFoundBesideLaterOnes() {
         try (var facts = open()) {
             IntStream.range(0, 60_000).forEach(number -> facts.write(id(number, 1)));
             facts.flush();
@@ -135,11 +135,6 @@ class RocksFactStoreTest {
             for (int number = 0; number < 30_000; number++) {
                 assertThat(positionsOf(facts, number)).containsExactly(1L);
                 facts.write(id(number, 2));
-            }
-            for (var thread : Thread.getAllStackTraces().keySet()) {
-                if (thread.getName().equals("recall")) {
-                    thread.join();
-                }
             }
             IntStream.range(30_000, 60_000).forEach(number -> facts.write(id(number, 2)));
             facts.flush();
