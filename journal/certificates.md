@@ -19,6 +19,9 @@ A node reads its three files every second, and takes them only as a set that pas
 
 The cost: a cluster that already uses other names, which no manual offered, does not start until it has new certificates. The message says which.
 
+**What we missed.** We let any EC key pass. A tester used P-521, which Java and clients take and the nodes' own TLS library does not. Open connections hid that until the next restart, after which the node stayed away.
+Only the kinds of key that were tried pass now.
+
 ## Tests
 
 `CredentialsTest` has each way to be unfit, and a certificate cut at every seventh byte. `CertificatesIT` renews, moves to an RSA authority with an intermediate, and adds a node, under load and with the same five processes.

@@ -103,7 +103,7 @@ The look-up with making the data took 0.9 µs, the memtable 0.5 and the flushes 
 
 None saves more than 0.6 of 3.6 µs, and each that saves any needs more disk. So the settings stay. Two other things changed:
 
-- **The filter of ids is filled again after a restart.** A look-up of a new id took 3 to 6 µs before the filter was whole, and 0.4 after. Filling it took about 0.5 µs an id, twice our guess,
+- **The filter of ids was filled again after a restart,** which [we took back](#refilling-the-filter-of-ids-lost). A look-up of a new id took 3 to 6 µs before the filter was whole, and 0.4 after. Filling it took about 0.5 µs an id, twice our guess,
   so over a minute of CPU at full size. [Packs](packs.md#not-done) had left this out. It pays for itself in under an hour at 60,000 a second, and it moves that work from the writer, which every transfer waits for, to a thread that nothing waits for.
   At first every start made the filter at once. With 384 MiB of heap and a hub of five million edges, `SmallHeapIT` then found a node refusing for want of memory. It is now made when the filling begins.
 - **Copies compact in turns.** They flush alike, so all three reached 16 files in level 0 in the same half minute. Now each merges in its own part of a period of 15 checkpoints, and at once when an import has ended.

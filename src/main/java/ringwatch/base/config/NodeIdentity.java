@@ -6,6 +6,8 @@ import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,6 +18,9 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.ASN1Encodable;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
 import ringwatch.base.model.Member;
 
 /** What a node shows and whom it trusts, as its three files had it at one moment. */
@@ -24,6 +29,9 @@ public final class NodeIdentity {
     private static final Pattern NODE = Pattern.compile("(?:^|(?<!\\\\),)CN=node-(0|[1-9]\\d{0,8})(?:,|$)");
 
     private static final Map<String, String> SIGNATURES = Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
+    private static final int LEAST_RSA_BITS = 2048;
+    private static final List<ASN1Encodable> CURVES =
+            List.of(SECObjectIdentifiers.secp256r1, SECObjectIdentifiers.secp384r1);
     private static final List<String> SERVER_AND_CLIENT = List.of("1.3.6.1.5.5.7.3.1", "1.3.6.1.5.5.7.3.2");
 
     /** The files' contents. */
@@ -85,8 +93,9 @@ public final class NodeIdentity {
         var own = chain.getFirst();
         if (!nodeOf(own).equals(OptionalInt.of(node.id()))) {
             throw unfit("is for " + own.getSubjectX500Principal() + ", and must have " + subjectOf(node.id()));
-        } else if (!SIGNATURES.containsKey(key.getAlgorithm())) {
-            throw new BadCertificate(source.key.file(), "must be an RSA or EC key, not " + key.getAlgorithm());
+        } else if (!isUsable(key)) {
+            throw new BadCertificate(
+                    source.key.file(), "must be an RSA key of 2,048 bits or more, or an EC key on P-256 or P-384");
         } else if (!isKeyOf(own)) {
             throw new BadCertificate(source.key.file(), "is not the key of " + source.certificate.file());
         } else if (end().isBefore(Instant.now())) {
@@ -103,6 +112,19 @@ public final class NodeIdentity {
         } catch (CertificateException e) {
             throw unfit("is not trusted by " + source.authority.file() + ": " + e.getMessage());
         }
+    }
+
+    /** Java takes more, such as P-521, with which the nodes' own handshakes would fail. */
+    private static boolean isUsable(PrivateKey key) {
+        return switch (key) {
+            case RSAKey rsa ->
+                key.getAlgorithm().equals("RSA") && rsa.getModulus().bitLength() >= LEAST_RSA_BITS;
+            case ECKey _ ->
+                CURVES.contains(PrivateKeyInfo.getInstance(key.getEncoded())
+                        .getPrivateKeyAlgorithm()
+                        .getParameters());
+            default -> false;
+        };
     }
 
     private boolean isKeyOf(X509Certificate own) {

@@ -29,6 +29,11 @@ record LabelledIban(String iban, Beside beside) {
                     Currency.availableCurrencies().map(Currency::getCurrencyCode))
             .collect(Collectors.toUnmodifiableSet());
 
+    /** Cyrillic and Greek capitals, and the letters that they cannot be told from. */
+    private static final String LOOK_ALIKES = "АВСЕНІЈКМОРЅТХУΑΒΕΖΗΙΚΜΝΟΡΤΥΧ";
+
+    private static final String LATIN = "ABCEHIJKMOPSTXYABEZHIKMNOPTYX";
+
     private static final Pattern SIGNS = Pattern.compile("[^\\p{L}\\p{N}]+");
 
     /** A national code, such as a sort code. Fewer digits may count a holder's accounts. */
@@ -58,7 +63,7 @@ record LabelledIban(String iban, Beside beside) {
         var plain = new StringBuilder(id.length());
         Normalizer.normalize(id.replace("%20", ""), Normalizer.Form.NFKC)
                 .codePoints()
-                .forEach(c -> plain.appendCodePoint(Character.isDigit(c) ? '0' + Character.digit(c, 10) : c));
+                .forEach(c -> plain.appendCodePoint(plain(c)));
         return plain.toString();
     }
 
@@ -69,6 +74,11 @@ record LabelledIban(String iban, Beside beside) {
             }
         }
         return true;
+    }
+
+    private static int plain(int c) {
+        int twin = LOOK_ALIKES.indexOf(c);
+        return twin >= 0 ? LATIN.charAt(twin) : Character.isDigit(c) ? '0' + Character.digit(c, 10) : c;
     }
 
     private static @Nullable LabelledIban at(String id, int start, int length) {

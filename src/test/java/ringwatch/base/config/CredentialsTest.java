@@ -7,6 +7,7 @@ import static ringwatch.base.config.HubAuthority.LIFETIME;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -16,6 +17,8 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Member;
 
 class CredentialsTest {
@@ -95,6 +98,17 @@ class CredentialsTest {
         assertRefused("ended at");
         hub.issue(files, "CN=node-1", LOOPBACK, LIFETIME, KeyPurposeId.id_kp_serverAuth);
         assertRefused("clientAuth");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EC, 521", "RSA, 1024", "Ed25519, 255"})
+    void soIsAKeyWithWhichNodesCannotShakeHands(String algorithm, int bits) throws Exception {
+        var generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(bits);
+        var key = generator.generateKeyPair().getPrivate();
+        Files.write(files.key(), Pem.encode("PRIVATE KEY", List.of(key.getEncoded())));
+
+        assertRefused("P-256 or P-384");
     }
 
     @Test
