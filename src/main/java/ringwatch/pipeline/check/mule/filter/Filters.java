@@ -45,7 +45,6 @@ public final class Filters {
     private final Consumer<Saved> prefetch = this::prefetch;
     private volatile LinkGraph.Context context;
     private AccountLoader loader;
-    private volatile boolean hasReadAhead;
     /** Lowest floor first. Each change makes a new array. */
     private volatile Filter[] filters = {};
 
@@ -241,7 +240,6 @@ public final class Filters {
                 && flag == Flag.MULE
                 && !remove
                 && filters.length > 0) {
-            hasReadAhead = true;
             notices.change(() -> context.prefetch().start(filters[filters.length - 1].graph, Level.MULE, mule));
         }
     }
@@ -363,7 +361,7 @@ public final class Filters {
         return new AccountLoader(keys, notices, table(), files.isPresent(), () -> reachBack(start));
     }
 
-    /** Before the first mule, as in a first import, a row of reference data matters only for its country. */
+    /** While no name is held, as in a first import, a row of reference data matters only for its country. Used under the lock. */
     private final class Following implements SavedEvents.Sieve {
         @Override
         public boolean mayMatter(long id, long payer, long payee) {
@@ -372,7 +370,7 @@ public final class Filters {
 
         @Override
         public IntPredicate among(ReferenceRows rows) {
-            boolean followsNames = hasReadAhead || !Stream.of(filters).allMatch(Filter::isEmpty);
+            boolean followsNames = !context.prefetch().isEmpty() || !Stream.of(filters).allMatch(Filter::isEmpty);
             return followsNames ? _ -> true : rows.inCountry(table()::tracks);
         }
     }

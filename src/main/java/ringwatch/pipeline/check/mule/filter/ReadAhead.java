@@ -76,6 +76,11 @@ final class ReadAhead {
         return slot != null && slot.readAt <= span.from() ? slot : null;
     }
 
+    /** Whether no event could outdate anything here. */
+    boolean isEmpty() {
+        return slots.isEmpty();
+    }
+
     void follow(Event event) {
         switch (event) {
             case Event.Account row -> forget(row.account(), row.customer());
