@@ -142,8 +142,14 @@ public final class FolderDisk implements Disk {
 
     @Override
     public Optional<byte[]> read(String name) {
-        var file = folder.resolve(name);
-        return Files.notExists(file) ? Optional.empty() : Optional.of(io(() -> StoredFile.readAllOrNone(file)));
+        return io(() -> {
+            try {
+                return Optional.of(StoredFile.readAllOrNone(folder.resolve(name)));
+            } catch (NoSuchFileException _) {
+                // Only the opening can tell, since another thread may delete the file at any moment before.
+                return Optional.empty();
+            }
+        });
     }
 
     @Override

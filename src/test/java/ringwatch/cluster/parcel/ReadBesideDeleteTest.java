@@ -1,5 +1,8 @@
 package ringwatch.cluster.parcel;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,10 +12,12 @@ import ringwatch.cluster.ledger.Parcel;
 import ringwatch.store.disk.FolderDisk;
 
 final class ReadBesideDeleteTest {
+    private static final int ROUNDS = 1_000;
+
     private volatile boolean done;
 
     @Test
-    void aReadMayMeetADelete(@TempDir Path folder) {
+    void aReadMayMeetADeleteOrARewrite(@TempDir Path folder) {
         var files = new ParcelFiles(new FolderDisk(folder));
         var parcel = new Parcel(1, 1, 1, List.of(0, 1, 2));
         var sealed = ParcelFiles.seal(parcel, List.of());
@@ -21,12 +26,17 @@ final class ReadBesideDeleteTest {
                 var _ = files.read(parcel);
             }
         });
-        long end = System.nanoTime() + 10_000_000_000L;
-        while (!reading.isDone() && System.nanoTime() < end) {
-            var _ = files.write(parcel, sealed);
-            files.deleteIf((_, _) -> true);
+        try {
+            for (int round = 0; round < ROUNDS && !reading.isDone(); round++) {
+                assertThat(files.write(parcel, sealed)).isTrue();
+                assertThat(files.read(parcel)).contains(List.of());
+                if (round % 2 == 0) {
+                    files.deleteIf((_, _) -> true);
+                }
+            }
+        } finally {
+            done = true;
         }
-        done = true;
-        reading.join();
+        assertThatCode(reading::join).doesNotThrowAnyException();
     }
 }
