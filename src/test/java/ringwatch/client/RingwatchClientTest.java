@@ -72,7 +72,7 @@ class RingwatchClientTest {
             // This holds one thread until the other has had an answer.
             var passed = client.submit(TRANSFER)
                     .thenApply(_ -> CompletableFuture.anyOf(Stream.generate(() -> client.submit(TRANSFER))
-                                    .limit(Lane.MOST_WAITING + 1)
+                                    .limit(33)
                                     .toArray(CompletableFuture[]::new))
                             .join());
             answerFirst.complete(true);

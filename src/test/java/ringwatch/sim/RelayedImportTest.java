@@ -10,12 +10,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 
-/** Graph nodes pass a large import of reference data on to each other. Long names make it large with few rows. */
+/** Graph nodes pass a large import on to each other. Long names make it large with few rows. */
 class RelayedImportTest {
     private static final int MEMBERS = 5;
     private static final int GRAPH_NODES = 16;
@@ -29,6 +32,7 @@ class RelayedImportTest {
     private final List<Host> graph = cluster.hosts.subList(MEMBERS, MEMBERS + GRAPH_NODES);
 
     private int chunks;
+    private boolean isHistory;
 
     @Test
     void theMembersFeedOnlyEightNodesUntilLiveTransfersCome() {
@@ -46,8 +50,10 @@ class RelayedImportTest {
                                 && !row.timedOut());
     }
 
-    @Test
-    void aNodeLeavesAFrozenRelayWhichLaterCatchesUp() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeLeavesAFrozenRelayWhichLaterCatchesUp(boolean isHistory) {
+        this.isHistory = isHistory;
         importFor(ofSeconds(2));
         var thaw = cluster.faults.freeze(graph.getFirst());
         importFor(ofMillis(200));
@@ -65,8 +71,10 @@ class RelayedImportTest {
         cluster.healAndCheck();
     }
 
-    @Test
-    void aRelayThatHasRestartedTurnsItsReaderAwayAndCostsItNoData() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRelayThatHasRestartedTurnsItsReaderAwayAndCostsItNoData(boolean isHistory) {
+        this.isHistory = isHistory;
         importFor(ofSeconds(2));
         cluster.faults.kill(graph.getFirst()).run();
 
@@ -98,7 +106,7 @@ class RelayedImportTest {
     private void importFor(Duration duration) {
         for (long i = 0; i < duration.dividedBy(CHUNK_GAP); i++) {
             var rows = Stream.generate(this::row).limit(CHUNK_ROWS).toList();
-            var chunk = new Chunk("accounts", chunks++);
+            var chunk = new Chunk(isHistory ? "history" : "accounts", chunks++);
             cluster.clients.save(graph.get(1 + chunks % 7), chunk, rows);
             cluster.runFor(CHUNK_GAP);
         }
@@ -106,7 +114,11 @@ class RelayedImportTest {
 
     private Event row() {
         var plain = cluster.world.harmless();
-        return new Event.Account(lengthened(plain.payer()), lengthened(plain.payee()), null, null);
+        var payer = lengthened(plain.payer());
+        var payee = lengthened(plain.payee());
+        return isHistory
+                ? new Event.History(new Transfer(plain.id(), payer, payee, plain.amountMinor(), 1, false, null))
+                : new Event.Account(payer, payee, null, null);
     }
 
     private static Name lengthened(Name account) {

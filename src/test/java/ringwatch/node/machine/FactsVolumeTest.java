@@ -6,8 +6,9 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import ringwatch.base.files.Volume;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
@@ -21,8 +22,9 @@ class FactsVolumeTest {
     Path folder;
 
     /** A node with a large heap holds up to 1 GiB of them, which is four times the reserve. */
-    @Test
-    void factsThatAreStillInMemoryHaveTakenTheirRoom() {
+    @ParameterizedTest
+    @EnumSource(names = {"REFERENCE", "ROWS"})
+    void factsThatAreStillInMemoryHaveTakenTheirRoom(Table table) {
         Volume volume = () -> SIZE_BYTES - usedBytes();
         var random = new SplittableRandom(1);
         try (var facts = FactFolder.open(folder, 1L << 30)) {
@@ -30,7 +32,7 @@ class FactsVolumeTest {
             for (int number = 0; number < 150_000; number++) {
                 var value = new byte[1000];
                 random.nextBytes(value);
-                facts.write(List.of(new Fact(3, Table.REFERENCE, FactKey.of(number), value)));
+                facts.write(List.of(new Fact(3, table, FactKey.of(number), value)));
             }
             long seenBefore = watched.freeBytes();
 
@@ -38,7 +40,10 @@ class FactsVolumeTest {
 
             assertThat(usedBytes()).isGreaterThan(150_000_000);
             assertThat(seenBefore).isLessThan(volume.freeBytes() + Volume.RESERVE_BYTES / 3);
-            assertThat(watched.freeBytes()).as("with room to merge").isLessThan(volume.freeBytes() - 80_000_000);
+            // The files of rows are never merged.
+            if (table == Table.REFERENCE) {
+                assertThat(watched.freeBytes()).as("with room to merge").isLessThan(volume.freeBytes() - 80_000_000);
+            }
         }
     }
 

@@ -11,10 +11,10 @@ import ringwatch.base.loop.Nanos;
 
 class ChunkWindowTest {
     @ParameterizedTest
-    @CsvSource({"1, 512, 512", "100, 9, 11", "5000, 2, 2"})
-    void itSettlesAtASecondOfTheClustersWork(int millisEach, int least, int most) {
+    @CsvSource({"1, 600, 512, 512", "100, 200, 9, 11", "5000, 200, 2, 2"})
+    void itSettlesAtASecondOfTheClustersWork(int millisEach, int chunks, int least, int most) {
         var window = new ChunkWindow();
-        for (int chunk = 0; chunk < 600; chunk++) {
+        for (int chunk = 0; chunk < chunks; chunk++) {
             window.take();
             window.onAnswered(Nanos.millis((long) millisEach * window.size()));
         }

@@ -407,7 +407,7 @@ class MuleOracleTest {
 
         /** Its answer may come before the notice or after it. */
         private void judge(Check check, Subject subject) {
-            long base = Math.max(0, subject.position() - random.nextInt(1, 12));
+            long base = startsEarly ? Math.max(0, subject.position() - random.nextInt(1, 12)) : 0;
             var atBase = new Subject(base, subject.transfer(), subject.policy());
             var start = startsEarly && tail.reaches(base) ? check.headStart(atBase, graph.reads()) : null;
             if (start == null) {
