@@ -60,6 +60,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Every payment to the partner of a mule's former account timed out](checks/a-former-link-read-for-ever.md)
 - [A mule that was given a wide identifier timed out other banks](checks/a-mule-was-given-a-wide-identifier.md)
 - [Under `ring_skips_exempt`, a search started again for each exempt account](checks/a-new-start-for-each-exempt-account.md)
+- [Imported rows left a neighbour's read-ahead stale, and `near_mule` was missed](checks/a-neighbours-read-ahead-went-stale.md)
 - [A payroll run whose payments share one time stalled everybody's checks](checks/a-payroll-run-at-one-instant.md)
 - [A search that is itself too large (open)](checks/a-search-that-is-too-large.md)
 - [`HardSearchesIT` failed on a busy machine](checks/a-test-of-hard-searches-turned-on-noise.md)
@@ -197,10 +198,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## Disks, backups and upgrades
 
 - [A bad sector was not taken for damage](storage/a-bad-sector-was-no-damage.md)
+- [The index of blocks was outside the heap's account](storage/a-block-index-outside-the-account.md)
 - [A flipped bit in the list of seats spread to other members](storage/a-flipped-bit-in-the-seats.md)
 - [An election on a full disk cost a member its whole log](storage/a-full-disk-emptied-the-log.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](storage/a-log-that-was-out-of-reach-was-deleted.md)
 - [A node that the log had outrun gave up its data without looking for another copy](storage/a-node-gave-up-its-last-copy.md)
+- [A read that met a parcel's deletion stopped the node](storage/a-read-met-a-parcels-deletion.md)
 - [A restore that was unpacked over old data folders never respelt its names](storage/a-restore-over-old-folders-never-respelt.md)
 - [A peer's old disk could vouch for files that were then deleted](storage/an-old-disk-vouched-for-a-copy.md)
 - [An old release moved sound logs aside](storage/an-old-release-moved-sound-logs-aside.md)

@@ -88,6 +88,7 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.log = log;
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
         facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
+        facts.drawOn(HeapAccount.OF_PROCESS);
         factsFolder = new GraphFolder(graph).facts();
         var ofFacts = Volume.of(factsFolder);
         edgesVolume = lessWhatIsOwed(Volume.of(new GraphFolder(graph).edges()), ofFacts, facts);

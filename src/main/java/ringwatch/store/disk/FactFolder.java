@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.store.Damaged;
 import ringwatch.store.sequences.SplitFactStore;
 
@@ -12,6 +14,7 @@ public final class FactFolder extends SplitFactStore implements AutoCloseable {
     private final RocksFactStore rocks;
     private final SegmentFolder files;
     private final ExecutorService appending;
+    private HeapAccount.@Nullable Holding memory;
 
     private FactFolder(RocksFactStore rocks, SegmentFolder files, Sizes sizes, ExecutorService appending) {
         super(rocks, files, sizes, appending);
@@ -55,10 +58,36 @@ public final class FactFolder extends SplitFactStore implements AutoCloseable {
         return rocks.owedBytes();
     }
 
+    /** Until it is closed, the indexes of blocks count in the account, as large as they were at the last flush. Call it once. */
+    public synchronized void drawOn(HeapAccount heap) {
+        memory = new HeapAccount.Holding(heap);
+        charge();
+    }
+
+    @Override
+    public void flush() {
+        super.flush();
+        charge();
+    }
+
     /** Waits for RocksDB's calls in progress. Later ones throw. */
     @Override
     public void close() {
+        giveBack();
         close(appending, rocks, files);
+    }
+
+    private synchronized void charge() {
+        if (memory != null) {
+            memory.resize(indexBytes());
+        }
+    }
+
+    private synchronized void giveBack() {
+        if (memory != null) {
+            memory.resize(0);
+            memory = null;
+        }
     }
 
     private static void close(ExecutorService appending, RocksFactStore rocks, SegmentFolder files) {

@@ -13,12 +13,15 @@ import java.util.function.IntConsumer;
 import ringwatch.store.Table;
 
 /**
- * Where one file's blocks lie, and which heads each spans. It takes 28 bytes a block. Not safe for threads.
+ * Where one file's blocks lie, and which heads each spans. Not safe for threads.
  *
  * <p>A table's blocks are sorted into <em>chains</em>, in each of which they ascend and never overlap. So a search is one
  * bisection for each chain, and there are as many chains as blocks overlap at one head: one or two.
  */
 final class BlockIndex {
+    /** Of the heap, with its place in a chain. */
+    static final int BYTES_PER_BLOCK = 28;
+
     private final IntArrayList tables = new IntArrayList();
     private final LongArrayList lowest = new LongArrayList();
     private final LongArrayList highest = new LongArrayList();

@@ -83,6 +83,10 @@ final class ShardContents {
         return places;
     }
 
+    synchronized long indexBytes() {
+        return segments.stream().mapToLong(segment -> segment.index.size()).sum() * BlockIndex.BYTES_PER_BLOCK;
+    }
+
     synchronized List<Segment> segments() {
         return List.copyOf(segments);
     }

@@ -213,6 +213,11 @@ public class SplitFactStore implements FactStore {
         return copied[0] || unusedBytes > 0 || keyed.reclaim();
     }
 
+    /** About how much of the heap the indexes of blocks take. */
+    protected final long indexBytes() {
+        return all().mapToLong(files -> files.contents.indexBytes()).sum();
+    }
+
     private Stream<ShardFiles> all() {
         return IntStream.range(0, SHARDS).mapToObj(shards::get);
     }

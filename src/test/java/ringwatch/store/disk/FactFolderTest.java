@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.store.Damaged;
 import ringwatch.store.DiskWaits;
 import ringwatch.store.FactKey;
@@ -34,6 +35,26 @@ class FactFolderTest {
 
     @TempDir
     Path folder;
+
+    @Test
+    void theIndexesOfBlocksCountInTheHeapsAccountWhileTheyAreHeld() {
+        var heap = new HeapAccount(1 << 20);
+        long freeBytes;
+        try (var facts = filled()) {
+            facts.drawOn(heap);
+            freeBytes = heap.freeBytes();
+            assertThat(heap.bytes() - freeBytes).isBetween(bytesOf(".facts") / 200, bytesOf(".facts") / 10);
+        }
+        assertThat(heap.freeBytes()).isEqualTo(heap.bytes());
+
+        try (var facts = open()) {
+            facts.drawOn(heap);
+            assertThat(heap.freeBytes()).isEqualTo(freeBytes);
+            facts.drop(SHARD);
+            facts.flush();
+            assertThat(heap.freeBytes()).isEqualTo(heap.bytes());
+        }
+    }
 
     @Test
     void aScrubFindsWhatRottedAfterTheStart() throws IOException {
