@@ -60,6 +60,7 @@ traffic they are worth more than the import's speed. So the log's path, which re
 The log is trimmed by the segment, and handles are small. So an empty node can still replay from the first entry when the parcels are long gone.
 Calling that damage would loop: the node sets its files aside, starts empty, and replays again. So the writer gives up its shards in place, and fetches them like new ones.
 It drops only their edges. The last checkpoint still names the facts, and a restart that did get the portion would otherwise take a gutted shard for whole.
+Only the simulator has shown this. On real nodes a read stops at the log's trim point, and every node that a tester (a model) rolled back set its files aside instead.
 
 ## Piles
 

@@ -41,7 +41,9 @@ final class StaleReadAheadTest extends MuleStory {
         pay("N", "A");
         idle();
 
-        assertThat(judge(pay("Z", "B"))).as("B has A's customer, and a mule has paid A").isPresent();
+        assertThat(judge(pay("Z", "B")))
+                .as("B has A's customer, and a mule has paid A")
+                .isPresent();
     }
 
     private void idle() {

@@ -370,7 +370,8 @@ public final class Filters {
 
         @Override
         public IntPredicate among(ReferenceRows rows) {
-            boolean followsNames = !context.prefetch().isEmpty() || !Stream.of(filters).allMatch(Filter::isEmpty);
+            boolean followsNames =
+                    !context.prefetch().isEmpty() || !Stream.of(filters).allMatch(Filter::isEmpty);
             return followsNames ? _ -> true : rows.inCountry(table()::tracks);
         }
     }
