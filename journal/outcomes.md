@@ -29,6 +29,7 @@ A transfer has one id. A message may name a UETR, a `TxId`, an end-to-end id, an
 `OrgnlMsgId` was first left out, on the guess that the payee's bank names the hub's message and not the payer's bank's. That was wrong, and a second model that tested the calls showed how.
 North's payment lay under its UETR, and south's under the same `TxId`. A rejection of north's, by `TxId` and message, found only south's, and undid it for good. A needless 404 can be mended, and that cannot.
 So the message is compared wherever its digest is kept, a stated end-to-end id differs from none, and an equal amount no longer vouches for a `TxId`. Payments under a UETR keep no such digest.
+That left [transfers with no such digest](bugs/files/a-bare-txid-matched-another-payment.md), so a `TxId` now needs something that agrees, and not only nothing that differs.
 One public sample shows the cost: a rejection that has a payment's UETR, names another message and says nothing else is taken to be about that payment.
 
 A return with no amount means the whole transfer, and not the rest. After a partial return it gets 409, where "the rest" would have guessed.

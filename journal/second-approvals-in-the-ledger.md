@@ -35,7 +35,7 @@ Viewing the request from the approver alone failed on paper in the commonest flo
 So a view now has two authors.
 
 A resend first kept the first request as it was. Then a request to unflag, overtaken by a new flag, could never be approved, and asking again only named the dead one. Now a resend keeps the id and takes the new position.
-For releases that went too far: a resend with no view carried the request past a report of fraud, and an approval that had got 409 then paid. A release keeps its first position.
+For releases that went too far: a resend with no view carried the request past a report of fraud, and an approval that had got 409 then paid. A release keeps its first position, and so do [other actions and exemptions](bugs/casework/a-late-copy-moved-a-request.md).
 
 ## The feed
 

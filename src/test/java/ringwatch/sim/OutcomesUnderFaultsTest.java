@@ -126,7 +126,7 @@ class OutcomesUnderFaultsTest {
                 .map(wish -> new OutcomeRequest.Line(List.of(transfer.id()), known -> known, wish))
                 .toList();
         staff.<List<Fate>>keepTrying(
-                (host, node) -> OutcomeRequest.save(node, lines, "north", Staff.author(host, null), Runnable::run),
+                (host, node) -> Staff.tell(host, node, lines),
                 fates -> fates.stream().noneMatch(Fate.Failed.class::isInstance),
                 fates -> fates.forEach(fate -> {
                     if (fate instanceof Fate.Saved(var told)) {

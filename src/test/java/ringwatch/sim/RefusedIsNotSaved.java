@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Numbering;
@@ -67,9 +66,7 @@ final class RefusedIsNotSaved implements Checker {
     private boolean isTheLedgersOwn(Event event) {
         return event instanceof Event.Forgot
                 || event instanceof Event.MemberChanged
-                || event instanceof Event.OutcomeTold
-                || (event instanceof Event.Acted(var action)
-                        && (action.by().equals(Signature.EXPIRY) || action.verb() == Action.Verb.REPORT))
+                || (event instanceof Event.Acted(var action) && action.by().equals(Signature.EXPIRY))
                 || (event instanceof Event.TokenRevoked(var hash) && expires(hash))
                 || (event instanceof Event.FileImported file && importedFiles.add(file.digest()));
     }

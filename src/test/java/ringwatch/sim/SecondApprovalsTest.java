@@ -125,6 +125,24 @@ class SecondApprovalsTest {
     }
 
     @Test
+    void aLateCopyCarriesNoExemptionAndNoActionPastAMuleFlag() {
+        var exempt = new Event.Flagged(MULE, Flag.EXEMPT_ACCOUNT, false);
+        var unflag = new Event.Acted(
+                new Action(Action.Target.ACCOUNT, MULE, Action.Verb.UNFLAG_MULE, "ana", 1, "why", 0, 0));
+
+        for (var change : List.<Event>of(exempt, unflag)) {
+            var request = ask(ana, change);
+            staff.save(ada, FLAG);
+
+            assertThat(staff.answer(ben, request, true)).isInstanceOf(Fate.InConflict.class);
+            assertThat(ask(ana, change).id()).isEqualTo(request.id());
+            assertThat(staff.answer(ben, request, true)).isInstanceOf(Fate.InConflict.class);
+            assertThat(staff.answer(ben, request, false)).isInstanceOf(Fate.Counted.class);
+            assertThat(staff.answer(ben, ask(ana, change), true)).isInstanceOf(Fate.Counted.class);
+        }
+    }
+
+    @Test
     void anObjectionThatAroseAfterTheRequestStopsItsApproval() {
         var large = hold("large", 1000);
         var request = ask(ana, staff.resolution(ana, Action.Verb.RELEASE, large));
@@ -184,6 +202,9 @@ class SecondApprovalsTest {
         assertThat(restored.waiting()).containsExactly(request);
         assertThat(restored.save(null, new Event.TokenEnabled(ada.tokenHash()))).isInstanceOf(Receipt.Stored.class);
         assertThat(restored.save(ada, new Event.TokenEnabled(ben.tokenHash()))).isInstanceOf(Receipt.Requested.class);
+        assertThat(restored.save(ada, request.answeredBy("ada", true, 1).toArray(Event[]::new)))
+                .isInstanceOf(Receipt.Objected.class);
+        assertThat(restored.save(null, new Event.TokenEnabled(ana.tokenHash()))).isInstanceOf(Receipt.Stored.class);
         assertThat(restored.answer(ada, request, true)).isInstanceOf(Fate.Counted.class);
     }
 

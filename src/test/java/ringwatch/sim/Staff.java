@@ -1,5 +1,7 @@
 package ringwatch.sim;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +22,10 @@ import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
+import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ApprovalAnswer;
+import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.ReadMark;
 import ringwatch.serve.query.Read;
@@ -110,6 +114,26 @@ final class Staff {
         return new Event.Acted(new Action(Action.Target.TRANSFER, transfer.id(), verb, by.name(), 1, "why", 0, 0)
                 .forTransferAt(position)
                 .ofAmount(transfer.amountMinor()));
+    }
+
+    /** A bank's outcomes and reports. The node makes their events, so the checkers learn of each as it is offered. */
+    static CompletableFuture<List<OutcomeRequest.Fate>> tell(Host host, Service node, List<OutcomeRequest.Line> lines) {
+        var intake = proxy(Intake.class, (_, _, arguments) -> {
+            var amendment = (Amendment) arguments[0];
+            host.observer.accept(new Seen.Sent(amendment.events(), null));
+            return node.intake().save(amendment).thenApply(receipt -> {
+                host.observer.accept(new Seen.Receipted(host.id, amendment.events(), null, receipt));
+                return receipt;
+            });
+        });
+        var watched = proxy(
+                Service.class,
+                (_, method, arguments) -> method.getName().equals("intake") ? intake : method.invoke(node, arguments));
+        return OutcomeRequest.save(watched, lines, "north", author(host, null), Runnable::run);
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 
     static Event rule(Rules.Field field, long value) {

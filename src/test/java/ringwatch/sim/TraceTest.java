@@ -68,11 +68,13 @@ class TraceTest {
             var money = new HashMap<Name, long[]>();
             money.computeIfAbsent(origin.payee(), _ -> new long[hops + 1])[0] = origin.amountMinor();
             var expected = new ArrayList<String>();
+            boolean isCutShort = false;
             for (var later : inOrder.subList(i + 1, inOrder.size())) {
                 boolean counts = later.isLeg()
                         && !later.payer().equals(exempt)
                         && later.timeMicros() <= origin.timeMicros() + within;
                 long traced = counts ? carry(money, later, hops) : 0;
+                isCutShort |= counts && traced < later.amountMinor() && money.get(later.payer())[hops] > 0;
                 if (traced > 0) {
                     expected.add(later.id() + " " + traced);
                 }
@@ -80,6 +82,7 @@ class TraceTest {
 
             var trace = trace(staff, origin, hops, within);
 
+            assertThat(isCutShort && trace.complete()).isFalse();
             assertThat(trace.legs())
                     .map(leg -> leg.transfer().id() + " " + leg.tracedMinor())
                     .isEqualTo(expected);
@@ -91,6 +94,27 @@ class TraceTest {
                             .sum())
                     .isEqualTo(origin.amountMinor());
         }
+    }
+
+    @Test
+    void isIncompleteIfAPaymentLeftBehindWhatCameByTheLastHop() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var origin = transfer("in", "V", "A", 100, 1);
+        load(
+                cluster,
+                List.of(
+                        origin,
+                        transfer("1", "A", "B", 50, 2),
+                        transfer("2", "A", "C", 50, 3),
+                        transfer("3", "C", "B", 50, 4),
+                        transfer("4", "B", "D", 100, 5)));
+        var staff = new Staff(cluster);
+
+        var cut = trace(staff, origin, 2, WEEK_MICROS);
+
+        assertThat(cut.complete()).isFalse();
+        assertThat(cut.resting()).contains(new Trace.Rest(Name.of("B"), 50, Trace.End.HOPS));
+        assertThat(trace(staff, origin, 3, WEEK_MICROS).complete()).isTrue();
     }
 
     @Test
@@ -126,8 +150,7 @@ class TraceTest {
                 cluster.scheduler.after(
                         Nanos.millis(200) * lines.indexOf(line),
                         () -> staff.<List<OutcomeRequest.Fate>>keepTrying(
-                                (host, node) -> OutcomeRequest.save(
-                                        node, List.of(line), "north", Staff.author(host, null), Runnable::run),
+                                (host, node) -> Staff.tell(host, node, List.of(line)),
                                 fates -> fates.getFirst() instanceof OutcomeRequest.Fate.Reported,
                                 _ -> {}));
             }

@@ -11,7 +11,7 @@ import java.util.Optional;
  * A change that counts only once a second name has approved it.
  *
  * @param id that of the first copy, if it was sent again
- * @param position where it was last asked for. Its precondition held there
+ * @param position where it was asked for. Its precondition held there. A resend moves only some kinds of request
  * @param alertsThrough the number of the cluster's last alert at that time
  */
 public record ApprovalRequest(String id, long position, long alertsThrough, Signature signature, Guarded change) {

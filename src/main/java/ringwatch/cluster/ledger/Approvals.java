@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Guarded;
 import ringwatch.base.model.Rules;
@@ -128,8 +129,7 @@ public final class Approvals {
     void note(Saved saved) {
         long position = saved.position();
         switch (saved.event()) {
-            // A release may be sent again with no view, and so vouches for nothing that came since its first copy.
-            case Event.Requested(var request) when request.isResend() && isRelease(request) -> {}
+            case Event.Requested(var request) when request.isResend() && !vouchesForAllBefore(request.change()) -> {}
             case Event.Requested(var request) ->
                 waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
             case Event.Answered(var id, boolean approves, var by, long _) ->
@@ -189,6 +189,8 @@ public final class Approvals {
         var entry = waiting.get(answer.requestId());
         if (entry == null) {
             return Optional.of("it waits no longer");
+        } else if (answer.approves() && grants.isDisabled(entry.request.signature())) {
+            return Optional.of("the token that asked for it has not been enabled since the restore");
         }
         return batch.equals(entry.request.answeredBy(sender.name(), answer.approves(), answer.atMicros()))
                 ? entry.request.barTo(sender.name(), sender.role())
@@ -208,12 +210,22 @@ public final class Approvals {
         }
     }
 
-    private static boolean isRelease(ApprovalRequest request) {
-        return request.change() instanceof Event.Acted(var action) && action.verb() == Action.Verb.RELEASE;
+    /**
+     * Whether it is saved only if its sender has seen all that would stop its approval. Any other may be a late copy, and keeps its
+     * first position: an action may come with no view, and an exemption's view does not cover the mule flag.
+     */
+    private static boolean vouchesForAllBefore(Guarded change) {
+        return switch (change) {
+            case Event.Acted _ -> false;
+            case Event.Flagged flagged -> flagged.flag() != Flag.EXEMPT_ACCOUNT;
+            case Event.RulesChanged _, Event.TokenGranted _, Event.TokenEnabled _ -> true;
+        };
     }
 
     private static boolean isFor(ApprovalRequest request, long transferPosition) {
-        return isRelease(request) && ((Event.Acted) request.change()).action().transferPosition() == transferPosition;
+        return request.change() instanceof Event.Acted(var action)
+                && action.verb() == Action.Verb.RELEASE
+                && action.transferPosition() == transferPosition;
     }
 
     private static Signature approved(Signature asker, Signature approver) {

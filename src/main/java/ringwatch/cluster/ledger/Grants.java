@@ -32,6 +32,13 @@ final class Grants {
         return Optional.ofNullable(byHash.get(tokenHash)).filter(grant -> !grant.disabled());
     }
 
+    /** Whether a restore has disabled the token that signed, and nobody has enabled it since. */
+    boolean isDisabled(Signature signature) {
+        return byHash.values().stream()
+                .anyMatch(grant ->
+                        grant.disabled() && Grant.idOf(grant.tokenHash()).equals(signature.tokenId()));
+    }
+
     /** Null stands for the token of the cluster's folder. Any other must be in force. */
     Grant of(@Nullable String tokenHash) {
         return tokenHash == null

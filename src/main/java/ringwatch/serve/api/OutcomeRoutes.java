@@ -23,6 +23,7 @@ import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.OutcomeRequest.Fate;
@@ -36,6 +37,10 @@ import ringwatch.serve.iso.References;
 final class OutcomeRoutes {
     private static final int MAX_REASON_CHARS = 35;
     private static final Pattern OTHER_AMOUNT = Pattern.compile("^(?!amount$).*(?i:amount|amt|sum|value|returned)");
+
+    private static final String UNPROVEN =
+            "the one with that id has another amount, message or end-to-end id, or nothing else to show that it is meant."
+                    + " A UETR, a message's or end-to-end id that it was saved with, or its amount and payer's account would. Or send it as JSON";
 
     /** A line, and the message's transaction that it came from, if any. */
     private record Statement(
@@ -158,25 +163,43 @@ final class OutcomeRoutes {
         if (source.obstacle().isPresent()) {
             return new Statement(new OutcomeRequest.Line(List.of(), known -> known, null), source);
         }
-        var ownIds = new LinkedHashMap<Name, String>();
-        for (var id : source.ids()) {
-            prefixes.forEach(prefix -> ownIds.put(Name.of(prefix + id), id));
+        var ids = source.ids();
+        var prefixOf = new LinkedHashMap<Name, String>();
+        for (var id : ids) {
+            prefixes.forEach(prefix -> prefixOf.put(Name.of(prefix + id), prefix));
         }
-        var fitness = source.fitness(currency);
-        Function<Transfer, FollowUp.Fit> fit = it -> fitness.apply(it, ownIds.get(it.id()));
+        Function<Transfer, String> idInItsSpace = it -> {
+            var prefix = Objects.requireNonNullElseGet(
+                    prefixOf.get(it.id()),
+                    () -> prefixOf.get(Uuids.inCapitalsIfMixed(it.id()).orElseThrow()));
+            return it.id().toString().substring(prefix.length());
+        };
+        var fitness = source.fitness(currency, it -> isNamedBy(idInItsSpace.apply(it), it, prefixes));
+        Function<Transfer, FollowUp.Fit> fit = it -> fitness.apply(it, idInItsSpace.apply(it));
         return new Statement(
                 new OutcomeRequest.Line(
-                        List.copyOf(ownIds.keySet()),
-                        known -> known.stream().map(fit).anyMatch(FollowUp.Fit.GOOD::equals)
-                                ? known.stream()
-                                        .filter(it -> fit.apply(it) != FollowUp.Fit.NONE)
-                                        .toList()
-                                : List.of(),
+                        List.copyOf(prefixOf.keySet()),
+                        known -> {
+                            var left = known.stream()
+                                    .filter(it -> fit.apply(it) != FollowUp.Fit.NONE)
+                                    .toList();
+                            return left.size() == 1 && fit.apply(left.getFirst()) == FollowUp.Fit.DOUBTFUL
+                                    ? List.of()
+                                    : left;
+                        },
                         source.outcome(currency).orElse(null),
                         source.fraudReason()
                                 .map(code -> "Recalled with the reason " + code)
                                 .orElse(null)),
                 source);
+    }
+
+    /** Whether the sender chose the id, or has put the bank's name before it. The ids in the hub's own messages are its banks'. */
+    private static boolean isNamedBy(String id, Transfer transfer, List<String> prefixes) {
+        return prefixes.size() == 1
+                ? !prefixes.getFirst().isEmpty() || !transfer.print().hasKey()
+                : id.equals(transfer.id().toString())
+                        && prefixes.stream().anyMatch(prefix -> !prefix.isEmpty() && id.startsWith(prefix));
     }
 
     private Answer answer(Call call, Statement statement, Fate fate) {
@@ -212,7 +235,7 @@ final class OutcomeRoutes {
                                                 .flatMap(FollowUp::obstacle)
                                                 .orElse(
                                                         contradicted && statement.source != null
-                                                                ? "the one with that id has another amount, message or end-to-end id, or nothing else to show that it is meant"
+                                                                ? UNPROVEN
                                                                 : "none is saved under that id"))
                         .answer();
             case Fate.Ambiguous(var ids) ->

@@ -68,7 +68,7 @@ final class OversightRoutes {
                     case ApprovalAnswer.Fate.InConflict(Conflict(String thing, long position)) ->
                         throw new Problem(
                                 412,
-                                "approve: refused, because it could undo a later change of %s (position %d). Decline it, or have it asked for anew"
+                                "approve: refused, because it could undo a later change of %s (position %d). Decline it, and have it asked for anew if it is still wanted"
                                         .formatted(thing, position));
                     case ApprovalAnswer.Fate.Failed(var receipt) -> throw OutcomeViews.failure(receipt);
                 });

@@ -12,6 +12,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Uuids;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -26,6 +27,7 @@ import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.store.Erased;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
+import ringwatch.store.MixedIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.legacy.StrayIds;
@@ -48,6 +50,9 @@ final class Archive {
 
     @WireId(730)
     record StrayIdsEndingIn(String rest) implements Question.Query<SomeIds> {}
+
+    @WireId(790)
+    record MixedIdsOf(Name capitals, long position) implements Question.Query<SomeIds> {}
 
     record SomeIds(List<Name> ids, boolean complete) {}
 
@@ -92,6 +97,10 @@ final class Archive {
             var ids = StrayIds.endingIn(facts, shard, ask.rest, STRAY_IDS_OF_A_SHARD + 1);
             return new SomeIds(ids.stream().limit(STRAY_IDS_OF_A_SHARD).toList(), ids.size() <= STRAY_IDS_OF_A_SHARD);
         });
+        answers.serve(
+                MixedIdsOf.class,
+                SomeIds.class,
+                (shard, ask) -> new SomeIds(MixedIds.of(facts, shard, ask.capitals, ask.position), true));
         answers.serve(TransferNamed.class, MaybeTransfer.class, (shard, ask) -> {
             var position = Transfers.positionOf(facts, shard, ask.id);
             return new MaybeTransfer(position.isEmpty() ? null : transfer(shard, position.getAsLong()));
@@ -107,6 +116,20 @@ final class Archive {
                 found -> then.accept(found.stream()
                         .map(MaybeTransfer::file)
                         .filter(Objects::nonNull)
+                        .toList()));
+    }
+
+    /** Gives the ids, and the {@link MixedIds} of those that are UUIDs in capitals. */
+    void addMixedIds(Reads reads, List<Name> ids, long position, Consumer<List<Name>> then) {
+        reads.<Name, SomeIds>askAll(
+                ids.stream()
+                        .filter(id -> Uuids.inSmallLettersIfNot(id).isPresent()
+                                && Uuids.inCapitalsIfMixed(id).isEmpty())
+                        .toList(),
+                keys::shard,
+                capitals -> new MixedIdsOf(capitals, position),
+                found -> then.accept(Stream.concat(ids.stream(), found.stream().flatMap(some -> some.ids.stream()))
+                        .distinct()
                         .toList()));
     }
 

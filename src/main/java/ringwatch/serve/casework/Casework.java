@@ -92,6 +92,19 @@ public final class Casework {
                         new Read.Found<>(new Files(items, moment.lastPosition(), moment.announcedThrough())))));
     }
 
+    /** The same, and for each UUID in capitals also of those that spell it in mixed case. */
+    public CompletableFuture<Read<Files>> filesInAnyCase(List<Name> ids) {
+        return inquiries.ofShards((moment, reads, done) -> readers.archive.addMixedIds(
+                reads,
+                ids,
+                moment.lastPosition(),
+                all -> readers.archive.askTransfers(
+                        reads,
+                        all,
+                        items -> done.accept(new Read.Found<>(
+                                new Files(items, moment.lastPosition(), moment.announcedThrough()))))));
+    }
+
     /** Of those of the transfers that exist. */
     public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
         return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(reads, ids, files -> {

@@ -78,6 +78,9 @@ final class MoneyFlow {
             traced += part;
             fewest = part > 0 ? Math.min(fewest, hop + 1) : fewest;
         }
+        if (traced < transfer.amountMinor() && from[hops] > 0) {
+            ends.put(transfer.payer(), Trace.End.HOPS);
+        }
         legs.add(new Trace.Leg(transfer, Ref.position(payment.place().ref()), traced, fewest));
         withPaymentDue.remove(transfer.payer());
         lookAhead(transfer.payer(), payment.place());

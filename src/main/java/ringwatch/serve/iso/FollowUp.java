@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import ringwatch.base.input.Amounts;
@@ -41,7 +42,7 @@ public final class FollowUp {
     public enum Fit {
         /** Something that it says of its payment differs. */
         NONE,
-        /** Of its ids only the {@code TxId} agrees, and its own payment has a UETR. That is no match, but enough to make another one unsure. */
+        /** Little but the {@code TxId} agrees, which a payment that is saved under its UETR may have too. That is no match, but enough to make another one unsure. */
         DOUBTFUL,
         GOOD
     }
@@ -60,6 +61,8 @@ public final class FollowUp {
                             "OrgnlEndToEndId",
                             "OrgnlIntrBkSttlmAmt",
                             "OrgnlTxRef/IntrBkSttlmAmt",
+                            "OrgnlTxRef/DbtrAcct/Id/IBAN",
+                            "OrgnlTxRef/DbtrAcct/Id/Othr/Id",
                             "TxSts",
                             "RtrId",
                             "RtrdIntrBkSttlmAmt",
@@ -113,8 +116,12 @@ public final class FollowUp {
                 .toList();
     }
 
-    /** Takes a transfer that has one of its ids, and that id. */
-    public BiFunction<Transfer, String, Fit> fitness(Currency currency) {
+    /**
+     * Takes a transfer that has one of its ids, and that id as the transfer spells it.
+     *
+     * @param isNamedByItsId whether the sender can mean no other payment by a transfer's id, as a bank by one of its own
+     */
+    public BiFunction<Transfer, String, Fit> fitness(Currency currency, Predicate<Transfer> isNamedByItsId) {
         // Translation from MT cuts an id short, and ends it with a plus.
         var endToEnd = own.id("OrgnlEndToEndId").filter(id -> !id.endsWith("+"));
         var amount = own.one("OrgnlIntrBkSttlmAmt")
@@ -126,17 +133,35 @@ public final class FollowUp {
                 .orElseGet(() -> groups.stream()
                         .flatMap(group -> group.id("OrgnlMsgId").stream())
                         .toList());
-        return (saved, idInItsSpace) -> {
-            var signs = Stream.concat(
-                            endToEnd.flatMap(id -> Identity.hadEndToEndId(saved, id)).stream(),
-                            Identity.cameInOneOf(saved, messages).stream())
-                    .toList();
-            if (signs.contains(false)
+        var txId = own.id("OrgnlTxId").orElse("");
+        var payer = own.id("OrgnlTxRef/DbtrAcct/Id/IBAN")
+                .or(() -> own.id("OrgnlTxRef/DbtrAcct/Id/Othr/Id"))
+                .map(account -> account.replace(" ", ""));
+        // An id that repeats the TxId adds nothing to it.
+        var otherEndToEnd = endToEnd.filter(id -> !id.equals(txId));
+        var otherMessages = messages.stream().filter(id -> !id.equals(txId)).toList();
+        return (saved, id) -> {
+            boolean hasItsUetr = uetrs.contains(References.uetr(id));
+            if (!(hasItsUetr || id.equals(txId))
+                    || signs(saved, endToEnd, messages).contains(false)
                     || amount.filter(minor -> minor != saved.amountMinor()).isPresent()) {
                 return Fit.NONE;
             }
-            return uetrs.isEmpty() || uetrs.contains(idInItsSpace) || !signs.isEmpty() ? Fit.GOOD : Fit.DOUBTFUL;
+            boolean isBorneOut = signs(saved, otherEndToEnd, otherMessages).contains(true)
+                    || (amount.isPresent()
+                            && payer.filter(saved.payer().toString()::equalsIgnoreCase)
+                                    .isPresent());
+            boolean txIdSuffices = uetrs.isEmpty() && (Uuids.isOne(id) || isNamedByItsId.test(saved));
+            return hasItsUetr || isBorneOut || txIdSuffices ? Fit.GOOD : Fit.DOUBTFUL;
         };
+    }
+
+    /** Whether each agrees, of the ids that are both stated and known. */
+    private static List<Boolean> signs(Transfer saved, Optional<String> endToEnd, List<String> messages) {
+        return Stream.concat(
+                        endToEnd.flatMap(id -> Identity.hadEndToEndId(saved, id)).stream(),
+                        Identity.cameInOneOf(saved, messages).stream())
+                .toList();
     }
 
     /** Nothing if it tells of none. */

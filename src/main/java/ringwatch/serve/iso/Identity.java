@@ -64,7 +64,7 @@ final class Identity {
         var print = saved.print();
         return Optional.of(
                         Stream.of(endToEnd, " t " + endToEnd).anyMatch(key -> Fingerprint.digest(key) == print.key()))
-                .filter(_ -> print.hasKey() && print.kind() != Fingerprint.Kind.KEY_ALONE);
+                .filter(_ -> print.hasKey());
     }
 
     /** Whether a saved payment came in a message with one of these ids. Nothing if there are none, or it was not saved with its own. */

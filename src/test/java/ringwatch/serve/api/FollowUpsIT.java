@@ -91,6 +91,7 @@ class FollowUpsIT extends ConsoleStory {
                 .lines();
         south.submit(transfer("x1", "C", "D", "20")).ok();
         var amount = "<OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>%s</IntrBkSttlmAmt></OrgnlTxRef>";
+        var payer = "</IntrBkSttlmAmt><DbtrAcct><Id><Othr><Id>c</Id></Othr></Id></DbtrAcct>";
         var otherUetr = "<OrgnlUETR>" + UETR.replace('8', '9') + "</OrgnlUETR>";
 
         var lines = send(
@@ -105,9 +106,9 @@ class FollowUpsIT extends ConsoleStory {
                                 "RJCT",
                                 "<OrgnlGrpInf><OrgnlMsgId>R</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>"),
                         status("x2", "RJCT", amount.formatted("ten")),
-                        status("x2", "ACSP", ""),
-                        status("x2", "", ""),
-                        status("x1", "RJCT", amount.formatted(20)),
+                        status("north:x2", "ACSP", ""),
+                        status("north:x2", "", ""),
+                        status("x1", "RJCT", amount.formatted(20).replace("</IntrBkSttlmAmt>", payer)),
                         status("", "ACSC", "<OrgnlUETR>" + UETR.toUpperCase(Locale.ROOT) + "</OrgnlUETR>")));
 
         assertThat(lines.statuses()).containsExactly(409, 404, 404, 409, 404, 400, 200, 200, 200, 200);
@@ -138,6 +139,52 @@ class FollowUpsIT extends ConsoleStory {
         assertThat(send(admin, "<FIToFIPmtStsRpt>" + status("0001", "ACSC", equalAmount) + "</FIToFIPmtStsRpt>")
                         .statuses())
                 .containsExactly(404);
+    }
+
+    @Test
+    void theHubNeedsMoreThanATxIdWhereNoMessagesIdIsKept() {
+        south.submit(transfer("0002", "C", "D", "50")).ok();
+        var accepted = "<AccptncDtTm>2027-01-05T09:59:00Z</AccptncDtTm><DbtrAcct>";
+        south.submitXml(
+                Messages.document(
+                        "MT",
+                        Messages.transaction("0003", "50")
+                                .replace("<DbtrAcct>", accepted)
+                                .replace("NOTPROVIDED", "0003"),
+                        Messages.transaction("0004", "50")
+                                .replace("<DbtrAcct>", accepted)
+                                .replace("NOTPROVIDED", "INV-4")),
+                Reply.XML);
+        var amount = "<OrgnlIntrBkSttlmAmt Ccy='EUR'>50</OrgnlIntrBkSttlmAmt>";
+        var payer = "<OrgnlTxRef><DbtrAcct><Id><IBAN>%s</IBAN></Id></DbtrAcct></OrgnlTxRef>";
+
+        var lines = send(
+                admin,
+                report(
+                        status("0002", "RJCT", ""),
+                        status("0002", "RJCT", amount),
+                        status("0002", "RJCT", amount + payer.formatted("DE89370400440532013000")),
+                        status("0003", "RJCT", ""),
+                        status("0003", "RJCT", amount + "<OrgnlEndToEndId>0003</OrgnlEndToEndId>"),
+                        status("0003", "ACSC", amount + payer.formatted("DE89370400440532013000")),
+                        status("0004", "ACSC", "<OrgnlEndToEndId>INV-4</OrgnlEndToEndId>")));
+
+        assertThat(lines.statuses()).containsExactly(404, 404, 404, 404, 404, 200, 200);
+        assertThat(send(south, report(status("0002", "ACSC", ""))).statuses()).containsExactly(200);
+    }
+
+    @Test
+    void aUetrFindsATransferThatJsonSavedInMixedCaseAndATxIdDoesNot() {
+        var mixed = "AbCdEfAb" + UETR.substring(8);
+        north.submit(transfer(mixed)).ok();
+        var message = report(
+                status(mixed.toUpperCase(Locale.ROOT), "RJCT", ""),
+                status("", "ACSC", "<OrgnlUETR>" + mixed.toLowerCase(Locale.ROOT) + "</OrgnlUETR>"));
+
+        assertThat(send(north, message).statuses()).containsExactly(404, 200);
+        assertThat(send(admin, message).statuses()).containsExactly(404, 200);
+        assertThat(north.get("/v1/transfers/" + mixed).ok().get("outcome").asString())
+                .isEqualTo("settled");
     }
 
     @Test

@@ -45,7 +45,7 @@ class FollowUpSamplesTest {
 
         assertThat(followUp.obstacle()).isEmpty();
         assertThat(followUp.ids().contains(id)
-                        && followUp.fitness(currency).apply(saved.getFirst(), id) == FollowUp.Fit.GOOD)
+                        && followUp.fitness(currency, _ -> false).apply(saved.getFirst(), id) == FollowUp.Fit.GOOD)
                 .isEqualTo(matches);
     }
 

@@ -1,0 +1,13 @@
+# After a restore, a disabled token's request could be approved
+
+**Found by** an independent tester (a model). No release had it.
+
+**How it showed.** An admin asked for a new admin's token, and a backup was restored. His own token stayed disabled, since it might have been revoked after the backup. His request was approved, and its token worked.
+
+**Cause.** A revocation ends a token's requests, but a restore only disables the token.
+
+**Fix.** The ledger takes no approval while the token that asked is disabled. The request can still be declined.
+
+**Test.** `SecondApprovalsTest.requestsAndTheFeedSurviveABackup`, which had expected that approval to count.
+
+**Cost.** Enable the token first. A request from the earlier `admin.token` is not covered, since that token has no record.

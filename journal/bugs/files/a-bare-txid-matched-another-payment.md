@@ -1,0 +1,21 @@
+# A rejection with a bare `OrgnlTxId` undid another bank's payment
+
+**Found by** an independent tester (a model), and by reading the first fix. No release had it.
+
+**How it showed.** North's payment lay under its UETR. South had sent one with the same `TxId`, as JSON or with `AccptncDtTm`. The hub passed on a rejection of north's, and south's was rejected for good.
+After an upgrade from `842b30a7`, a rejection also matched an old payment with another end-to-end id.
+
+**Cause.** A match needed only that nothing differed, and such transfers keep no message's id that could. Format 3's digest of the end-to-end id was not compared, though it is the same digest as today's.
+
+**Fix.** A match by `TxId` needs [something that bears it out](../../../docs/after-the-decision.md#which-payment-a-message-is-about). The old digest is compared.
+
+| Other design | Why not |
+| --- | --- |
+| An equal amount suffices | Two banks' `0001` for 50.00 is no rare thing. With the payer's account it counts |
+| Any second id suffices | Many senders repeat the `TxId` as the end-to-end id |
+| Index each payment's `TxId` beside its UETR | One more random write for each payment, and saved ones would lack it |
+| Ask the same of a bank's own token | A bank that sends JSON could hardly use a pacs.002, and the ids are its own |
+
+**Test.** `FollowUpsIT.theHubNeedsMoreThanATxIdWhereNoMessagesIdIsKept` and `FollowUpTest`. `theHubGuessesNoMatch` had expected an amount alone to pick one of two banks, and now states the payer too.
+
+**Cost.** The hub gets 404 for some true matches, and must send those as JSON. A sender that uses one id for two of its own payments can still hit the wrong one.
