@@ -7,6 +7,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A bank's token read other banks' hard searches](api/a-bank-saw-other-banks-searches.md)
 - [A caller in a port's first moment could end its node](api/a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](api/a-change-held-up-in-the-network.md)
+- [After a restore, a disabled token's request could be approved](api/a-disabled-tokens-request-was-approved.md)
 - [A change that got 504 was saved however late, and undid newer ones](api/a-late-copy-undid-newer-changes.md)
 - [A position from before a restore guarded nothing](api/a-position-from-before-a-restore.md)
 - [A restore brought back revoked tokens, and did not say so](api/a-restore-revived-tokens-unsaid.md)
@@ -25,6 +26,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## Casework and the console
 
 - [An action that kept a case as it was got 200, and was not saved](casework/a-correction-was-taken-for-a-resend.md)
+- [A trace that `hops` had cut short said that it was complete](casework/a-cut-trace-said-complete.md)
+- [A late copy of a request let an approval pass that had got 412](casework/a-late-copy-moved-a-request.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](casework/a-leg-outlived-its-confirmed-alert.md)
 - [A mule that was cleared and flagged anew was paid, with no objection](casework/a-mule-flagged-anew-was-paid.md)
 - [A note's position vouched for changes that its author had not seen](casework/a-note-vouched-for-unseen-changes.md)
@@ -136,10 +139,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Files and imports
 
+- [A rejection with a bare `OrgnlTxId` undid another bank's payment](files/a-bare-txid-matched-another-payment.md)
 - [A changed file undid later changes](files/a-changed-file-undid-later-changes.md)
 - [A chunk of valid rows ended an import with 413](files/a-chunk-grew-past-its-limit.md)
 - [A damaged `.gz` saved altered rows, and what followed a member vanished](files/a-damaged-archive-was-saved.md)
 - [A file that was replaced during its import was read as the old one](files/a-file-replaced-during-its-import.md)
+- [A status report did not find a UETR that was saved in mixed case](files/a-follow-up-missed-a-uetr-in-mixed-case.md)
 - [A refused row decided how a whole file was read](files/a-refused-row-settled-the-spelling.md)
 - [A resumed import set things back](files/a-resumed-import-set-things-back.md)
 - [A second table was read by the first one's header](files/a-second-table-read-by-the-first-header.md)
