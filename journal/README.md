@@ -21,11 +21,13 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [asking-the-shards](asking-the-shards.md) | Groups of three, and hedges | Current |
 | [ticks-and-wake-ups](ticks-and-wake-ups.md) | When packets leave and threads wake | Current, as changed by the next |
 | [fewer-packets-and-turns](fewer-packets-and-turns.md) | Reports with the feed, time slices, and why the fixed cost stands | Current |
+| [halving-the-packets](halving-the-packets.md) | Steering that kept idle links busy, and answering on the sockets' thread | Current |
 | [changing-members](changing-members.md) | Adding and removing nodes | Current |
 | [copying-a-shard](copying-a-shard.md) | How a node with an empty disk gets its shards | Current |
 | [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |
 | [sites](sites.md) | No site's loss is fatal | Current |
 | [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
+| [certificates](certificates.md) | New certificates without a restart | Current |
 | [rolling-upgrades](rolling-upgrades.md) | The format in force, and testing against a release that does not exist | Current |
 | [passing-the-lead](passing-the-lead.md) | Draining before a hand-over | Replaced by where-the-lead-goes |
 | [strained-nodes](strained-nodes.md) | Taking checks from a slow node | Replaced by who-owns-a-deadline |
@@ -42,6 +44,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [a-head-start](a-head-start.md) | Searching before the notice, and not waiting for the slowest group | Current |
 | [the-checks-cost](the-checks-cost.md) | Less garbage and a cache of transfers, and why the checks got no cheaper | Current |
 | [holding-thirty-thousand](holding-thirty-thousand.md) | Every later run at full size, and which loop answers a question | Current |
+| [the-whole-checks-tail](the-whole-checks-tail.md) | Which checks are late under the default rules, and why edges that no leg continues are still listed | Current |
+| [cached-lists](cached-lists.md) | Which lists every node keeps | Current |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements | Replaced by rounds-at-full-size |
 | [hard-searches](hard-searches.md) | One sender's hard searches stay its own | Current |
 | [mules-in-memory](mules-in-memory.md) | Flags and links in memory | Current |
@@ -59,24 +63,28 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [formats-that-grow](formats-that-grow.md) | Format tags against numbered fields, and what a new rule or check touches | Current |
 | [one-account-of-the-heap](one-account-of-the-heap.md) | Bounds that cannot add up to more than the heap | Current |
 | [edge-storage](edge-storage.md) | Sorted runs under a recent part | Current |
-| [fact-storage](fact-storage.md) | RocksDB's settings | Current, as changed by the next |
+| [fact-storage](fact-storage.md) | RocksDB's settings | Current for ids and reference data |
 | [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
-| [packs](packs.md) | Many facts under one key of RocksDB | Current |
+| [packs](packs.md) | Many facts under one key of RocksDB | Replaced by the next |
+| [plain-files](plain-files.md) | Transfers and rows in appended files, and reads that may wait | Current |
 | [ten-minutes-on-one-machine](ten-minutes-on-one-machine.md) | What grows while a high rate is held | Current |
 | [retention](retention.md) | Forgetting | Current |
 | [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |
 | [import-in-chunks](import-in-chunks.md) | Parallel imports that keep a file's order | Current |
 | [a-nodes-share-of-an-import](a-nodes-share-of-an-import.md) | A node unpacks only its own rows | Current |
 | [import-depth](import-depth.md) | How many chunks are under way | Current, but for its limits |
+| [import-beside-the-log](import-beside-the-log.md) | Parcels of history on three disks, with handles in the log | Current |
 | [relaying-an-import](relaying-an-import.md) | Graph nodes pass an import on, and a few may straggle | Current |
 
 ## The way in and the way out
 
 | Entry | Decides | State |
 | --- | --- | --- |
-| [admission](admission.md) | How much to let in | Replaced by rationing, but for large requests |
-| [rationing](rationing.md) | When refusals begin and end, and whom they meet | Current |
-| [http-layer](http-layer.md) | Which thread runs a request | Current |
+| [admission](admission.md) | How much to let in | Replaced by one-queue |
+| [rationing](rationing.md) | When refusals begin and end, and whom they meet | Replaced by the next |
+| [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current |
+| [http-layer](http-layer.md) | Which thread runs a request | Current, but for the number of loops |
+| [the-way-in](the-way-in.md) | What HTTP, the front loop and the writer cost, and the JVM flags that did not pay | Current |
 | [bounding-clients](bounding-clients.md) | The memory that clients can hold | Current |
 | [replies-that-never-left](replies-that-never-left.md) | A hang under load | Current |
 | [tokens-at-once](tokens-at-once.md) | Tokens that start and stop everywhere at once | Current |
@@ -90,6 +98,10 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [casework](casework.md) | Queues and actions on stores that only grow | Current |
 | [weak-alerts-in-casework](weak-alerts-in-casework.md) | Explaining strength, and finding an account's alerts without an index | Current |
 | [releases-in-log-order](releases-in-log-order.md) | No release after a confirmation of fraud | Current |
+| [second-approvals-in-the-ledger](second-approvals-in-the-ledger.md) | The ledger, and no route, holds back what needs a second name | Current |
+| [holds-that-expire](holds-that-expire.md) | Expiry with no stored cursor | Current |
+| [outcomes](outcomes.md) | What became of a payment, with no guessed match | Current |
+| [following-the-money](following-the-money.md) | Reports of fraud, and traces | Current |
 | [exports](exports.md) | Each result exactly once | Current |
 
 ## The process, tests and tools
@@ -107,12 +119,14 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [tests-on-two-cores](tests-on-two-cores.md) | Tests that pass on a small machine | Current |
 | [tests-side-by-side](tests-side-by-side.md) | One build, and four lanes of tests | Current |
 | [workload-by-index](workload-by-index.md) | Generated rows as functions of their index | Current |
+| [offering-load](offering-load.md) | A budget for resends, several clients, and the client's collector | Current |
 | [checking-a-benchmarks-answers](checking-a-benchmarks-answers.md) | Right answers at any size | Current |
 
 ## Records of runs
 
 | Entry | Measures | Code |
 | --- | --- | --- |
+| [sixty-thousand](sixty-thousand.md) | Full size under the default rules, and what keeps it from 60,000 a second | 0.2.0 |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The main job before and after the fixes up to that commit | `9def077` |
 | [roofline](roofline.md) | What a transfer needs, and what it took | 0.1.0 |
 | [full-size](full-size.md) | 1.5 billion transfers on 37 machines | Up to 0.1.0 |
