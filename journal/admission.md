@@ -1,6 +1,6 @@
 # How much to let in
 
-These are the earlier designs. [The present one](rationing.md) keeps the last one's window and shares.
+These are the earlier designs. [The next one](rationing.md) kept the last one's window and shares.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Rationing that ends
 
+This design was replaced by [one queue before a concurrency limit](one-queue.md). Its code is in `25ff440b`.
+
 ## The problem
 
 [The design before this one](admission.md#one-rule-from-measured-queues) had been tuned in the simulator alone. On real machines its refusals fed themselves: a

@@ -1,4 +1,7 @@
-# Searches of middling size are charged to nobody (open)
+# Searches of middling size are charged to nobody
+
+**Mended for ring searches** by [shares of work](../../one-queue.md): all that a search does past its free part counts against its sender's share, and it stays on the check loops.
+The test had asked that such searches become hard, which the attempt below showed to be worse. It now asks that their work is reported. The onset of the mule flood is still open.
 
 **Found by** a developer (a model), as what two fixes left open: [two accounts that pay each other](two-accounts-that-pay-each-other.md) and [costly mule checks](mule-checks-counted-against-nobody.md).
 

@@ -1,4 +1,6 @@
-# Some overload stories fail on other seeds (open)
+# Some overload stories fail on other seeds
+
+This is about rationing. [Its successor](../../one-queue.md#in-the-simulator) passes `aStallOfASecondIsOverInFiveOnEverySeed`, and has its own count of failures on other seeds.
 
 **Found by** the developer (a model) of [rationing](../../rationing.md#in-the-simulator). Another developer (a model) shifted the seeds of 64 stories of overload and stalls six ways, and traced admission in a failure of each kind.
 8 of the 384 runs failed. The committed seeds pass, and no limit was changed. There are four causes, all in the product.

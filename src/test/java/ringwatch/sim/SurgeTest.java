@@ -87,6 +87,23 @@ class SurgeTest {
         assertThat(banks.between(11, 14).refused()).isZero();
     }
 
+    /** Each hop takes longer from one moment on, as when hosts lose their cores to neighbours. The cluster can carry as much as before. */
+    @ParameterizedTest
+    @EnumSource
+    void hostsThatTurnSlowAfterABurstGoOnCarryingTheirLoad(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(55);
+        cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(4)));
+        var banks = new Banks(cluster);
+        banks.send(bottleneck.percent(50), ofSeconds(10));
+        banks.send(2 * bottleneck.capacity, ofSeconds(1));
+
+        cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(7)));
+        banks.send(bottleneck.percent(50), ofSeconds(5));
+
+        assertThat(banks.between(14, 16).refused()).isZero();
+        assertThat(banks.between(14, 16).timeoutShare()).isLessThan(0.01);
+    }
+
     /** About every hundredth transfer closes a ring of three. */
     private static Banks banksThatCloseRings(SimulatedCluster cluster) {
         var banks = new Banks(cluster);

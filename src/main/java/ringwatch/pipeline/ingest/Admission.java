@@ -154,8 +154,9 @@ public final class Admission {
     }
 
     /** For the lines of a large request, which get what the others leave. */
-    boolean hasRoomForBulk(Sender sender) {
-        return inFlight.size() < limiter.limit() || (shares.isWithin(sender) && limiter.hasRoomWithinShare());
+    boolean hasRoomForBulk(Submission submission) {
+        return inFlight.size() < limiter.limit()
+                || (shares.isWithin(submission.sender) && limiter.hasRoomWithinShare(submission));
     }
 
     void onAnswered(Ticket ticket, boolean timedOut) {

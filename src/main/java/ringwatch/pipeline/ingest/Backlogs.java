@@ -21,7 +21,7 @@ record Backlogs(Map<String, String> causes) {
     private static final String OVERDUE = "This sender's unfinished checks have backed up";
 
     /** Overdue checks that are not hard. Past this many, it refuses the senders that have more than an equal part of it. */
-    private static final int MAX_OVERDUE = 256;
+    private static final int MAX_OVERDUE = 128;
 
     /** {@code hard} is what all nodes report. The owed checks through the position are overdue. */
     static Backlogs of(List<HardChecks> hard, OwedChecks owed, long overdueThrough) {

@@ -31,6 +31,7 @@ final class InFlight {
     private final RecentPast pastAdded = new RecentPast(YOUNG_NANOS);
     private int size;
     private int costly;
+    private int overdue;
     private long added;
     private int answers;
     private int slow;
@@ -45,6 +46,11 @@ final class InFlight {
     /** Timed-out checks of a costly sender count only against that sender. */
     int size() {
         return size - costly;
+    }
+
+    /** So many of those were overdue when they were let in. */
+    int uncheckedOverdue() {
+        return overdue;
     }
 
     int unchecked() {
@@ -78,12 +84,15 @@ final class InFlight {
 
     void removeChecked(long nowNanos) {
         costly = 0;
+        overdue = 0;
         unchecked.removeIf(ticket -> {
             boolean isDone = !isRunning(ticket, nowNanos);
             if (isDone) {
                 remove(ticket, nowNanos);
             } else if (ticket.submission.sender.isCostly()) {
                 costly++;
+            } else if (ticket.wasOverdue) {
+                overdue++;
             }
             return isDone;
         });

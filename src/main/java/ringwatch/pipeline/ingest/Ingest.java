@@ -203,17 +203,15 @@ public final class Ingest implements Intake {
     }
 
     private void take(Submission submission, long now) {
-        if (submission.isPaced()) {
-            var revoked = revocations.refusalOf(submission);
-            if (revoked != null) {
-                submission.refuseRest(revoked);
-            } else if (pacer.add(submission)) {
-                Lookahead.begin(submission, lookup);
-            } else {
-                submission.refuseRest(TOO_MANY_LINES);
-            }
-        } else {
+        var revoked = revocations.refusalOf(submission);
+        if (revoked != null) {
+            submission.refuseRest(revoked);
+        } else if (!submission.isPaced()) {
             waitingRoom.add(submission, now);
+        } else if (pacer.add(submission)) {
+            Lookahead.begin(submission, lookup);
+        } else {
+            submission.refuseRest(TOO_MANY_LINES);
         }
     }
 

@@ -36,6 +36,9 @@ final class Limiter {
 
     private static final long PATIENCE_IN_OVERLOAD_NANOS = Nanos.millis(20);
 
+    /** It is less still when answers take most of the deadline, but enough to see some room freed. */
+    private static final long LEAST_PATIENCE_NANOS = Nanos.millis(8);
+
     private final Loop loop;
     private final InFlight inFlight;
     private final ClusterLoad cluster;
@@ -78,7 +81,8 @@ final class Limiter {
 
     /** Whether a request that finds nobody ahead may go in whole. */
     boolean hasRoomFor(Submission submission) {
-        return inTheWay() < limit() && roomOf(submission.sender) >= submission.waiting();
+        return goesWhole(limit() - inTheWay(), submission.waiting())
+                && roomOf(submission.sender) >= submission.waiting();
     }
 
     /** A sender of costly transfers may have no more work in flight than half the limit allows of the usual ones. */
@@ -86,8 +90,12 @@ final class Limiter {
         return !sender.isCostly() ? Integer.MAX_VALUE : (int) Math.ceil(limit() / sender.weight / 2) - sender.inFlight;
     }
 
-    boolean hasRoomWithinShare() {
-        return inFlight() < limit() + FIRST_LIMIT + throughput.in(SLACK_NANOS);
+    /** A new sender may be the head of a flood, so it passes the limit by only a part of what it has lately been given. */
+    boolean hasRoomWithinShare(Submission submission) {
+        var sender = submission.sender;
+        return 4 * sender.inFlight <= sender.given()
+                ? inFlight() < limit() + FIRST_LIMIT + throughput.in(SLACK_NANOS)
+                : goesWhole(limit() - inFlight(), submission.waiting());
     }
 
     /** How many of a request's lines may go in now. */
@@ -103,7 +111,7 @@ final class Limiter {
         return roomBeside(inFlight() + (isUrgent ? 0 : limit() / 5), submission);
     }
 
-    /** Whether it has too little time left, or has waited its time for room. */
+    /** Whether it has waited its time for room, or has too little left. One that will not be shed gains nothing by waiting for that. */
     boolean isOverdue(Submission submission, long nowNanos) {
         long expectedNanos = Math.max(latencyNanos, ownLatencyNanos);
         long spareNanos = Timeline.BUDGET_NANOS - expectedNanos;
@@ -113,8 +121,10 @@ final class Limiter {
                         spareNanos - expectedNanos,
                         PATIENCE_IN_OVERLOAD_NANOS * (overload.isShedding() ? 1 : 2),
                         PATIENCE_NANOS);
+        patienceNanos =
+                Math.min(patienceNanos, Math.max(LEAST_PATIENCE_NANOS, spareNanos * 2 / 3 - LEAST_PATIENCE_NANOS));
         return nowNanos - submission.queuedNanos > patienceNanos
-                || nowNanos - submission.arrivedNanos > Math.max(PATIENCE_NANOS, spareNanos);
+                || (!submission.isSpared && nowNanos - submission.arrivedNanos > Math.max(PATIENCE_NANOS, spareNanos));
     }
 
     void onLetIn(Sender sender, int transfers) {
@@ -174,15 +184,22 @@ final class Limiter {
         int free = Math.max(0, limit() - others);
         int lines = Math.min(submission.waiting(), roomOf(submission.sender));
         if (!overload.isShedding()) {
-            return free > 0 ? lines : 0;
+            return goesWhole(free, lines) ? lines : 0;
         }
         return submission.hasBegun() || 2 * free >= Math.min(lines, limit()) ? Math.min(lines, free) : 0;
     }
 
-    /** What a short pause has made late anyway does not keep out the transfers behind it. */
+    /** A request that is large beside the limit would hardly ever fit, so any room will do for it. */
+    private boolean goesWhole(int free, int lines) {
+        return free >= (2 * lines <= limit() ? lines : 1);
+    }
+
+    /** What a pause or a stall has made late anyway does not keep out the transfers behind it. */
     private int inTheWay() {
-        if (inFlight() < limit() || overload.isShedding() || cluster.overdue() > 0) {
+        if (inFlight() < limit() || overload.isShedding()) {
             return inFlight();
+        } else if (cluster.overdue() > 0) {
+            return inFlight() - inFlight.uncheckedOverdue();
         }
         return Math.max(inFlight.young(loop.nowNanos()), inFlight() - (int) throughput.in(SLACK_NANOS));
     }
@@ -195,7 +212,7 @@ final class Limiter {
         if (overload.isYoung()) {
             // Two requests often meet by chance.
             double pair = Math.min(2 * requestSize, throughput.in(Nanos.seconds(1)));
-            proven = Math.max(throughput.in(FLOOR_AFTER_PAUSE_NANOS), pair);
+            proven = Math.max(overload.isSaturated() ? proven : throughput.in(FLOOR_AFTER_PAUSE_NANOS), pair);
         }
         return Math.max(LEAST_LIMIT, Math.max(least, proven));
     }

@@ -48,6 +48,10 @@ final class Overload {
     private volatile boolean isShedding;
     private double sheddingLeftNanos;
 
+    // As of the last two periods.
+    private int lastOverdue;
+    private int overdueBefore;
+
     // Of the present queue, if there is one.
     private int mostOverdue;
     private long overdueNanos;
@@ -62,12 +66,17 @@ final class Overload {
 
     /** Whether a node at which so many wait may let overdue ones in. */
     boolean mayDrain(int waiting) {
-        return waiting < LARGEST_BURST_AT_NODE || ageNanos > 2 * Admission.PERIOD_NANOS;
+        return waiting < LARGEST_BURST_AT_NODE || 2 * Math.min(lastOverdue, overdueBefore) >= waiting;
     }
 
     /** Whether overdue transfers have only just appeared, as they do after any pause. */
     boolean isYoung() {
         return !isShedding && ageNanos <= BURST_NANOS;
+    }
+
+    /** Whether answers have been slow for some periods while the cluster worked at its full speed, which no pause explains. */
+    boolean isSaturated() {
+        return slowNanos > BURST_NANOS / 2 && stalledNanos == 0;
     }
 
     /** Whether what waits has sat out most of a stall. It is then not shed, however long that goes on. */
@@ -100,6 +109,8 @@ final class Overload {
 
     private boolean stands(ClusterLoad load, boolean isSlow, long nowNanos) {
         int overdue = load.overdue();
+        overdueBefore = lastOverdue;
+        lastOverdue = overdue;
         slowNanos = isSlow ? slowNanos + Admission.PERIOD_NANOS : 0;
         if (overdue == 0 && !isSlow && (mostOverdue == 0 || nowNanos - overdueNanos > DRAINED_NANOS)) {
             mostOverdue = 0;
@@ -110,8 +121,8 @@ final class Overload {
         overdueNanos = overdue > 0 || isSlow ? nowNanos : overdueNanos;
         ageNanos += Admission.PERIOD_NANOS;
         stalledNanos += load.throughput().speed() < STALLED_SPEED ? Admission.PERIOD_NANOS : 0;
-        boolean isLong =
-                overdue > LEAST_STANDING && load.overdueRequests() > (slowNanos > BURST_NANOS ? 2 : LEAST_REQUESTS);
+        boolean isLong = overdue > LEAST_STANDING / (isSaturated() ? 5 : 1)
+                && load.overdueRequests() > (slowNanos > BURST_NANOS ? 2 : LEAST_REQUESTS);
         boolean grows = overdue > mostOverdue;
         mostOverdue = Math.max(mostOverdue, overdue);
         return (grows && isLong && ageNanos > BURST_NANOS + Math.min(stalledNanos, STALL_NANOS))

@@ -61,7 +61,7 @@ final class Pacer {
     void letIn(long nowNanos, ObjIntConsumer<Submission> lines) {
         headroomNanos = nowNanos;
         while (canLetIn()) {
-            var next = waiting.next(request -> admission.hasRoomForBulk(request.sender));
+            var next = waiting.next(admission::hasRoomForBulk);
             if (next == null) {
                 return;
             }

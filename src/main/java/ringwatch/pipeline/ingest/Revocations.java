@@ -7,7 +7,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.cluster.ledger.Ledger;
 
 /**
- * A large request's lines wait for seconds, and must stop when its token does. Ingest knows senders only by name, so the
+ * A request's lines can wait for seconds, and must stop when its token does. Ingest knows senders only by name, so the
  * rest is refused also if it was another token of that name, and is then simply sent again. Owned by the front loop.
  */
 final class Revocations {

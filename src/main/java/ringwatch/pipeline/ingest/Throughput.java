@@ -7,10 +7,14 @@ final class Throughput {
     /** A rate has lasted if it is seen again after so many periods, which a wave is not. */
     private static final int LASTING_PERIODS = 10;
 
+    /** The highest rate begins to fade only after so many, since a pause hides it for that long. */
+    private static final int HELD_PERIODS = 2 * LASTING_PERIODS;
+
     private final double peakKept;
     private final double[] earlier = new double[LASTING_PERIODS];
     private final double[] lastFew = new double[LASTING_PERIODS / 2];
     private int oldest;
+    private int periodsSincePeak;
     private double lately;
     private double peak;
 
@@ -23,7 +27,9 @@ final class Throughput {
         lately += (inTime - lately) / 3;
         lastFew[oldest % lastFew.length] = inTime;
         double rate = Arrays.stream(lastFew).average().orElseThrow();
-        peak = Math.max(Math.min(rate, earlier[oldest]), peakKept * peak);
+        double lasting = Math.min(rate, earlier[oldest]);
+        periodsSincePeak = lasting >= peak ? 0 : Math.min(periodsSincePeak + 1, HELD_PERIODS);
+        peak = Math.max(lasting, periodsSincePeak < HELD_PERIODS ? peak : peakKept * peak);
         earlier[oldest] = rate;
         oldest = (oldest + 1) % LASTING_PERIODS;
     }
@@ -36,6 +42,11 @@ final class Throughput {
     /** The same, or by the present rate if that is higher. */
     double atBestIn(long nanos) {
         return Math.max(peak, lately) * (double) nanos / Admission.PERIOD_NANOS;
+    }
+
+    /** In a period. */
+    double lately() {
+        return lately;
     }
 
     /** The present rate as a share of that one. */

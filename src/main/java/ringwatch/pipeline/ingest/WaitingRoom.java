@@ -76,7 +76,7 @@ final class WaitingRoom {
         }
         expire(nowNanos);
         long urgentNanos = admission.isShedding() ? URGENT_IN_OVERLOAD_NANOS : URGENT_NANOS;
-        serve(withinShare, _ -> true, request -> limiter.hasRoomWithinShare() ? request.waiting() : 0);
+        serve(withinShare, limiter::hasRoomWithinShare, Submission::waiting);
         if (serve(
                         overdue,
                         request -> nowNanos - request.arrivedNanos >= urgentNanos,

@@ -19,7 +19,7 @@ class ThroughputTest {
         assertThat(throughput.speed()).isLessThan(0.25);
         for (int i = 0; i < 20; i++) {
             periods(1, PER_PERIOD);
-            assertThat(throughput.in(Admission.PERIOD_NANOS)).isGreaterThan(0.98 * PER_PERIOD);
+            assertThat(throughput.in(Admission.PERIOD_NANOS)).isGreaterThan(0.99 * PER_PERIOD);
         }
     }
 

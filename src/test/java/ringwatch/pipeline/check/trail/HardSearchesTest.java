@@ -199,7 +199,6 @@ final class HardSearchesTest {
 
     /** Each takes some milliseconds of a check loop, and ends before the next begins. */
     @Test
-    @KnownBug("A steady stream of searches that each fit their allowance is charged to nobody")
     void aStreamOfSearchesThatEachFitIsChargedToItsSender() {
         crowds("M", 1500, false);
 
@@ -207,7 +206,8 @@ final class HardSearchesTest {
             assertThat(bank.ring(closing("M", 1500))).isEmpty();
         }
 
-        assertThat(bank.hard.totals()).isNotEmpty();
+        // Each counts as several ordinary transfers, and admission shares by that.
+        assertThat(bank.hard.takeWork().values()).singleElement().matches(work -> work > 4 * 200);
     }
 
     @Test
