@@ -21,7 +21,7 @@ class ConsoleIT extends ConsoleStory {
         browser.press("Sign out");
 
         browser.enter("[type=password]", "wrong");
-        browser.sees("unknown or revoked");
+        browser.sees("unknown, revoked or expired");
         browser.enter("[type=password]", admin.as("bank", "north").token());
         browser.sees("a bank's token");
         browser.enter("[type=password]", ana.token());
@@ -205,7 +205,7 @@ class ConsoleIT extends ConsoleStory {
 
         admin.delete("/v1/tokens/" + token.get("id").asString()).ok();
 
-        browser.sees("Sign in", "unknown or revoked");
+        browser.sees("Sign in", "unknown, revoked or expired");
     }
 
     @Test
