@@ -216,6 +216,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [After the upgrade, `audit` called a sound cluster broken](storage/audit-after-an-upgrade.md)
 - [A node that had much to catch up with ran out of heap at every start](storage/catching-up-ran-out-of-heap.md)
 - [Disks that filled one after another ended three nodes](storage/dead-full-disks-did-not-count.md)
+- [A node that had missed an import in parcels ran out of heap](storage/handles-counted-for-nothing-in-the-backlog.md)
 - [A node whose disk hung stayed ready, and pinned the log](storage/hung-disk-pinned-the-log.md)
 - [A member whose log volume hung stayed ready, and kept its seat](storage/hung-log-volume-kept-its-seat.md)
 - [A node that was given another's data folder dropped its shards](storage/mixed-up-folders-lost-shards.md)

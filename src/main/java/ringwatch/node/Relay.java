@@ -89,14 +89,12 @@ final class Relay implements Follower.Listener {
     }
 
     @Override
-    public void onEntries(List<Envelope.Opened> entries) {
+    public void onEntry(Envelope.Opened entry) {
         if (!begun) {
             begin(parts.storage.restoredFrom.whole());
         }
-        for (var entry : entries) {
-            reach(entry.format());
-            pipeline.apply(entry);
-        }
+        reach(entry.format());
+        pipeline.apply(entry);
     }
 
     /** Comes before the ledger takes anything of the format. */

@@ -1,10 +1,10 @@
 package ringwatch.cluster.feed;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,13 +40,16 @@ public final class Follower {
     /** Members trim at their own pace, so each is asked several times before this node gives up its data. */
     private static final long TRIMMED_PATIENCE_NANOS = Nanos.millis(300);
 
+    /** What a row of history takes of the backlog, on a node with all shards. It is about what the row would take in the log. */
+    private static final int BYTES_PER_PARCELLED_ROW = 16;
+
     /** Takes what the log brings. */
     public interface Listener {
         /** The log no longer reaches back to this empty node, which starts from another's ledger instead. Comes first, or never. */
         void onLedgerCopy(LedgerState state);
 
         /** Each entry must be given back to {@link #release} in the end. */
-        void onEntries(List<Envelope.Opened> entries);
+        void onEntry(Envelope.Opened entry);
     }
 
     /** Asks a node for its ledger. */
@@ -73,6 +76,15 @@ public final class Follower {
     private final BulkTraffic bulk;
     private final RecentEntries recent;
     private final AtomicLong backlogBytes = new AtomicLong();
+
+    /**
+     * A checkpoint queues behind all that the writer has been given, so that much comes onto the heap before it. One span of
+     * handles may cite millions of rows. So entries wait here while the writer has a backlog of those.
+     */
+    private final ArrayDeque<Envelope.Opened> withheld = new ArrayDeque<>();
+
+    private final AtomicLong backlogRows = new AtomicLong();
+    private volatile boolean withholds;
     private long through;
 
     private long copyDueNanos;
@@ -142,14 +154,16 @@ public final class Follower {
 
     /** From any thread: the writer is done with an entry. */
     public void release(Envelope.Opened entry) {
-        if (backlogBytes.getAndAdd(-entry.bytes()) >= maxBacklogBytes) {
+        long rows = entry.parcelledRows();
+        backlogRows.addAndGet(-rows);
+        if (backlogBytes.getAndAdd(-entry.bytes()) >= maxBacklogBytes || rows > 0) {
             reading.request();
         }
     }
 
     /** From any thread. */
     public boolean isBackedUp() {
-        return backlogBytes.get() >= maxBacklogBytes;
+        return withholds || backlogBytes.get() >= maxBacklogBytes;
     }
 
     /** From any thread: the member that streams the log to this node, if any does. */
@@ -158,6 +172,7 @@ public final class Follower {
     }
 
     private void readOwnSeat() {
+        passOn();
         var state = log.state();
         leadership.hear(mesh.self(), state.term(), state.leader());
         if (state.counts()
@@ -249,17 +264,21 @@ public final class Follower {
         }
     }
 
-    /** Two logs that have one term at an index agree up to there. The log's own entries may lie between the ledger and the span. */
-    private boolean continuesTheLedger(long after, ReplicatedLog.Entries span) {
-        if (ledger.term() == 0) {
-            return true;
-        } else if (after < ledger.index()) {
-            return span.entries().stream()
-                    .anyMatch(entry -> entry.index() == ledger.index() && entry.term() == ledger.term());
+    /** Two logs that have one term at an index agree up to there. The log's own entries may lie between the last one taken and the span. */
+    private void requireOneHistory(int from, long after, ReplicatedLog.Entries span) {
+        long index = withheld.isEmpty() ? ledger.index() : withheld.getLast().index();
+        long term = withheld.isEmpty() ? ledger.term() : withheld.getLast().term();
+        boolean continues = after < index
+                ? span.entries().stream().anyMatch(entry -> entry.index() == index && entry.term() == term)
+                : span.previousTerm() == ReplicatedLog.Entries.UNKNOWN_TERM
+                        || span.previousTerm() == term
+                        || (after > index && span.previousTerm() > term);
+        if (term != 0 && !continues) {
+            throw new IllegalStateException(
+                    ("Node %d has another history than this node, whose entry %d is of term %d. More than two disks were lost or old."
+                                    + " Stop all nodes, and put their newest data back or restore a backup")
+                            .formatted(from, index, term));
         }
-        return span.previousTerm() == ReplicatedLog.Entries.UNKNOWN_TERM
-                || span.previousTerm() == ledger.term()
-                || (after > ledger.index() && span.previousTerm() > ledger.term());
     }
 
     private boolean take(int from, long after, ReplicatedLog.Entries span) {
@@ -275,12 +294,7 @@ public final class Follower {
         if (span.through() <= through || (through == 0 && entries.isEmpty())) {
             return false;
         }
-        if (!continuesTheLedger(after, span)) {
-            throw new IllegalStateException(
-                    ("Node %d has another history than this node, whose entry %d is of term %d. More than two disks were lost or old."
-                                    + " Stop all nodes, and put their newest data back or restore a backup")
-                            .formatted(from, ledger.index(), ledger.term()));
-        }
+        requireOneHistory(from, after, span);
         entries.forEach(bulk::onEntry);
         if (mayRelay()) {
             recent.add(through, span);
@@ -289,8 +303,31 @@ public final class Follower {
         source.onProgress(from);
         if (!entries.isEmpty()) {
             backlogBytes.addAndGet(bytes);
-            listener.onEntries(entries);
+            withheld.addAll(entries);
+            passOn();
         }
         return true;
+    }
+
+    /** One at a time, since any may change this node's share of the shards. */
+    private void passOn() {
+        while (!withheld.isEmpty() && hasRoomForRows()) {
+            var entry = withheld.remove();
+            backlogRows.addAndGet(entry.parcelledRows());
+            listener.onEntry(entry);
+        }
+        withholds = !withheld.isEmpty();
+    }
+
+    private boolean hasRoomForRows() {
+        long rows = backlogRows.get();
+        if (rows == 0) {
+            return true;
+        }
+        var placement = ledger.placement();
+        long ownRows = rows
+                * placement.shardsOf(mesh.self()).cardinality()
+                / placement.copies().size();
+        return ownRows * BYTES_PER_PARCELLED_ROW < maxBacklogBytes;
     }
 }

@@ -3,6 +3,7 @@ package ringwatch.cluster.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -26,11 +27,20 @@ public record Envelope(int version, long wallMicros, List<byte[]> proposals) {
 
         /** About how much history it cites in parcels. */
         public long parcelledBytes() {
+            return sumOfHandles(Events.Parcelled::bytes);
+        }
+
+        /** How many rows that history has. */
+        public long parcelledRows() {
+            return sumOfHandles(Events.Parcelled::size);
+        }
+
+        private long sumOfHandles(ToIntFunction<Events.Parcelled> measure) {
             long cited = 0;
             for (var proposal : proposals) {
                 if (proposal instanceof Proposal.Amended amended
                         && amended.batch().events() instanceof Events.Parcelled handle) {
-                    cited += handle.bytes();
+                    cited += measure.applyAsInt(handle);
                 }
             }
             return cited;

@@ -4,20 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.config.Sites;
 import ringwatch.base.loop.ManualLoop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Member;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Ledgers;
+import ringwatch.cluster.ledger.Parcel;
+import ringwatch.cluster.ledger.Permit;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -33,6 +44,7 @@ import ringwatch.store.Damaged;
 class FollowerTest {
     private static final int SELF = 5;
     private static final int LARGEST_SPAN_BYTES = 5 << 20;
+    private static final int BACKLOG_BYTES = 24_000;
 
     /** What a member has beyond the follower, and how many bytes it says that is. */
     private record News(ReplicatedLog.Span span, int bytes) {}
@@ -41,6 +53,8 @@ class FollowerTest {
     private final Map<Integer, Transport.Receiver> receivers = new HashMap<>();
     private final Map<Integer, News> news = new HashMap<>();
     private final List<Mesh> meshes = new ArrayList<>();
+    private final List<Envelope.Opened> passedOn = new ArrayList<>();
+    private final Follower follower;
     private long confirmed;
 
     /** The follower holds shard 1. */
@@ -51,7 +65,7 @@ class FollowerTest {
 
     FollowerTest() {
         IntStream.range(0, SELF).forEach(this::startMember);
-        startFollower();
+        follower = startFollower();
     }
 
     @Test
@@ -150,6 +164,38 @@ class FollowerTest {
         assertThatThrownBy(() -> loop.runFor(Nanos.seconds(1))).hasMessageContaining("Node 1 has another history");
     }
 
+    /** With half of the shards, the backlog is full at 3,000 rows. */
+    @Test
+    void givesTheWriterOnlyABacklogOfTheRowsThatOneSmallSpanCites() {
+        long first = ledger.index() + 1;
+        var entries = LongStream.range(first, first + 20)
+                .mapToObj(index -> entryCiting(index, 1_000))
+                .toList();
+        news.put(0, new News(new ReplicatedLog.Entries(entries, first + 19), 100));
+        loop.runFor(Nanos.millis(200));
+
+        for (int written = 0; written < 20; written++) {
+            assertThat(passedOn).hasSize(Math.min(20, written + 3));
+            assertThat(follower.isBackedUp()).isEqualTo(passedOn.size() < 20);
+            assertThat(passedOn.get(written).index()).isEqualTo(first + written);
+            follower.release(passedOn.get(written));
+            loop.runFor(Nanos.millis(10));
+        }
+        assertThat(confirmed).isEqualTo(first + 19);
+    }
+
+    private static ReplicatedLog.Entry entryCiting(long index, int rows) {
+        var row = new Event.History(new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 1, 1, false, null));
+        var chunk = (Events.History) Events.packed(Collections.nCopies(rows, row));
+        var parcel = new Parcel(1, index, 0, List.of(0, 1, 2));
+        var handle = new Events.Parcelled(parcel, 0, chunk.bytes(), 0, Events.Portion.of(chunk, new int[0]));
+        var proposal = new Proposal.Amended(
+                new Proposal.Batch(new BatchId(7, index), new Chunk("history", 0), handle),
+                new Permit(1, Long.MAX_VALUE, null),
+                Precondition.at(0));
+        return new ReplicatedLog.Entry(index, 1, Envelope.seal(0, List.of(Proposal.CODEC.encode(proposal))));
+    }
+
     private static ReplicatedLog.Entry entry(long index, long term) {
         return new ReplicatedLog.Entry(index, term, Envelope.seal(0, List.of()));
     }
@@ -196,17 +242,17 @@ class FollowerTest {
         mesh.open();
     }
 
-    private void startFollower() {
+    private Follower startFollower() {
         var mesh = meshOf(SELF);
         var leadership = new Leadership(mesh.self());
         var log = new NoSeat();
         var presence = new Presence(loop, mesh, ledger, leadership);
         loop.every(Nanos.millis(10), () -> statuses.values().forEach(presence::hear));
         var _ = new FeedServer(loop, mesh, log, new RecentEntries(0));
-        loop.every(
-                Nanos.millis(10),
-                new Follower(loop, mesh, log, ledger, presence, leadership, Long.MAX_VALUE, log)::tick);
+        var started = new Follower(loop, mesh, log, ledger, presence, leadership, BACKLOG_BYTES, log);
+        loop.every(Nanos.millis(10), started::tick);
         mesh.open();
+        return started;
     }
 
     private Mesh meshOf(int id) {
@@ -228,8 +274,8 @@ class FollowerTest {
         });
     }
 
-    /** The follower's own side: it has no seat, and the spans bring it no entry. */
-    private static final class NoSeat implements ReplicatedLog, Follower.Listener {
+    /** The follower's own side: it has no seat, and a writer that does nothing by itself. */
+    private final class NoSeat implements ReplicatedLog, Follower.Listener {
         @Override
         public State state() {
             return new State(0, NOBODY, false, false, List.of());
@@ -272,6 +318,8 @@ class FollowerTest {
         public void onLedgerCopy(LedgerState state) {}
 
         @Override
-        public void onEntries(List<Envelope.Opened> entries) {}
+        public void onEntry(Envelope.Opened entry) {
+            passedOn.add(entry);
+        }
     }
 }
