@@ -62,13 +62,14 @@ The stories of overload and stalls, unchanged, with every seed shifted six ways.
 
 So it was no steadier than the design that it replaced. Five of the 17 were the first second of a flood at an idle cluster, and five a wave that meets a stall. Three changes followed:
 a request waits less as answers take more of the deadline, a new sender passes the limit by only a part of what it has been given, and no wave is drained before the reports have shown it.
-The first of those stories then passed on all six shifts, and the second on 17 of 18 runs. The whole count was not repeated.
+With those and the changes below, 3 of the 576 failed: that wave, one timeout after a stall, and the burst after a slow hand-over, each on one shift.
 
 `aStallOfASecondIsOverInFiveOnEverySeed` failed on all six shifts, and now passes on its own seeds. `SurgeTest` is new. In it a stall of 2 s has no late alert, and refusals end within 1 s at 30 percent of the capacity.
 At 40 percent a few came just after that second.
 
 Two later failures on the committed seeds were mended in the product. Requests of 20 at a fifth above the capacity timed out 0.12 percent, so 1 percent of answers may now be slow in an overload, where it was 3.
-And with all check loops stuck, the limit kept so few checks owed that the guard of 256 overdue ones no longer refused anybody. It is now 128.
+And with all check loops stuck, the limit kept so few checks owed that the guard of 256 overdue ones no longer refused anybody. It is now 128. That in turn refused a bank whose hard searches a stalled loop could not report,
+and no value passed both stories, so the reports of load now count hard searches too.
 
 ## On real processes
 

@@ -9,4 +9,7 @@ public interface SearchCosts {
 
     /** Whether the transfer's search is a hard one. It then times out at any load. */
     boolean isHard(long position);
+
+    /** Of how many transfers that holds. */
+    int hardTransfers();
 }

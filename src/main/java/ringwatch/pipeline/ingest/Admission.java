@@ -145,6 +145,11 @@ public final class Admission {
         return overload.isShedding();
     }
 
+    /** How many transfers have hard searches, on all nodes. */
+    int hardTransfers() {
+        return cluster.hard();
+    }
+
     boolean isInLongStall() {
         return overload.isInLongStall(cluster);
     }
@@ -202,9 +207,10 @@ public final class Admission {
     /** A node that has long had nothing to tell stays silent. */
     private void report(Load.Answers answers, Load.Queued queued, long nowNanos) {
         searches.takeWork().forEach((sender, work) -> shares.sender(sender).searched += work);
-        var load = new Load(answers, queued, shed.getAndSet(0), limiter.levels(), shares.takeDemands());
+        int hard = searches.hardTransfers();
+        var load = new Load(answers, queued, shed.getAndSet(0), hard, limiter.levels(), shares.takeDemands());
         hear(self, load, nowNanos);
-        if (!load.demands().isEmpty() || queued.all() > 0 || answers.count() > 0) {
+        if (!load.demands().isEmpty() || queued.all() > 0 || answers.count() > 0 || hard > 0) {
             reportsUntilNanos = nowNanos + REPORTS_FOR_NANOS;
         }
         if (reportsUntilNanos - nowNanos > 0) {

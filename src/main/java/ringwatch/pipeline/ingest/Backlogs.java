@@ -23,10 +23,11 @@ record Backlogs(Map<String, String> causes) {
     /** Overdue checks that are not hard. Past this many, it refuses the senders that have more than an equal part of it. */
     private static final int MAX_OVERDUE = 128;
 
-    /** {@code hard} is what all nodes report. The owed checks through the position are overdue. */
-    static Backlogs of(List<HardChecks> hard, OwedChecks owed, long overdueThrough) {
+    /** {@code hard} is what the nodes' statuses name, which may lag behind {@code hardInAll}. The owed checks through the position are overdue. */
+    static Backlogs of(List<HardChecks> hard, int hardInAll, OwedChecks owed, long overdueThrough) {
         var causes = new HashMap<String, String>();
-        long allowed = MAX_OVERDUE + hard.stream().mapToLong(HardChecks::count).sum();
+        long named = hard.stream().mapToLong(HardChecks::count).sum();
+        long allowed = MAX_OVERDUE + Math.max(named, hardInAll);
         if (owed.through(overdueThrough).skip(allowed).findAny().isPresent()) {
             var overdue = new HashMap<String, Integer>();
             owed.through(overdueThrough).forEach(subject -> overdue.merge(subject.sender(), 1, Integer::sum));

@@ -15,7 +15,7 @@ final class ClusterLoad {
     /** Of the answers, from one period to the next. */
     private static final double KEPT = 0.25;
 
-    private record Heard(Load.Queued queued, boolean isBusy, long atNanos) {}
+    private record Heard(Load.Queued queued, boolean isBusy, int hard, long atNanos) {}
 
     private final Map<Integer, Heard> nodes = new HashMap<>();
     private final Throughput throughput = new Throughput(Nanos.seconds(20));
@@ -30,7 +30,7 @@ final class ClusterLoad {
     private int overdue;
 
     void hear(int node, Load load, long nowNanos) {
-        nodes.put(node, new Heard(load.queued(), !load.demands().isEmpty(), nowNanos));
+        nodes.put(node, new Heard(load.queued(), !load.demands().isEmpty(), load.hard(), nowNanos));
         overdue = sum(Load.Queued::overdue);
         int count = load.answers().count();
         hasNews |= count > 0;
@@ -96,6 +96,10 @@ final class ClusterLoad {
     /** How many nodes are being sent transfers, and at least one. */
     int busyNodes() {
         return (int) Math.max(1, nodes.values().stream().filter(Heard::isBusy).count());
+    }
+
+    int hard() {
+        return nodes.values().stream().mapToInt(Heard::hard).sum();
     }
 
     int queued() {

@@ -3,6 +3,7 @@ package ringwatch.pipeline.ingest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,7 @@ public final class Headroom {
         return hasLiveTraffic;
     }
 
-    void tick(long nowNanos) {
+    void tick(long nowNanos, IntSupplier hardTransfers) {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
         hasLiveTraffic = live.at(nowNanos - RECENT_NANOS) != ledger.owed().liveTransfers();
@@ -148,7 +149,7 @@ public final class Headroom {
             var hard = presence.statuses()
                     .flatMap(status -> status.hardChecks().stream())
                     .toList();
-            backlogs = Backlogs.of(hard, ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
+            backlogs = Backlogs.of(hard, hardTransfers.getAsInt(), ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
         }
     }
 

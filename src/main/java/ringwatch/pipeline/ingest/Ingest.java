@@ -153,7 +153,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         heedRevocations(now);
         boolean wasClosed = headroom.isClosed();
-        headroom.tick(now);
+        headroom.tick(now, admission::hardTransfers);
         if (wasClosed && !headroom.isClosed()) {
             admission.onOpened();
         }

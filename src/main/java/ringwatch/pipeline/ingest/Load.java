@@ -8,9 +8,10 @@ import ringwatch.base.wire.WireId;
  * little low.
  *
  * @param shed how many transfers it refused for the load
+ * @param hard how many transfers have hard searches there now. Its status says whose, but only while their loop runs
  */
 @WireId(300)
-record Load(Answers answers, Queued queued, int shed, LatencyTarget.Levels levels, List<Demand> demands) {
+record Load(Answers answers, Queued queued, int shed, int hard, LatencyTarget.Levels levels, List<Demand> demands) {
     /** Of the transfers that it let in while they could be in time: how many were answered, how many of those nearly late or worse, how many late, and in what time together. */
     record Answers(int count, int slow, int late, long sumNanos) {}
 

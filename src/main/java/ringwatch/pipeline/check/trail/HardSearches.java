@@ -152,6 +152,11 @@ public final class HardSearches implements Turns.Giver, SearchCosts {
         return hardByPosition.containsKey(position);
     }
 
+    @Override
+    public int hardTransfers() {
+        return hardByPosition.size();
+    }
+
     /** For a search of another kind, which is hard from now on. */
     @Override
     public Turns open(Subject subject, Reads reads) {
