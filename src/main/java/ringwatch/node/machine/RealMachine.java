@@ -103,7 +103,8 @@ public final class RealMachine implements Machine, AutoCloseable {
     private record WithFacts(Volume volume, FactFolder facts) implements Volume {
         @Override
         public long freeBytes() {
-            return Math.max(0, volume.freeBytes() - Math.max(0, facts.owedBytes() - RESERVED_FOR_FACTS_BYTES));
+            long owed = Math.max(0, facts.owedBytes() - RESERVED_FOR_FACTS_BYTES);
+            return Math.max(0, volume.freeBytes() - owed);
         }
     }
 

@@ -98,7 +98,8 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
 
     /** About how much more room the facts that it has already taken will need, for their flush and their first compaction. */
     long owedBytes() {
-        return database.call(database::unflushedBytes) + unmergedBytes;
+        // In the order that a fact moves, so that none is missed.
+        return tables.bufferedBytes() + database.call(database::unflushedBytes) + unmergedBytes;
     }
 
     @Override

@@ -63,6 +63,13 @@ final class StoredTables {
         }
     }
 
+    /** Without the ids, which take a few bytes each. */
+    long bufferedBytes() {
+        return tables.values().stream()
+                .mapToLong(table -> table.buffer() instanceof TableWriteBuffer buffer ? buffer.bytes() : 0)
+                .sum();
+    }
+
     void drainAll() throws RocksDBException {
         for (var table : tables.values()) {
             table.buffer().drain();

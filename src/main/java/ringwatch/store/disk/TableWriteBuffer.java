@@ -20,11 +20,13 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
         private final List<Fact> facts = new ArrayList<>();
         private final LongArrayList endings = new LongArrayList();
         private long lowestEnding = Long.MAX_VALUE;
+        private long bytes;
 
         void add(Fact fact) {
             long ending = endingOf(fact.key());
             facts.add(fact);
             endings.add(ending);
+            bytes += fact.key().length + fact.value().length;
             lowestEnding = Math.min(lowestEnding, ending);
         }
 
@@ -101,6 +103,12 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
             out.put(StoredKeys.stored(put.fact.shard(), put.fact.table(), put.fact.key()), put.fact.value());
         }
         out.flush();
+    }
+
+    synchronized long bytes() {
+        var filling = filling();
+        var draining = draining();
+        return (filling == null ? 0 : filling.bytes) + (draining == null ? 0 : draining.bytes);
     }
 
     synchronized byte @Nullable [] get(int shard, byte[] key) {
