@@ -26,3 +26,49 @@ Answering on the sockets' thread and letting links take turns halved the packets
 
 **We got no answer.** Four of the eight runs never began, because we gave the clients under 25 s to get ready, and made that mistake twice. They were the ones that should have warmed the nodes. So 80,000 and 85,000 a second
 met cold compilers, and both builds collapsed, with 2 to 8% timeouts and alerts 50 to 90 s late. That shows only that a cluster which has just started must not be given its peak, and that the old admission did not save it.
+
+The clients' own collector may have had a part: see [offering load](offering-load.md).
+
+## Full size
+
+The same 38 machines then held scale 1 from seed 88212, with three clients. The question was whether the rebuilt path carries 60,000 a second there. **It does not, and no ten-minute run passed.**
+
+A first load, of `ccc35231`, crawled at under 100,000 identifiers a second, and we ended it after 12 minutes. [Chunks of two files met in the ledger](import-beside-the-log.md). The second, of `07bea257`, took 21.4 minutes, of which reference data took 4.8.
+
+The hosts were busy. The mean graph machine lost 0.33 to 0.64 of a core to steal, where the first question's had lost 0.24 and the last release's run 0.13, and in every run that we looked at a few lost 1.5 to 2.2. No older build ran beside these, so **they do not show whether the new code is faster or slower.**
+Each run was made once, in this order. Latencies include the waits of refused transfers.
+
+| Commit | Rate | Seconds | p50; p99 ms | Timeouts | Refusals | Busy cores | |
+| --- | ---: | ---: | --- | ---: | ---: | ---: | --- |
+| `27751d00` | 45,000 | 50 | 80; 17,400 | 1.5% | 800,000 | 79 | Cold compilers. The lead moved at second 14, and the refusals never ended |
+| | 30,000 | 50 | 54; 113 | 0.12% | 0 | 63 | The worst steal |
+| | 45,000 | 50 | 85; 28,600 | 1.1% | 1.3 million | 81 | Every node was [refilling its filter of ids](plain-files.md#refilling-the-filter-of-ids-lost) |
+| | **38,000** | 60 | 50; 102 | 0.07% | 0 | 66 | The one pass |
+| | 60,000 | 50 | 69; 22,600 | 1.2% | 1.2 million | 80 | It decided 60,000 a second for 15 s, with 1 to 5% timeouts, and then shed |
+| | 40,000 | 600 | 48; 4,500 | 0.23% | 880,000 | 65 | 0.08% in its first two minutes. Two graph machines vanished at second 385 |
+| `4c817e9a` | 45,000 | 80 | 79; 18,500 | 4.5% | 1.1 million | 77 | 31 graph nodes, from a fresh start. The ten minutes after which lost copies are rebuilt ran out about then |
+| | 55,000 | 50 | 98; 23,000 | 3.0% | 1.5 million | 83 | The same |
+
+We do not know why the two machines went. They left in the same second, and both had shown no steal at all, so we suspect their host. Lack of memory is not ruled out. We also gave the machines back without noticing that the clients' files had not been copied.
+So the last three rows have only their summaries, without the count of wrong answers, and we cannot tell how many of the 880,000 refusals came before that loss. The first run had no wrong answer.
+
+## What it showed
+
+- **The processors are not full on average, but the starved ones are.** At 60,000 the mean graph machine had 2.3 of its four cores busy. An urgent question took 6 ms at the median and 57 at p99. Rounds caused 56% of the timeouts and one slow peer 26%.
+- **Urgent packets took the place of those that we saved.** At 45,000 they were 87,000 of the mesh's 141,000 a second. One budget for a whole node, spent on its oldest checks, is the next thing to try.
+- **Shedding still feeds itself.** Once it began, the cluster decided a fifth to a third less than it had just before, and it never ended while the load lasted. The more lenient target of `4c817e9a` got no fair trial, and did not end it there.
+- **The lead moved nine times in an hour,** and the move that we could place cost thousands of timeouts.
+
+## On one machine
+
+Five nodes and the client shared 32 cores, at scale 0.003 from seed 71933 and 65,000 a second for 15 s. The builds took turns, each with its own client and its own default rules.
+
+| | `842b30a7`, strict | `4c817e9a`, graded |
+| --- | --- | --- |
+| Result | gave up; missed; **passed** with a p99 of 82 ms | missed all three |
+| Refusals | 267,000; 591,000; 0 | 429,000; 492,000; 512,000 |
+| Timeouts | 1.6%; 2.7%; 0.001% | 0.7%; 0.3%; 6.8% |
+| Processor seconds of the whole run | 1,877; 1,723; 1,657 | 2,071; 2,287; 2,180 |
+| Seconds that its cores waited for the host | 639; 54; 30 | 229; 375; 194 |
+
+No answer was wrong. The new code took a quarter more processor time. Its turns also had the busier host, and it resent what was refused for longer, but nothing here shows a gain. We chose a rate too high to rank them: the next comparison needs one that both carry.
