@@ -45,19 +45,19 @@ Each run was made once, in this order. Latencies include the waits of refused tr
 | | 45,000 | 50 | 85; 28,600 | 1.1% | 1.3 million | 81 | Every node was [refilling its filter of ids](plain-files.md#refilling-the-filter-of-ids-lost) |
 | | **38,000** | 60 | 50; 102 | 0.07% | 0 | 66 | The one pass |
 | | 60,000 | 50 | 69; 22,600 | 1.2% | 1.2 million | 80 | It decided 60,000 a second for 15 s, with 1 to 5% timeouts, and then shed |
-| | 40,000 | 600 | 48; 4,500 | 0.23% | 880,000 | 65 | 0.08% in its first two minutes. Two graph machines vanished at second 385 |
+| | 40,000 | 600 | 48; 4,500 | 0.23% | 880,000 | 65 | 0.08% in its first two minutes. Two graph machines vanished at about second 380 |
 | `4c817e9a` | 45,000 | 80 | 79; 18,500 | 4.5% | 1.1 million | 77 | 31 graph nodes, from a fresh start. The ten minutes after which lost copies are rebuilt ran out about then |
 | | 55,000 | 50 | 98; 23,000 | 3.0% | 1.5 million | 83 | The same |
 
 We do not know why the two machines went. They left in the same second, and both had shown no steal at all, so we suspect their host. Lack of memory is not ruled out. We also gave the machines back without noticing that the clients' files had not been copied.
-So the last three rows have only their summaries, without the count of wrong answers, and we cannot tell how many of the 880,000 refusals came before that loss. The first run had no wrong answer.
+So the last three rows have only their summaries, without the count of wrong answers, and we cannot tell how many of the 880,000 refusals came before that loss. The other five had no wrong answer.
 
 ## What it showed
 
 - **The processors are not full on average, but the starved ones are.** At 60,000 the mean graph machine had 2.3 of its four cores busy. An urgent question took 6 ms at the median and 57 at p99. Rounds caused 56% of the timeouts and one slow peer 26%.
 - **Urgent packets took the place of those that we saved.** At 45,000 they were 87,000 of the mesh's 141,000 a second. One budget for a whole node, spent on its oldest checks, is the next thing to try.
 - **Shedding still feeds itself.** Once it began, the cluster decided a fifth to a third less than it had just before, and it never ended while the load lasted. The more lenient target of `4c817e9a` got no fair trial, and did not end it there.
-- **The lead moved nine times in an hour,** and the move that we could place cost thousands of timeouts.
+- **Restarts apart, the lead moved six times in 40 minutes,** and the move that we could place cost thousands of timeouts.
 
 ## On one machine
 
