@@ -30,6 +30,23 @@ public record Envelope(int version, long wallMicros, List<byte[]> proposals) {
             return sumOfHandles(Events.Parcelled::bytes);
         }
 
+        /** What keeping it costs a node: its own bytes, and about this part of its parcels. */
+        public long bytesOnOneOf(int nodes) {
+            return bytes + parcelledBytes() * Placement.COPIES / Math.max(Placement.COPIES, nodes);
+        }
+
+        /** All that it cites, whether or not they count. */
+        public List<Events.Parcelled> handles() {
+            var handles = new ArrayList<Events.Parcelled>(0);
+            for (var proposal : proposals) {
+                if (proposal instanceof Proposal.Amended amended
+                        && amended.batch().events() instanceof Events.Parcelled handle) {
+                    handles.add(handle);
+                }
+            }
+            return handles;
+        }
+
         /** How many rows that history has. */
         public long parcelledRows() {
             return sumOfHandles(Events.Parcelled::size);
@@ -37,11 +54,8 @@ public record Envelope(int version, long wallMicros, List<byte[]> proposals) {
 
         private long sumOfHandles(ToIntFunction<Events.Parcelled> measure) {
             long cited = 0;
-            for (var proposal : proposals) {
-                if (proposal instanceof Proposal.Amended amended
-                        && amended.batch().events() instanceof Events.Parcelled handle) {
-                    cited += measure.applyAsInt(handle);
-                }
+            for (var handle : handles()) {
+                cited += measure.applyAsInt(handle);
             }
             return cited;
         }

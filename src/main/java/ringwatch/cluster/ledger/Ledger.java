@@ -53,6 +53,7 @@ public final class Ledger {
     private Cutoff announcedCutoff;
     private Approvals approvals;
     private List<String> backups;
+    private Archives archives;
     private volatile Grants grants;
     private volatile Placement placement;
     private volatile long appliedThrough;
@@ -85,6 +86,7 @@ public final class Ledger {
         grants = new Grants(state.grants());
         approvals = new Approvals(state.approvals(), grants);
         backups = state.backups();
+        archives = new Archives(state.archives());
         placement = state.placement();
     }
 
@@ -108,20 +110,29 @@ public final class Ledger {
                 preconditions.state(),
                 approvals.state(),
                 backups,
-                parcels.state(unannounced.all().handles()));
+                parcels.state(unannounced.all().handles()),
+                archives.state());
     }
 
     public List<Change> apply(Envelope.Opened entry) {
+        return apply(entry, Ending.NEVER);
+    }
+
+    /** For a restore that ends before its archive does. */
+    public List<Change> apply(Envelope.Opened entry, Ending ending) {
         Invariant.check(entry.index() > index, "entries come in order", entry.index());
         index = entry.index();
         var changes = new ArrayList<Change>();
         formats.reach(entry.format(), lastPosition);
         format = formats.inForce();
-        age(entry, changes);
+        archives.onEntry(entry, placement);
+        if (!ending.isReached(lastPosition)) {
+            age(entry, changes);
+        }
         long wallMicros = entry.wallMicros();
         var agreement = entry.uptime().map(Proposal.Uptime::agreement).orElse(Agreement.UNCHECKED);
         stamps.onEntry(wallMicros, agreement);
-        if (agreement != Agreement.UNHEARD) {
+        if (agreement != Agreement.UNHEARD && !ending.isReached(lastPosition)) {
             endTokens(wallMicros, changes);
         }
         if (entry.term() > term && entry.format() == 1) {
@@ -131,8 +142,9 @@ public final class Ledger {
         term = Math.max(term, entry.term());
         for (var proposal : entry.proposals()) {
             var moment = new Moment(wallMicros, announcedThrough, changes);
-            switch (proposal) {
-                case Proposal.Transfers(var packed) -> save(packed, changes);
+            switch (ending.cut(proposal, lastPosition)) {
+                case null -> {}
+                case Proposal.Transfers(var packed) -> save(packed, ending, changes);
                 case Proposal.Amended(var batch, var permit, var precondition)
                 when holds(permit)
                         && holds(precondition, batch.events(), batch.chunk())
@@ -154,7 +166,9 @@ public final class Ledger {
                 case Proposal.Ordered order -> obey(order, wallMicros, changes);
                 case Proposal.ResetStamps(long seenMicros) -> stamps.reset(seenMicros);
                 case Proposal.Uptime _ -> {} // It has aged the ledger already.
-                case Proposal.Trim(long throughIndex) -> {
+                case Proposal.Archival(var note) -> archives.note(note);
+                case Proposal.Trim(long allowedIndex) -> {
+                    long throughIndex = archives.trim(allowedIndex);
                     trimmedThrough = Math.max(trimmedThrough, throughIndex);
                     parcels.onTrimmed(throughIndex);
                     changes.add(new Change.Trimmed(throughIndex));
@@ -250,6 +264,10 @@ public final class Ledger {
 
     public Approvals approvals() {
         return approvals;
+    }
+
+    public Archives archives() {
+        return archives;
     }
 
     public boolean hasBegunBackup(String id) {
@@ -399,7 +417,7 @@ public final class Ledger {
     }
 
     /** Makes no object for a batch or a transfer. */
-    private void save(byte[] packed, List<Change> changes) {
+    private void save(byte[] packed, Ending ending, List<Change> changes) {
         var senders = new LongArrayList();
         var sequences = new LongArrayList();
         var sizes = new IntArrayList();
@@ -411,7 +429,9 @@ public final class Ledger {
             int before = offsets.size();
             for (int i = 0; i < batch.size; i++) {
                 int offset = batch.passTransfer();
-                if (counts && (unstamped == null || !batch.needsStamp)) {
+                if (counts
+                        && (unstamped == null || !batch.needsStamp)
+                        && ending.admitsAfter(lastPosition + offsets.size())) {
                     offsets.add(offset);
                     times.add(batch.needsStamp ? stamps.next() : 0);
                 }
@@ -482,10 +502,12 @@ public final class Ledger {
         approvals.note(saved);
         switch (saved.event()) {
             case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);
-            case Event.BackupBegan(var id) ->
+            case Event.BackupBegan(var id) -> {
+                archives.onBackupBegan();
                 backups = Stream.concat(Stream.of(id), backups.stream())
                         .limit(KEPT_BACKUPS)
                         .toList();
+            }
             case Event.Flagged flagged when flagged.flag() == Flag.MULE -> parcels.onFlagged(saved.position());
             case Event.RetentionChanged(var retention) -> aging.set(retention);
             case Event.ImportBegan(var digest, long position, var dialect) ->

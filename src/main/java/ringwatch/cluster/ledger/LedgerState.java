@@ -27,6 +27,7 @@ import ringwatch.cluster.log.RestoredLog;
  * @param preconditions null before format 4, and before the first entry
  * @param parcels null where the preconditions are. Their unannounced rows are not among {@code kept}
  * @param backups the ids of the last few that were begun
+ * @param archives null before format 4, and before the first entry of a cluster
  */
 public record LedgerState(
         long index,
@@ -47,7 +48,8 @@ public record LedgerState(
         @Since(4) Preconditions.@Nullable State preconditions,
         @Since(4) List<Approvals.Entry> approvals,
         @Since(4) List<String> backups,
-        @Since(4) Parcels.@Nullable State parcels) {
+        @Since(4) Parcels.@Nullable State parcels,
+        @Since(4) Archives.@Nullable State archives) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
@@ -106,6 +108,7 @@ public record LedgerState(
                 null,
                 List.of(),
                 List.of(),
+                null,
                 null);
     }
 
@@ -123,7 +126,7 @@ public record LedgerState(
                         decisions.owed.getFirst().subject.policy().cutoff());
     }
 
-    /** A backup needs none, since no batch that was read before it reaches the restored log. */
+    /** A restored cluster needs none, since no batch that was read before the restore reaches its log. */
     public LedgerState withoutRecentWrites() {
         return with(kept, decisions, preconditions == null ? null : preconditions.withoutRecentWrites());
     }
@@ -164,7 +167,8 @@ public record LedgerState(
                 newPreconditions,
                 approvals,
                 backups,
-                parcels);
+                parcels,
+                archives);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh, and whose tokens are disabled. */
@@ -193,6 +197,7 @@ public record LedgerState(
                 preconditions,
                 approvals,
                 backups,
-                parcels == null ? null : parcels.restored());
+                parcels == null ? null : parcels.restoredOnto(Placement.first(config)),
+                null);
     }
 }

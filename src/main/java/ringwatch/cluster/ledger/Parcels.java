@@ -1,11 +1,12 @@
 package ringwatch.cluster.ledger;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Invariant;
+import ringwatch.cluster.log.RestoredLog;
 
 /**
  * The parcels that the log has cited and a replay may still need. One is <i>released</i> by the trim that passes the notice of
@@ -23,10 +24,20 @@ public final class Parcels {
 
     public record State(
             long floorIndex, long lastFlagPosition, long releasedThrough, List<Open> open, List<Waiting> unannounced) {
-        /** For a new cluster, which has no parcel and numbers its entries afresh. */
-        State restored() {
-            Invariant.check(unannounced.isEmpty(), "a backup has every row that it counts");
-            return new State(0, lastFlagPosition, 0, List.of(), List.of());
+        /** For a new cluster, which numbers its entries afresh. Each unannounced chunk gets a parcel, which the restore has to write. */
+        State restoredOnto(Placement placement) {
+            var parcels = new ArrayList<Open>();
+            var chunks = new ArrayList<Waiting>();
+            for (var old : unannounced) {
+                var keepers = placement
+                        .copies()
+                        .get(parcels.size() % placement.copies().size());
+                var parcel = new Parcel(0, parcels.size(), RestoredLog.BACKUP_INDEX, keepers);
+                var rows = new Events.Parcelled(parcel, 0, old.rows.bytes(), old.rows.mulesThrough(), old.rows.shown());
+                parcels.add(new Open(parcel, old.base + rows.size() - 1, 0));
+                chunks.add(new Waiting(old.base, old.from, rows));
+            }
+            return new State(0, lastFlagPosition, 0, parcels, chunks);
         }
     }
 

@@ -94,4 +94,8 @@ public sealed interface Proposal {
             Event event,
             @Nullable Placement placement,
             @Nullable String tokenHash) implements Proposal {}
+
+    /** News of an archive or a backup. */
+    @Since(4)
+    record Archival(Archives.Note note) implements Proposal {}
 }

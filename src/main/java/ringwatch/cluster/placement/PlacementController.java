@@ -87,12 +87,7 @@ public final class PlacementController {
     }
 
     public void onApplied(Envelope.Opened entry) {
-        // Parcels are pinned as the log is. Each graph node keeps about this part of them.
-        logBytes += entry.bytes()
-                + entry.parcelledBytes()
-                        * Placement.COPIES
-                        / Math.max(
-                                Placement.COPIES, ledger.placement().members().size());
+        logBytes += entry.bytesOnOneOf(ledger.placement().members().size());
     }
 
     /** From any thread: the node is not waited for, until it is heard from again. */

@@ -38,7 +38,7 @@ public final class Restore {
         this.parts = parts;
         this.config = config;
         // The new cluster has an admin token of its own. The old one goes on working, and can now be revoked.
-        this.ledger = snapshot.ledger().restoredInto(config, snapshot.adminGrant());
+        this.ledger = snapshot.ledger().withoutRecentWrites().restoredInto(config, snapshot.adminGrant());
     }
 
     /** A damaged backup is refused before anything is written, and the cluster exists only once all its data does. */

@@ -1,15 +1,29 @@
 package ringwatch.serve.backup;
 
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.LedgerState;
 
-/** All of a cluster but its shards: the ledger after one entry of the log, and the settings that give it its meaning. */
+/**
+ * All of a cluster but its shards: the ledger after one entry of the log, and the settings that give it its meaning.
+ *
+ * @param cluster its id. An earlier release's has none, and its ledger lacks what a replay needs
+ * @param currentNamesOnly as in its {@link ClusterConfig}
+ */
 public record Snapshot(
-        long keySeed, int shards, String currency, String zone, String adminTokenHash, LedgerState ledger) {
+        long keySeed,
+        int shards,
+        String currency,
+        String zone,
+        String adminTokenHash,
+        LedgerState ledger,
+        @Since(4) @Nullable String cluster,
+        @Since(4) boolean currentNamesOnly) {
     public static final Sealed<Snapshot> SEALED = new Sealed<>(Snapshot.class, Manifest.FORMAT);
 
     public static Snapshot of(ClusterConfig config, LedgerState ledger) {
@@ -19,7 +33,9 @@ public record Snapshot(
                 config.currency().getCurrencyCode(),
                 config.zone().getId(),
                 config.adminTokenHash(),
-                ledger.withoutRecentWrites());
+                ledger,
+                config.id().toString(),
+                !config.mayHaveOldNames());
     }
 
     /**

@@ -351,6 +351,7 @@ class RespellingTest {
                 first.preconditions(),
                 List.of(),
                 List.of(),
+                null,
                 null);
     }
 

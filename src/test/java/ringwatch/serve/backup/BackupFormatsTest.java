@@ -39,6 +39,7 @@ class BackupFormatsTest {
     }
 
     private byte[] manifest() {
-        return Manifest.SEALED.seal(new Manifest("id", new Snapshot(0, 1, "EUR", "Z", "", ledger.state()), List.of()));
+        return Manifest.SEALED.seal(
+                new Manifest("id", new Snapshot(0, 1, "EUR", "Z", "", ledger.state(), null, false), List.of()));
     }
 }

@@ -1,0 +1,211 @@
+package ringwatch.cluster.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far each archive has copied the log, and when the last backup was taken. No trim passes what an archive still needs, until
+ * the leader <i>waives</i> that. An archive that a trim has passed is <i>outrun</i>, and holds nothing. Owned by the ledger.
+ */
+public final class Archives {
+    public static final int MOST = 4;
+
+    /** An archive that starts this soon after a backup began still continues that backup. */
+    private static final long BACKUP_HOLDS_MICROS = 300_000_000;
+
+    private static final long MARK_EVERY_BYTES = 16 << 20;
+
+    /**
+     * It has the entries above {@code afterIndex} on its disk, and needs those above {@code throughIndex}.
+     *
+     * @param atMicros the time of its last entry
+     */
+    public record Archive(String id, long afterIndex, long throughIndex, long atMicros) {}
+
+    /** An entry's index and time. */
+    public record Moment(long index, long micros) {}
+
+    /** The log had had so many bytes at this index. */
+    public record Mark(long index, long bytes) {}
+
+    /** What a proposal says of them. The order of the kinds is part of the stored format. */
+    public sealed interface Note {
+        /** An archive without an entry. The ledger chooses where it starts. */
+        record Began(String id) implements Note {}
+
+        record Reached(Archive archive) implements Note {}
+
+        /** A backup as of this entry is whole. */
+        record BackedUp(Moment of) implements Note {}
+
+        /** Trims may go through this index, whoever needs the entries. */
+        record Waived(long throughIndex) implements Note {}
+
+        /** An operator gives all archives up. Those that still run come back with their next note. */
+        record Forgotten() implements Note {}
+    }
+
+    /**
+     * All of it, for any thread.
+     *
+     * @param last the last entry
+     * @param begun the entry before a backup that began lately, if no archive ran then
+     * @param backup the newest that is whole
+     */
+    public record State(
+            List<Archive> archives,
+            Moment last,
+            @Nullable Moment begun,
+            @Nullable Moment backup,
+            long waivedThrough,
+            long trimmedThrough,
+            long bytes,
+            List<Mark> marks) {
+
+        public Optional<Archive> find(String id) {
+            return archives.stream().filter(archive -> archive.id.equals(id)).findAny();
+        }
+
+        public boolean isOutrun(Archive archive) {
+            return archive.throughIndex < trimmedThrough;
+        }
+
+        /** Whether a restore could go on from the last backup with some archive. */
+        public boolean continuesBackup() {
+            var newest = backup;
+            return newest != null && unbroken().anyMatch(archive -> archive.afterIndex < newest.index);
+        }
+
+        /** Of the archive that is furthest behind, by the entries' times. */
+        public long lagMicros() {
+            return archives.stream()
+                    .mapToLong(archive -> last.micros - archive.atMicros)
+                    .reduce(0, Math::max);
+        }
+
+        public long heldEntries() {
+            return last.index - trimLimit();
+        }
+
+        /** With one node's share of the parcels, and up to 16 MiB too many. */
+        public long heldBytes() {
+            long limit = trimLimit();
+            return limit == last.index
+                    ? 0
+                    : bytes
+                            - marks.stream()
+                                    .filter(mark -> mark.index <= limit)
+                                    .mapToLong(Mark::bytes)
+                                    .reduce(0, Math::max);
+        }
+
+        private long trimLimit() {
+            long needed = Stream.concat(
+                            unbroken().map(Archive::throughIndex),
+                            Stream.ofNullable(begun).map(Moment::index))
+                    .reduce(last.index, Math::min);
+            return Math.max(needed, waivedThrough);
+        }
+
+        private Stream<Archive> unbroken() {
+            return archives.stream().filter(archive -> !isOutrun(archive));
+        }
+    }
+
+    private final List<Archive> archives = new ArrayList<>();
+    private final List<Mark> marks = new ArrayList<>();
+    private long index;
+    private long micros;
+    private @Nullable Moment begun;
+    private @Nullable Moment backup;
+    private long waivedThrough;
+    private long trimmedThrough;
+    private long bytes;
+
+    Archives(@Nullable State state) {
+        if (state != null) {
+            archives.addAll(state.archives);
+            marks.addAll(state.marks);
+            index = state.last.index;
+            micros = state.last.micros;
+            begun = state.begun;
+            backup = state.backup;
+            waivedThrough = state.waivedThrough;
+            trimmedThrough = state.trimmedThrough;
+            bytes = state.bytes;
+        }
+    }
+
+    public State state() {
+        return new State(
+                List.copyOf(archives),
+                new Moment(index, micros),
+                begun,
+                backup,
+                waivedThrough,
+                trimmedThrough,
+                bytes,
+                List.copyOf(marks));
+    }
+
+    /** Before the entry takes effect. */
+    void onEntry(Envelope.Opened entry, Placement placement) {
+        index = entry.index();
+        micros = entry.wallMicros();
+        bytes += entry.bytesOnOneOf(placement.members().size());
+        if (bytes - (marks.isEmpty() ? 0 : marks.getLast().bytes) >= MARK_EVERY_BYTES) {
+            marks.add(new Mark(index, bytes));
+        }
+        if (begun != null && (Math.abs(micros - begun.micros) > BACKUP_HOLDS_MICROS || begun.index < trimmedThrough)) {
+            begun = null;
+        }
+    }
+
+    void onBackupBegan() {
+        begun = state().unbroken().findAny().isEmpty() ? new Moment(index - 1, micros) : null;
+    }
+
+    void note(Note note) {
+        switch (note) {
+            case Note.Began(var id) -> {
+                var start = begun != null ? begun : new Moment(index - 1, micros);
+                if (state().unbroken().noneMatch(archive -> archive.id.equals(id))) {
+                    put(new Archive(id, start.index, start.index, start.micros));
+                }
+            }
+            case Note.Reached(var archive) -> {
+                long known = state().find(archive.id).map(Archive::throughIndex).orElse(0L);
+                if (archive.throughIndex >= Math.max(known, trimmedThrough) && archive.throughIndex < index) {
+                    put(archive);
+                }
+            }
+            case Note.BackedUp(var of) -> backup = backup == null || of.index > backup.index ? of : backup;
+            case Note.Waived(long through) -> waivedThrough = Math.max(waivedThrough, Math.min(through, index));
+            case Note.Forgotten _ -> archives.clear();
+        }
+    }
+
+    /** Gives how far the log is trimmed, when the shards would allow it through an index. */
+    long trim(long allowedIndex) {
+        long limit = state().trimLimit();
+        long through = limit < index ? Math.min(allowedIndex, limit) : allowedIndex;
+        trimmedThrough = Math.max(trimmedThrough, through);
+        while (marks.size() > 1 && marks.get(1).index <= trimmedThrough) {
+            marks.removeFirst();
+        }
+        return through;
+    }
+
+    /** One that is outrun stays, for the alert's sake, until a new one takes its place. */
+    private void put(Archive archive) {
+        if (!archives.removeIf(known -> known.id.equals(archive.id))) {
+            archives.removeIf(state()::isOutrun);
+        }
+        if (archives.size() < MOST) {
+            archives.add(archive);
+        }
+    }
+}
