@@ -10,4 +10,7 @@
 
 **Test.** `SecondApprovalsTest.requestsAndTheFeedSurviveABackup`, which had expected that approval to count.
 
-**Cost.** Enable the token first. A request from the earlier `admin.token` is not covered, since that token has no record.
+**Cost.** Enable the token first.
+
+**What the first fix missed.** The folder's token signs with no id, so its requests passed for the new folder's. A restore now gives them the id of the earlier token, which it adds disabled.
+`aRequestOfTheEarlierFoldersTokenIsNotApprovedWhileThatIsDisabled` tests that.

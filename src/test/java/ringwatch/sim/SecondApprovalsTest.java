@@ -208,6 +208,22 @@ class SecondApprovalsTest {
         assertThat(restored.answer(ada, request, true)).isInstanceOf(Fate.Counted.class);
     }
 
+    @Test
+    void aRequestOfTheEarlierFoldersTokenIsNotApprovedWhileThatIsDisabled() {
+        var request = ask(null, UNFLAG);
+        var backup = new SimulatedBackup(cluster);
+        backup.start();
+        cluster.runUntil("it is taken", backup::isDone);
+
+        var restored = new Staff(SimulatedCluster.restoredFrom(backup, 2));
+
+        assertThat(restored.save(null, new Event.TokenEnabled(ada.tokenHash()))).isInstanceOf(Receipt.Stored.class);
+        assertThat(restored.save(ada, request.answeredBy("ada", true, 1).toArray(Event[]::new)))
+                .isInstanceOf(Receipt.Objected.class);
+        assertThat(restored.save(ada, request.answeredBy("ada", false, 1).toArray(Event[]::new)))
+                .isInstanceOf(Receipt.Stored.class);
+    }
+
     private ApprovalRequest ask(Grant by, Event change) {
         return ((Receipt.Requested) staff.save(by, change)).requests().getFirst();
     }

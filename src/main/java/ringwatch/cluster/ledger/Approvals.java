@@ -44,7 +44,19 @@ public final class Approvals {
     }
 
     /** A request, and unless it waits, who answered it or resolved its transfer, and at which position. */
-    public record Entry(ApprovalRequest request, Status status, String endedBy, long endedAt) {}
+    public record Entry(ApprovalRequest request, Status status, String endedBy, long endedAt) {
+        /** The token of the earlier cluster's folder is now a grant like any other, and what it asked for depends on that. */
+        Entry restoredWith(Grant formerFolderToken) {
+            var asker = request.signature();
+            if (!asker.isOfFolder()) {
+                return this;
+            }
+            var signature = new Signature(asker.who(), Grant.idOf(formerFolderToken.tokenHash()), asker.atMicros(), null);
+            return new Entry(
+                    new ApprovalRequest(request.id(), request.position(), request.alertsThrough(), signature, request.change()),
+                    status, endedBy, endedAt);
+        }
+    }
 
     private final SequencedMap<String, Entry> waiting = new LinkedHashMap<>();
     private final SequencedMap<String, Entry> ended = new LinkedHashMap<>();

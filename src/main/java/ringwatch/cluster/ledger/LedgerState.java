@@ -195,7 +195,7 @@ public record LedgerState(
                 announcedCutoff,
                 savedBeforeFormats,
                 preconditions,
-                approvals,
+                approvals.stream().map(entry -> entry.restoredWith(furtherGrant)).toList(),
                 backups,
                 parcels == null ? null : parcels.restoredOnto(Placement.first(config)),
                 null);
