@@ -34,7 +34,7 @@ It also took a UETR for proof against a first with no key. Senders do reuse UETR
 **A UETR's letter case.** New ones are saved in small letters. A stored one in capitals lies on another shard, so the ruling on ids cannot see it.
 Renaming it would change a row. Looking it up only on upgraded clusters would miss those from JSON and history. So each UETR costs one question before it is saved.
 
-A stored one in mixed case was at first found only in that same spelling, and saved again under any other. Now each such id has a fact (`MixedIds`) on the shard of its capitals, and that one question returns it too.
+A stored one in mixed case was at first found only in that same spelling, and saved again under any other. Now each such id has a fact (`Aliases`) on the shard of its capitals, and that one question returns it too.
 The writer adds the fact when the id is saved, and the upgrade's pass adds those of earlier releases. Its key ends in the transfer's position, which tells the retention and a backup what to do with it.
 
 | Option | Why not |
@@ -78,4 +78,4 @@ The digests themselves are lost in that noise. The cost is in the look-ups: up t
 
 **What we had not foreseen.** On a new cluster, 6 of the 10 payments of the first message timed out. The warm-up had never run the look-ups. It now sends a pacs.008 that makes a claim, and in two further starts none timed out.
 
-**Tests.** `Pacs008ReaderTest`, `TwinsTest` and `Version13Test` for the comparisons, and `MixedIdsTest` for the spellings. `IdentityIT` sends each case by `submit` and by HTTP to five real nodes, and resends a message to restored backups of `fd837d6` and `842b30a7`.
+**Tests.** `Pacs008ReaderTest`, `TwinsTest` and `Version13Test` for the comparisons, and `AliasesTest` for the spellings. `IdentityIT` sends each case by `submit` and by HTTP to five real nodes, and resends a message to restored backups of `fd837d6` and `842b30a7`.

@@ -13,9 +13,12 @@ After an upgrade from `842b30a7`, a rejection also matched an old payment with a
 | --- | --- |
 | An equal amount suffices | Two banks' `0001` for 50.00 is no rare thing. With the payer's account it counts |
 | Any second id suffices | Many senders repeat the `TxId` as the end-to-end id |
-| Index each payment's `TxId` beside its UETR | One more random write for each payment, and saved ones would lack it |
 | Ask the same of a bank's own token | A bank that sends JSON could hardly use a pacs.002, and the ids are its own |
 
 **Test.** `FollowUpsIT.theHubNeedsMoreThanATxIdWhereNoMessagesIdIsKept` and `FollowUpTest`. `theHubGuessesNoMatch` had expected an amount alone to pick one of two banks, and now states the payer too.
 
-**Cost.** The hub gets 404 for some true matches, and must send those as JSON. A sender that uses one id for two of its own payments can still hit the wrong one.
+**Cost.** The hub gets 404 for some true matches, and must send those as JSON.
+
+**What that left.** A bank that used one id for two of its own payments could still hit the wrong one. We had turned down an index of `TxId`s for its cost, and told senders not to do that, which was no cure.
+The index of UUIDs in mixed case already led from one name to another, so it became one of aliases. A payment with both ids stores a digest of its `TxId`, and writes one more fact. Plain JSON pays nothing.
+Such a message now gets 409, and a `TxId` finds a payment under its UETR. `FollowUpsIT.aTxIdThatItsBankUsedTwiceIsNotGuessedAt` tests it. Payments of earlier releases lack the digest for good.

@@ -23,7 +23,6 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
-import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
@@ -47,7 +46,7 @@ public final class OutcomeRequest {
     /**
      * One statement about a transfer.
      *
-     * @param ids all that the transfer could be saved under. A UUID in capitals also finds those in mixed case
+     * @param ids all that the transfer could be saved under, or have as its alias
      * @param meant picks, of the transfers that have those, the ones that it could be about
      * @param wish null if it tells of no outcome
      * @param report why the transfer is fraud, or null. With neither, the transfer is only found
@@ -118,7 +117,7 @@ public final class OutcomeRequest {
             return completedFuture(fates);
         }
         return service.casework()
-                .filesInAnyCase(List.copyOf(ids))
+                .filesWithAliases(List.copyOf(ids))
                 .thenComposeAsync(
                         read -> switch (read) {
                             case Read.Found<Casework.Files>(var found) -> new Part(part, found).offer(triesLeft);
@@ -140,7 +139,7 @@ public final class OutcomeRequest {
     /** Lines as judged at one position. Until they are saved, a new outcome's position is its index among the events, less their most. */
     private final class Part {
         private final Map<Name, TransferFile> files = new HashMap<>();
-        private final Map<Name, List<Name>> mixedIds = new HashMap<>();
+        private final Map<Name, List<Name>> aliases;
         private final Map<Long, OutcomeHistory> grown = new LinkedHashMap<>();
         private final List<Event> events = new ArrayList<>();
         private final List<Fate> judged = new ArrayList<>();
@@ -153,19 +152,14 @@ public final class OutcomeRequest {
             readAt = found.readAt();
             announcedThrough = found.announcedThrough();
             found.items().forEach(file -> files.put(file.transfer().id(), file));
-            for (var file : found.items()) {
-                var id = file.transfer().id();
-                Uuids.inCapitalsIfMixed(id)
-                        .ifPresent(capitals -> mixedIds.computeIfAbsent(capitals, _ -> new ArrayList<>())
-                                .add(id));
-            }
+            aliases = found.aliases();
             part.forEach(line -> judged.add(judge(line)));
         }
 
         private Fate judge(Line line) {
             var known = Stream.concat(
                             line.ids.stream(),
-                            line.ids.stream().flatMap(id -> mixedIds.getOrDefault(id, List.of()).stream()))
+                            line.ids.stream().flatMap(id -> aliases.getOrDefault(id, List.of()).stream()))
                     .distinct()
                     .flatMap(id -> Stream.ofNullable(files.get(id)))
                     .map(TransferFile::transfer)

@@ -53,9 +53,9 @@ public enum Table {
     /** An account and a position, to a claim on its name. */
     @Since(4)
     NUMBERINGS,
-    /** A digest of a UUID in capitals and a position, to the id in mixed case that was saved there. */
+    /** A digest of an alias and a position, to the id that was saved there. */
     @Since(4)
-    MIXED_IDS,
+    ALIASES,
     /** A position, to the change that was saved there and who made it. The position gives the shard. */
     @Since(4)
     CHANGES,

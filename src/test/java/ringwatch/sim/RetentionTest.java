@@ -111,9 +111,9 @@ class RetentionTest {
     private long mixedIds() {
         var horizon = Horizon.of(cluster.ask(node -> node.controls().snapshot()).ledger());
         return IntStream.range(0, Shape.FIVE_NODES.shards())
-                .mapToObj(shard -> new Cursor(horizon, shard, Table.MIXED_IDS, FactKey.NONE))
+                .mapToObj(shard -> new Cursor(horizon, shard, Table.ALIASES, FactKey.NONE))
                 .flatMap(cursor -> cluster.ask(node -> node.controls().part(cursor)).facts().stream())
-                .filter(fact -> fact.table() == Table.MIXED_IDS)
+                .filter(fact -> fact.table() == Table.ALIASES)
                 .count();
     }
 

@@ -124,7 +124,9 @@ public final class EventParser {
 
     private static @Nullable Fingerprint fingerprint(Fields row, int offsetMicros) {
         long key = Fingerprint.digest(requireNonNullElse(row.get(RESEND_KEY), ""));
-        return key == 0 && offsetMicros == 0 ? null : new Fingerprint(Fingerprint.Kind.OWN_ID, key, 0, 0, offsetMicros);
+        return key == 0 && offsetMicros == 0
+                ? null
+                : new Fingerprint(Fingerprint.Kind.OWN_ID, key, 0, 0, offsetMicros, 0);
     }
 
     public Event.History history(Fields row) {

@@ -12,10 +12,11 @@ import java.nio.ByteBuffer;
  * @param message a digest of the message's id, for a payment that only this tells from its like in another message
  * @param numbering a digest of its accounts' {@link Numbering}s
  * @param offsetMicros what its place in a message added to its time
+ * @param txId a digest of the {@code TxId} in its bank's id space, for a payment that is saved under its UETR
  */
-public record Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros) {
+public record Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros, long txId) {
     /** That of a transfer which is no more than its fields. It takes no stored byte. */
-    public static final Fingerprint NONE = new Fingerprint(Kind.OWN_ID, 0, 0, 0, 0);
+    public static final Fingerprint NONE = new Fingerprint(Kind.OWN_ID, 0, 0, 0, 0, 0);
 
     static final int DIGEST_BYTES = 6;
 

@@ -22,7 +22,7 @@ public final class KeyInCountry {
 
     static Fingerprint fingerprint(String text) {
         var key = Base64.getDecoder().decode(text.substring(text.length() - KEY_CHARS));
-        return new Fingerprint(Fingerprint.Kind.KEY_ALONE, Fingerprint.firstOf(key), 0, 0, 0);
+        return new Fingerprint(Fingerprint.Kind.KEY_ALONE, Fingerprint.firstOf(key), 0, 0, 0, 0);
     }
 
     /** The text that such a transfer was read from. */

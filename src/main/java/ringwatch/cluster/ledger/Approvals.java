@@ -51,10 +51,14 @@ public final class Approvals {
             if (!asker.isOfFolder()) {
                 return this;
             }
-            var signature = new Signature(asker.who(), Grant.idOf(formerFolderToken.tokenHash()), asker.atMicros(), null);
+            var signature =
+                    new Signature(asker.who(), Grant.idOf(formerFolderToken.tokenHash()), asker.atMicros(), null);
             return new Entry(
-                    new ApprovalRequest(request.id(), request.position(), request.alertsThrough(), signature, request.change()),
-                    status, endedBy, endedAt);
+                    new ApprovalRequest(
+                            request.id(), request.position(), request.alertsThrough(), signature, request.change()),
+                    status,
+                    endedBy,
+                    endedAt);
         }
     }
 

@@ -195,7 +195,9 @@ public record LedgerState(
                 announcedCutoff,
                 savedBeforeFormats,
                 preconditions,
-                approvals.stream().map(entry -> entry.restoredWith(furtherGrant)).toList(),
+                approvals.stream()
+                        .map(entry -> entry.restoredWith(furtherGrant))
+                        .toList(),
                 backups,
                 parcels == null ? null : parcels.restoredOnto(Placement.first(config)),
                 null);

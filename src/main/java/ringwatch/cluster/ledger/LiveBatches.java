@@ -92,15 +92,16 @@ final class LiveBatches {
         return all;
     }
 
-    /** The transfers whose ids {@linkplain Name#mayEndInMixedUuid may be UUIDs in mixed case}. */
-    static BitSet mixedIds(byte[] packed, int[] offsets) {
+    /** The transfers with a tag, as all with a fingerprint have, or whose ids {@linkplain Name#mayEndInMixedUuid may be UUIDs in mixed case}. */
+    static BitSet aliased(byte[] packed, int[] offsets) {
         var found = new BitSet(0);
         var in = new Input(packed);
         for (int i = 0; i < offsets.length; i++) {
             in.setPosition(offsets[i]);
             FormatTag.pass(in);
+            boolean isTagged = in.position() > offsets[i];
             int length = in.readVarInt(true);
-            if (Name.mayEndInMixedUuid(packed, in.position(), length)) {
+            if (isTagged || Name.mayEndInMixedUuid(packed, in.position(), length)) {
                 found.set(i);
             }
         }

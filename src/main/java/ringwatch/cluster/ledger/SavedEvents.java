@@ -86,10 +86,10 @@ public final class SavedEvents extends AbstractList<Saved> {
                     history.amounts().get(row), history.times().get(row));
         }
 
-        BitSet mixedIds() {
+        BitSet aliased() {
             var some = new BitSet(0);
             return switch (rows) {
-                case Events.Live live -> LiveBatches.mixedIds(live.packed(), live.offsets());
+                case Events.Live live -> LiveBatches.aliased(live.packed(), live.offsets());
                 case Events.History history -> history.mixedIds();
                 case Events.Accounts _, Events.Identifiers _ -> some;
                 default -> {
@@ -270,10 +270,10 @@ public final class SavedEvents extends AbstractList<Saved> {
         }
     }
 
-    /** Visits the transfers whose ids are UUIDs in mixed case, and perhaps other events. */
-    public void siftMixedIds(Consumer<Saved> action) {
+    /** Visits the transfers that have an alias, and perhaps other events. */
+    public void siftAliased(Consumer<Saved> action) {
         for (var stretch : stretches) {
-            var found = stretch.batch.mixedIds();
+            var found = stretch.batch.aliased();
             int end = stretch.endRow();
             for (int i = found.nextSetBit(stretch.firstRow()); i >= 0 && i < end; i = found.nextSetBit(i + 1)) {
                 action.accept(stretch.row(i));

@@ -13,17 +13,17 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Saved;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Sealed;
+import ringwatch.store.Aliases;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
-import ringwatch.store.MixedIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.legacy.StrayIds;
 import ringwatch.store.reference.StoredEvents;
 
-/** The stored events that have old names or {@link MixedIds}, shard by shard, in files beside the checkpoint. Owned by one thread. */
+/** The stored events that have old names or {@link Aliases}, shard by shard, in files beside the checkpoint. Owned by one thread. */
 final class Findings {
     static final String FILE = "old-names";
 
@@ -140,7 +140,7 @@ final class Findings {
                     hasStrayIds[0] |= strays.include(payment.transfer().id());
                 }
                 found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event())
-                                || MixedIds.include(saved.event()))
+                                || Aliases.include(saved.event()))
                         .ifPresent(page::add);
                 if (page.size() == PAGE_EVENTS) {
                     turn.run();

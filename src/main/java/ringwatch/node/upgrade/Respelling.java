@@ -19,10 +19,10 @@ import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.node.upgrade.Findings.Stage;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.store.Aliases;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
 import ringwatch.store.FactStore.Fact;
-import ringwatch.store.MixedIds;
 import ringwatch.store.SelfPayers;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
@@ -33,7 +33,7 @@ import ringwatch.store.reference.ReferenceData;
 
 /**
  * Rewrites the stores of a node that is not running, as if the events that were found had always had today's names. Each
- * keeps its position. It also indexes the {@link StrayIds} and {@link MixedIds}.
+ * keeps its position. It also indexes the {@link StrayIds} and {@link Aliases}.
  * Every step can be repeated, so after a crash it all runs again.
  */
 public final class Respelling {
@@ -139,7 +139,7 @@ public final class Respelling {
         var fresh = new ArrayList<Fact>();
         for (var old : page) {
             var now = new Saved(old.position(), OldNames.respell(old.event()));
-            MixedIds.factOf(keys, old).filter(fact -> whole.get(fact.shard())).ifPresent(fresh::add);
+            Aliases.factOf(keys, old).filter(fact -> whole.get(fact.shard())).ifPresent(fresh::add);
             if (now.equals(old)) {
                 continue;
             }

@@ -29,7 +29,7 @@ public final class Kept implements Facts {
     static long forgottenThrough(Table table, Cutoff cutoff) {
         return switch (table) {
             case SELF_PAYERS -> cutoff.edges();
-            case TRANSFERS, ROWS, STRAY_IDS, MIXED_IDS -> cutoff.records();
+            case TRANSFERS, ROWS, STRAY_IDS, ALIASES -> cutoff.records();
             case ROW_FEED, TIMEOUTS -> cutoff.rows();
             case ALERTS, WEAK_ALERTS, CASE_ALERTS, CASE_FEED -> cutoff.alerts();
             case IDS,

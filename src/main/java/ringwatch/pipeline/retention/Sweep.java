@@ -61,7 +61,7 @@ final class Sweep {
                 eraseResults(shard, table, alert -> AlertSink.alertIn(alert).position());
             case CASE_ALERTS, CITATIONS -> eraseWithAlerts(shard, table);
             case OPENED_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.alerts() + 1));
-            case SELF_PAYERS, STRAY_IDS, MIXED_IDS -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
+            case SELF_PAYERS, STRAY_IDS, ALIASES -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
             case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
             case REFERENCE, ACTIONS, COUNTRIES, RULES, NUMBERINGS, CHANGES -> true;
         };

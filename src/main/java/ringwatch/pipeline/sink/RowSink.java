@@ -11,10 +11,10 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
+import ringwatch.store.Aliases;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.Facts;
-import ringwatch.store.MixedIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 
@@ -22,7 +22,7 @@ import ringwatch.store.Transfers;
 public final class RowSink {
     private static final Codec<Row> ROW = Codec.of(Row.class);
 
-    /** Asks for the first transfer with an id, if it is at or below a position, and perhaps for its {@link MixedIds}. */
+    /** Asks for the first transfer with an id, if it is at or below a position, and perhaps for its {@link Aliases}. */
     @WireId(210)
     record Find(
             Name id,
@@ -63,7 +63,7 @@ public final class RowSink {
     }
 
     private Finding find(int shard, Find find) {
-        var mixedIds = find.withMixedIds ? MixedIds.of(facts, shard, find.id, find.lastPosition) : List.<Name>of();
+        var mixedIds = find.withMixedIds ? Aliases.of(facts, shard, find.id, find.lastPosition) : List.<Name>of();
         long position = Transfers.positionOf(facts, shard, find.id).orElse(Long.MAX_VALUE);
         if (position > find.lastPosition) {
             return new Finding(null, mixedIds);

@@ -31,9 +31,9 @@ import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.RuleVersions;
+import ringwatch.store.Aliases;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
-import ringwatch.store.MixedIds;
 import ringwatch.store.SelfPayers;
 import ringwatch.store.Transfers;
 import ringwatch.store.reference.ReferenceData;
@@ -171,7 +171,7 @@ public final class GraphWriter {
             Invariant.check(first == heldThrough + 1, "no gap in the log", first);
             heldThrough += events.size();
             unannounced.add(events);
-            events.siftMixedIds(saved -> MixedIds.factOf(keys, saved).ifPresent(this::addIfHeld));
+            events.siftAliased(saved -> Aliases.factOf(keys, saved).ifPresent(this::addIfHeld));
             if (events.lacksPortion()) {
                 // Their transfers come with the shards, but a cutoff among them does not.
                 holdings.forfeit(heldThrough, this::publish);

@@ -32,6 +32,7 @@ import ringwatch.serve.casework.OutcomeRules;
 import ringwatch.serve.iso.FollowUp;
 import ringwatch.serve.iso.FollowUpReader;
 import ringwatch.serve.iso.References;
+import ringwatch.store.Aliases;
 
 /** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
 final class OutcomeRoutes {
@@ -168,18 +169,24 @@ final class OutcomeRoutes {
         for (var id : ids) {
             prefixes.forEach(prefix -> prefixOf.put(Name.of(prefix + id), prefix));
         }
-        Function<Transfer, String> idInItsSpace = it -> {
-            var prefix = Objects.requireNonNullElseGet(
-                    prefixOf.get(it.id()),
-                    () -> prefixOf.get(Uuids.inCapitalsIfMixed(it.id()).orElseThrow()));
-            return it.id().toString().substring(prefix.length());
-        };
+        var aliases = source.loneTxId().stream()
+                .flatMap(txId -> prefixes.stream().map(prefix -> Aliases.ofTxId(Fingerprint.digest(prefix + txId))))
+                .toList();
+        Function<Transfer, String> idInItsSpace = it -> Optional.ofNullable(prefixOf.get(it.id()))
+                .or(() -> Uuids.inCapitalsIfMixed(it.id()).map(prefixOf::get))
+                .map(prefix -> it.id().toString().substring(prefix.length()))
+                .or(source::loneTxId)
+                .orElseThrow();
         var fitness = source.fitness(currency, it -> isNamedBy(idInItsSpace.apply(it), it, prefixes));
         Function<Transfer, FollowUp.Fit> fit = it -> fitness.apply(it, idInItsSpace.apply(it));
         return new Statement(
                 new OutcomeRequest.Line(
-                        List.copyOf(prefixOf.keySet()),
+                        Stream.concat(prefixOf.keySet().stream(), aliases.stream())
+                                .toList(),
                         known -> {
+                            if (!aliases.isEmpty() && known.size() >= Aliases.MAX_IDS) {
+                                return known;
+                            }
                             var left = known.stream()
                                     .filter(it -> fit.apply(it) != FollowUp.Fit.NONE)
                                     .toList();

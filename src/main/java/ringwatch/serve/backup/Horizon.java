@@ -27,7 +27,7 @@ public record Horizon(long lastPosition, long announcedThrough, long rows, long 
                     COUNTRIES,
                     NUMBERINGS,
                     STRAY_IDS,
-                    MIXED_IDS,
+                    ALIASES,
                     CHANGES,
                     OUTCOMES -> FactKey.number(fact.key()) <= lastPosition;
             case SELF_PAYERS -> FactKey.number(fact.key()) <= announcedThrough;

@@ -2,17 +2,19 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Uuids;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -24,10 +26,10 @@ import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.store.Aliases;
 import ringwatch.store.Erased;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
-import ringwatch.store.MixedIds;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.legacy.StrayIds;
@@ -52,7 +54,7 @@ final class Archive {
     record StrayIdsEndingIn(String rest) implements Question.Query<SomeIds> {}
 
     @WireId(790)
-    record MixedIdsOf(Name capitals, long position) implements Question.Query<SomeIds> {}
+    record AliasesOf(Name capitals, long position) implements Question.Query<SomeIds> {}
 
     record SomeIds(List<Name> ids, boolean complete) {}
 
@@ -98,9 +100,9 @@ final class Archive {
             return new SomeIds(ids.stream().limit(STRAY_IDS_OF_A_SHARD).toList(), ids.size() <= STRAY_IDS_OF_A_SHARD);
         });
         answers.serve(
-                MixedIdsOf.class,
+                AliasesOf.class,
                 SomeIds.class,
-                (shard, ask) -> new SomeIds(MixedIds.of(facts, shard, ask.capitals, ask.position), true));
+                (shard, ask) -> new SomeIds(Aliases.of(facts, shard, ask.capitals, ask.position), true));
         answers.serve(TransferNamed.class, MaybeTransfer.class, (shard, ask) -> {
             var position = Transfers.positionOf(facts, shard, ask.id);
             return new MaybeTransfer(position.isEmpty() ? null : transfer(shard, position.getAsLong()));
@@ -119,18 +121,16 @@ final class Archive {
                         .toList()));
     }
 
-    /** Gives the ids, and the {@link MixedIds} of those that are UUIDs in capitals. */
-    void addMixedIds(Reads reads, List<Name> ids, long position, Consumer<List<Name>> then) {
+    /** Gives the ids that each of the names leads to, if it is one of the {@link Aliases}. */
+    void askAliases(Reads reads, List<Name> names, long position, Consumer<Map<Name, List<Name>>> then) {
+        var aliases = names.stream().filter(Aliases::couldBe).toList();
         reads.<Name, SomeIds>askAll(
-                ids.stream()
-                        .filter(id -> Uuids.inSmallLettersIfNot(id).isPresent()
-                                && Uuids.inCapitalsIfMixed(id).isEmpty())
-                        .toList(),
+                aliases,
                 keys::shard,
-                capitals -> new MixedIdsOf(capitals, position),
-                found -> then.accept(Stream.concat(ids.stream(), found.stream().flatMap(some -> some.ids.stream()))
-                        .distinct()
-                        .toList()));
+                alias -> new AliasesOf(alias, position),
+                found -> then.accept(IntStream.range(0, aliases.size())
+                        .boxed()
+                        .collect(Collectors.toMap(aliases::get, i -> found.get(i).ids))));
     }
 
     /** The strong alerts of the transfers, and then the weak ones. */

@@ -2,6 +2,7 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +28,7 @@ public final class Casework {
     public record Overview(List<Pulse.Second> seconds, List<Member> members, long owedChecks) {}
 
     /** They have at least all that was saved through a position. */
-    public record Files(List<TransferFile> items, long readAt, long announcedThrough) {}
+    public record Files(List<TransferFile> items, Map<Name, List<Name>> aliases, long readAt, long announcedThrough) {}
 
     /** The front loop, with the state that it owns. */
     public record Front(Loop loop, Ledger ledger, Pulse pulse) {}
@@ -88,21 +89,23 @@ public final class Casework {
         return inquiries.ofShards((moment, reads, done) -> readers.archive.askTransfers(
                 reads,
                 ids,
-                items -> done.accept(
-                        new Read.Found<>(new Files(items, moment.lastPosition(), moment.announcedThrough())))));
+                items -> done.accept(new Read.Found<>(
+                        new Files(items, Map.of(), moment.lastPosition(), moment.announcedThrough())))));
     }
 
-    /** The same, and for each UUID in capitals also of those that spell it in mixed case. */
-    public CompletableFuture<Read<Files>> filesInAnyCase(List<Name> ids) {
-        return inquiries.ofShards((moment, reads, done) -> readers.archive.addMixedIds(
+    /** The same, and of those that have one of the names as their alias. */
+    public CompletableFuture<Read<Files>> filesWithAliases(List<Name> ids) {
+        return inquiries.ofShards((moment, reads, done) -> readers.archive.askAliases(
                 reads,
                 ids,
                 moment.lastPosition(),
-                all -> readers.archive.askTransfers(
+                aliases -> readers.archive.askTransfers(
                         reads,
-                        all,
+                        Stream.concat(ids.stream(), aliases.values().stream().flatMap(List::stream))
+                                .distinct()
+                                .toList(),
                         items -> done.accept(new Read.Found<>(
-                                new Files(items, moment.lastPosition(), moment.announcedThrough()))))));
+                                new Files(items, aliases, moment.lastPosition(), moment.announcedThrough()))))));
     }
 
     /** Of those of the transfers that exist. */

@@ -116,6 +116,11 @@ public final class FollowUp {
                 .toList();
     }
 
+    /** Its {@code TxId}, if it has no UETR to find a payment that is saved under one. */
+    public Optional<String> loneTxId() {
+        return own.id("OrgnlTxId").filter(_ -> uetrs().isEmpty());
+    }
+
     /**
      * Takes a transfer that has one of its ids, and that id as the transfer spells it.
      *

@@ -25,12 +25,16 @@ final class Identity {
         var numberings = new ArrayList<Numbering>(0);
         addNumbering(parsed.payer(), Party.PAYER.qualifiers(transaction.parts()), numberings);
         addNumbering(parsed.payee(), Party.PAYEE.qualifiers(transaction.parts()), numberings);
+        var txId = transaction.txId();
         var print = new Fingerprint(
                 transaction.uetr() == null ? Fingerprint.Kind.OWN_ID : Fingerprint.Kind.UETR,
                 Fingerprint.digest(key(transaction)),
                 Fingerprint.digest(message(transaction)),
                 numberings.isEmpty() ? 0 : Fingerprint.digest(text(numberings)),
-                parsed.print().offsetMicros());
+                parsed.print().offsetMicros(),
+                transaction.uetr() == null || txId == null || txId.equals(transaction.id())
+                        ? 0
+                        : Fingerprint.digest(idPrefix + txId));
         var misread = transaction
                 .asMisread()
                 .filter(_ -> !transaction.place().followsIfMisread())

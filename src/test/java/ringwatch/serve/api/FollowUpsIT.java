@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,33 @@ class FollowUpsIT extends ConsoleStory {
     }
 
     @Test
+    void aTxIdThatItsBankUsedTwiceIsNotGuessedAt() {
+        south.submitXml(Messages.document("MU", underUetr(1, "twice", "60"), underUetr(2, "once", "60")), Reply.XML);
+        south.submitLines(transfer("twice", "C", "D", "70"), transfer("often", "C", "D", "70"))
+                .lines();
+        var many = IntStream.range(10, 30).mapToObj(i -> underUetr(i, "often", i < 29 ? "60" : "70"));
+        south.submitXml(Messages.document("MV", many.toArray(String[]::new)), Reply.XML);
+        var amount = "<OrgnlIntrBkSttlmAmt Ccy='EUR'>%s</OrgnlIntrBkSttlmAmt>";
+
+        var lines = send(
+                south,
+                report(
+                        status("twice", "RJCT", ""),
+                        status("often", "RJCT", amount.formatted(70)),
+                        status("twice", "RJCT", amount.formatted(60)),
+                        status("twice", "ACSC", amount.formatted(70)),
+                        status("once", "ACSC", "")));
+
+        assertThat(lines.statuses()).containsExactly(409, 409, 200, 200, 200);
+        assertThat(Stream.of(uetr(1), "twice", uetr(2), "often")
+                        .map(id -> south.get("/v1/transfers/" + id)
+                                .ok()
+                                .path("outcome")
+                                .asString("")))
+                .containsExactly("rejected", "settled", "settled", "");
+    }
+
+    @Test
     void aUetrFindsATransferThatJsonSavedInMixedCaseAndATxIdDoesNot() {
         var mixed = "AbCdEfAb" + UETR.substring(8);
         north.submit(transfer(mixed)).ok();
@@ -294,6 +322,14 @@ class FollowUpsIT extends ConsoleStory {
         assertThat(north.get("/v1/account-alerts").body()).contains("RA").doesNotContain(id, "RB", "RC", "95.00");
         assertThat(admin.as("bank", "west").get("/v1/account-alerts").ok().get("items"))
                 .isEmpty();
+    }
+
+    private static String uetr(int number) {
+        return "%08d".formatted(number) + UETR.substring(8);
+    }
+
+    private static String underUetr(int number, String txId, String amount) {
+        return Messages.transaction(txId, amount).replace("</TxId>", "</TxId><UETR>" + uetr(number) + "</UETR>");
     }
 
     private static Caller.Got send(Caller sender, String xml) {

@@ -18,7 +18,7 @@ class FollowUpTest {
                         Messages.document("M", Messages.transaction("T", "5").replace("NOTPROVIDED", "INV-1")))
                 .getFirst();
         var old = payment.with(
-                new Fingerprint(Fingerprint.Kind.KEY_ALONE, payment.print().key(), 0, 0, 0), payment.asRead());
+                new Fingerprint(Fingerprint.Kind.KEY_ALONE, payment.print().key(), 0, 0, 0, 0), payment.asRead());
         var xml = "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlEndToEndId>" + stated
                 + "</OrgnlEndToEndId><OrgnlTxId>T</OrgnlTxId></TxInfAndSts></FIToFIPmtStsRpt>";
         var read = new ArrayList<FollowUp>();

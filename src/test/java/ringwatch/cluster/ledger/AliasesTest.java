@@ -11,11 +11,11 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.store.Aliases;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryFacts;
-import ringwatch.store.MixedIds;
 
-class MixedIdsTest {
+class AliasesTest {
     private final Keys keys = new Keys(1, 30);
     private final Random random = new Random(1);
 
@@ -63,9 +63,9 @@ class MixedIdsTest {
     private List<Name> found(Events events, Name capitals) {
         var written = new ArrayList<FactStore.Fact>();
         SavedEvents.of(1, events)
-                .siftMixedIds(saved -> MixedIds.factOf(keys, saved).ifPresent(written::add));
+                .siftAliased(saved -> Aliases.factOf(keys, saved).ifPresent(written::add));
         var facts = new MemoryFacts();
         facts.write(written);
-        return MixedIds.of(facts, keys.shard(capitals), capitals, Long.MAX_VALUE);
+        return Aliases.of(facts, keys.shard(capitals), capitals, Long.MAX_VALUE);
     }
 }

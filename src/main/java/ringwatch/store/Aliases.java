@@ -1,0 +1,72 @@
+package ringwatch.store;
+
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Uuids;
+
+/**
+ * The facts that lead from a transfer's alias to its id: from a UUID in capitals to its spellings in mixed case, and from a
+ * {@code TxId} to the payments that are saved under their UETRs. They stand on the shard of the alias.
+ */
+public final class Aliases {
+    /** Enough for the store's filters, and for a match to need no confirming. */
+    private static final int DIGEST_BYTES = 16;
+
+    /** A look-up that gives so many may have left others out. */
+    public static final int MAX_IDS = 16;
+
+    private Aliases() {}
+
+    public static boolean include(Event event) {
+        return event instanceof Event.Payment payment
+                && aliasOf(payment.transfer()).isPresent();
+    }
+
+    public static Optional<FactStore.Fact> factOf(Keys keys, Saved saved) {
+        if (!(saved.event() instanceof Event.Payment payment)) {
+            return Optional.empty();
+        }
+        var id = payment.transfer().id();
+        return aliasOf(payment.transfer())
+                .map(alias -> new FactStore.Fact(
+                        keys.shard(alias), Table.ALIASES, FactKey.of(stem(alias), saved.position()), id.packed()));
+    }
+
+    /** The oldest first. */
+    public static List<Name> of(Facts facts, int shard, Name alias, long through) {
+        var ids = new LinkedHashSet<Name>();
+        facts.scanNumbers(shard, Table.ALIASES, stem(alias), 0, through, (_, id) -> {
+            ids.add(new Name(id));
+            return ids.size() < MAX_IDS;
+        });
+        return List.copyOf(ids);
+    }
+
+    /** Takes {@link Fingerprint#txId}. No id begins with a space. */
+    public static Name ofTxId(long digest) {
+        return Name.of(" " + Long.toHexString(digest));
+    }
+
+    public static boolean couldBe(Name name) {
+        return name.toString().startsWith(" ")
+                || (Uuids.inSmallLettersIfNot(name).isPresent()
+                        && Uuids.inCapitalsIfMixed(name).isEmpty());
+    }
+
+    private static Optional<Name> aliasOf(Transfer transfer) {
+        long txId = transfer.print().txId();
+        return txId != 0 ? Optional.of(ofTxId(txId)) : Uuids.inCapitalsIfMixed(transfer.id());
+    }
+
+    private static byte[] stem(Name alias) {
+        return Arrays.copyOf(Ids.digest(alias), DIGEST_BYTES);
+    }
+}
