@@ -72,3 +72,8 @@ Five nodes and the client shared 32 cores, at scale 0.003 from seed 71933 and 65
 | Seconds that its cores waited for the host | 639; 54; 30 | 229; 375; 194 |
 
 No answer was wrong. The new code took a quarter more processor time. Its turns also had the busier host, and it resent what was refused for longer, but nothing here shows a gain. We chose a rate too high to rank them: the next comparison needs one that both carry.
+
+## The third question
+
+Those runs left three things that five nodes on one machine do not show, and we had kept too little of them: what an import waits for, why shedding goes on, and why the lead moves.
+This time every node's metrics are saved every two seconds, with its log. The same 38 machines are needed, since the starved ones matter, but a quarter of the data is enough. They stand in three sites, so that one can be cut off at the end.
