@@ -2,10 +2,12 @@ package ringwatch.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
@@ -139,7 +141,12 @@ public final class Node implements Service {
     public List<String> notes() {
         var sites = parts.placementController.siteReport().summary(outlook().hoursToFullDisk());
         var unstamped = parts.ledger.stamps().refusal();
-        return unstamped == null ? List.of(sites) : List.of(sites, unstamped.cause() + ". See `clock`.");
+        return Stream.of(
+                        Optional.of(sites),
+                        Optional.ofNullable(unstamped).map(refusal -> refusal.cause() + ". See `clock`."),
+                        parts.archiveBound.summary(parts.gauges.archives()))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     @Override

@@ -23,6 +23,9 @@ import ringwatch.cluster.uplink.Proposer;
 import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.serve.Controls;
+import ringwatch.serve.archive.Answer;
+import ringwatch.serve.archive.ArchiveDesk;
+import ringwatch.serve.archive.Request;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Part;
 import ringwatch.serve.backup.Snapshot;
@@ -42,6 +45,7 @@ final class NodeControls implements Controls {
     private final PlacementController placementController;
     private final Proposer proposer;
     private final Supplier<Map<Integer, Long>> clockOffsets;
+    private final ArchiveDesk archiveDesk;
     private final Holds holds;
     private final Packer packer;
 
@@ -53,9 +57,11 @@ final class NodeControls implements Controls {
             Presence presence,
             PlacementController placementController,
             Proposer proposer,
+            ArchiveDesk archiveDesk,
             Holds holds,
             Packer packer,
             Supplier<Map<Integer, Long>> clockOffsets) {
+        this.archiveDesk = archiveDesk;
         this.holds = holds;
         this.packer = packer;
         this.proposer = proposer;
@@ -108,6 +114,11 @@ final class NodeControls implements Controls {
                 cursor.read(reads, part -> done.accept(new Read.Found<>(part)));
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Answer> archive(Request request) {
+        return archiveDesk.answer(request);
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Alert;
 import ringwatch.cluster.feed.Broadcast;
 import ringwatch.cluster.feed.FeedServer;
@@ -21,6 +22,7 @@ import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.parcel.ParcelPost;
+import ringwatch.cluster.placement.ArchiveBound;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.reads.Questions;
 import ringwatch.cluster.reads.Shards;
@@ -65,6 +67,7 @@ import ringwatch.pipeline.write.GraphWriter;
 import ringwatch.pipeline.write.Rebuilder;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Controls;
+import ringwatch.serve.archive.ArchiveDesk;
 import ringwatch.serve.backtest.Backtester;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.Pulse;
@@ -123,6 +126,7 @@ final class Parts {
     final Follower follower;
     final FeedServer feedServer;
     final ParcelPost parcels;
+    final ArchiveBound archiveBound;
     final PrometheusRegistry metrics = new PrometheusRegistry();
     final Traffic traffic;
     final Gauges gauges;
@@ -214,11 +218,13 @@ final class Parts {
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
         feedServer = new FeedServer(serveLoop, mesh, machine.log(), follower.recent());
+        var parcelLoop = machine.loop("parcels");
+        var keepLoop = machine.loop("keep");
         parcels = new ParcelPost(
                 new ParcelPost.Node(
                         front,
-                        machine.loop("parcels"),
-                        machine.loop("keep"),
+                        parcelLoop,
+                        keepLoop,
                         mesh,
                         ledger,
                         presence,
@@ -285,9 +291,15 @@ final class Parts {
         gauges.watch(ingest);
         gauges.watch(clock, front::nowNanos);
         gauges.watch(placementController);
+        archiveBound = new ArchiveBound(
+                ledger, presence, sequencer::propose, HeapBudget.entriesForArchives(HeapBudget.HEAP_BYTES));
+        gauges.watch(archiveBound);
         Failures.show(metrics, shards.failureLog());
         intake = traffic.watch(ingest);
         var holds = new Holds(front, mesh, ledger, checkpointer.eraser());
+        var proposer = new Proposer(uplink);
+        var archiveDesk = new ArchiveDesk(new ArchiveDesk.Node(
+                config.id().toString(), front, keepLoop, ledger, machine.log(), machine.disk(), inquiries, proposer));
         controls = new NodeControls(
                 config,
                 keyring,
@@ -295,7 +307,8 @@ final class Parts {
                 machine.log(),
                 presence,
                 placementController,
-                new Proposer(uplink),
+                proposer,
+                archiveDesk,
                 holds,
                 parcels.packer(),
                 () -> clock.offsetsMicros(front.nowNanos()));

@@ -153,6 +153,9 @@ final class Relay implements Follower.Listener {
         parts.sequencer.wake();
         parts.handOver.setStandsStill(parts.placementController.standsStill(parts.id));
         parts.handOver.tick();
+        if (parts.sequencer.leads()) {
+            parts.archiveBound.enforce(parts.front.nowNanos());
+        }
         parts.comingFlags.tick();
         parts.ingest.tick();
         if (begun) {

@@ -11,6 +11,8 @@ import ringwatch.cluster.ledger.Stamps;
 import ringwatch.cluster.mesh.Releases;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.pipeline.retention.Forgetting;
+import ringwatch.serve.archive.Answer;
+import ringwatch.serve.archive.Request;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Part;
 import ringwatch.serve.backup.Snapshot;
@@ -39,6 +41,8 @@ public interface Controls {
 
     /** Missing if the cursor is not from a snapshot of this cluster. */
     CompletableFuture<Read<Part>> part(Cursor cursor);
+
+    CompletableFuture<Answer> archive(Request request);
 
     /**
      * An operator's word that a node's disk is gone for good. It needs no log, and so holds only on this node and until

@@ -198,7 +198,7 @@ class ParcelsTest {
         return cluster.witness.parcels.size();
     }
 
-    private static SimulatedCluster inParcels(SimulatedCluster cluster) {
+    static SimulatedCluster inParcels(SimulatedCluster cluster) {
         cluster.hosts.forEach(host -> host.parcelsAll = true);
         return cluster;
     }
@@ -214,7 +214,7 @@ class ParcelsTest {
                 .toList();
     }
 
-    private static final class Loader {
+    static final class Loader {
         private static final int CHUNKS = 25;
 
         private final SimulatedCluster cluster;

@@ -11,7 +11,7 @@ import ringwatch.serve.backup.Horizon;
 
 class RestoringTest {
     /** Nodes erase nothing for this long after a backup's last page. */
-    private static final Duration ERASING_HELD = Duration.ofSeconds(30);
+    static final Duration ERASING_HELD = Duration.ofSeconds(30);
 
     /** A longer search sets {@code -DfirstSeed} and {@code -Dseeds}. */
     @Test

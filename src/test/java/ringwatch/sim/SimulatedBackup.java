@@ -18,9 +18,11 @@ import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Parcel;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.Controls;
+import ringwatch.serve.archive.Shelf;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.backup.Part;
+import ringwatch.serve.backup.Replay;
 import ringwatch.serve.backup.Restore;
 import ringwatch.serve.backup.Snapshot;
 import ringwatch.serve.query.Read;
@@ -33,6 +35,8 @@ final class SimulatedBackup {
     private final SimulatedCluster source;
     private final List<List<Part>> shards = new ArrayList<>();
     private @Nullable Snapshot snapshot;
+    private @Nullable Shelf archive;
+    private Replay.@Nullable End end;
 
     SimulatedBackup(SimulatedCluster source) {
         this.source = source;
@@ -60,10 +64,26 @@ final class SimulatedBackup {
         return source.leader().config;
     }
 
-    /** The source's log, as far as the backup goes. */
+    /** A restore replays this on top of the backup. */
+    Replay.Survey continueWith(Shelf shelf, long untilPosition) {
+        try {
+            var survey = Replay.survey(snapshot(), shelf, untilPosition);
+            archive = shelf;
+            end = survey.end();
+            return survey;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    long untilPosition() {
+        return end == null ? Replay.TO_THE_END : end.untilPosition();
+    }
+
+    /** The source's log, as far as a restore goes. */
     List<ReplicatedLog.Entry> past() {
         return source.log
-                .read(0, snapshot().ledger().index(), Integer.MAX_VALUE)
+                .read(0, end == null ? snapshot().ledger().index() : end.index(), Integer.MAX_VALUE)
                 .entries();
     }
 
@@ -72,11 +92,18 @@ final class SimulatedBackup {
     }
 
     void restoreOnto(List<Host> hosts, ClusterConfig config) {
-        var restore =
-                new Restore(snapshot(), (shard, inOrder) -> shards.get(shard).forEach(inOrder), config);
+        var restore = new Restore(
+                snapshot(),
+                (shard, inOrder) -> shards.get(shard).forEach(inOrder),
+                config,
+                new Restore.Effort(1, 2000));
         try {
             for (var host : hosts) {
-                restore.layOut(host.id, host.drive.disk, host.drive.facts);
+                if (archive == null || end == null) {
+                    restore.layOut(host.id, host.drive.disk, host.drive.facts);
+                } else {
+                    restore.layOut(host.id, host.drive.disk, host.drive.facts, archive, end);
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

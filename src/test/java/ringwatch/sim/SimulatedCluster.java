@@ -91,7 +91,7 @@ final class SimulatedCluster {
         if (backup != null) {
             backup.restoreOnto(hosts, config);
             witness.parcels.putAll(backup.parcels());
-            witness.inherit(backup.pastConfig(), backup.past(), config);
+            witness.inherit(backup.pastConfig(), backup.past(), backup.untilPosition(), config);
             witness.saved.forEach(
                     saved -> onSeen(new Seen.Sent(List.of(RefusedIsNotSaved.asSent(saved.event())), null)));
         }

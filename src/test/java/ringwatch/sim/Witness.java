@@ -27,6 +27,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Alerted;
 import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Ending;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
@@ -109,9 +110,10 @@ final class Witness {
     }
 
     /** Goes through the log of another cluster, from whose backup this one is restored. */
-    void inherit(ClusterConfig pastConfig, List<ReplicatedLog.Entry> past, ClusterConfig config) {
+    void inherit(ClusterConfig pastConfig, List<ReplicatedLog.Entry> past, long untilPosition, ClusterConfig config) {
         ledger.load(LedgerState.first(pastConfig));
-        past.forEach(this::onCommitted);
+        var ending = new Ending(untilPosition);
+        past.forEach(entry -> take(ledger.apply(Envelope.open(entry), ending)));
         ledger.load(ledger.state().restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
         trimmedThrough = 0;
         indexShift = RestoredLog.BACKUP_INDEX;
@@ -119,7 +121,11 @@ final class Witness {
 
     void onCommitted(ReplicatedLog.Entry entry) {
         var asNodesSeeIt = new ReplicatedLog.Entry(entry.index() + indexShift, entry.term(), entry.bytes());
-        for (var change : ledger.apply(Envelope.open(asNodesSeeIt))) {
+        take(ledger.apply(Envelope.open(asNodesSeeIt)));
+    }
+
+    private void take(List<Change> changes) {
+        for (var change : changes) {
             switch (change) {
                 case Change.Accepted accepted ->
                     accepted.events().withPortions(this::rowsOf).forEach(this::onSaved);

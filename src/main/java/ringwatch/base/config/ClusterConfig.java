@@ -131,6 +131,11 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withLineage(Lineage newLineage) {
+        return inheriting(newLineage, currentNamesOnly);
+    }
+
+    /** With what a backup says of its past. */
+    public ClusterConfig inheriting(Lineage newLineage, @Nullable Boolean hasCurrentNamesOnly) {
         return new ClusterConfig(
                 id,
                 keySeed,
@@ -142,7 +147,7 @@ public record ClusterConfig(
                 rebuildAfter,
                 restoredFrom,
                 groupsOfThree,
-                currentNamesOnly,
+                hasCurrentNamesOnly,
                 newLineage,
                 createdInFormat);
     }

@@ -181,6 +181,7 @@ public final class ClusterFolder {
         return Stream.of(
                         configFile(),
                         rosterFile(),
+                        restorePlan(),
                         tls.authority(),
                         tls.certificate(),
                         tls.key(),
@@ -296,6 +297,15 @@ public final class ClusterFolder {
     /** An empty file that lets a node with no data help found the cluster. The node deletes it once it has. */
     public Path foundingMarker(int node) {
         return dir.resolve("founding/node-" + node);
+    }
+
+    /** What a restored cluster was made from. */
+    public Path restorePlan() {
+        return dir.resolve("restore.plan");
+    }
+
+    public void writeRestorePlan(byte[] plan) throws IOException {
+        write(restorePlan(), plan, PUBLIC);
     }
 
     private ConfigFile.Settings settings() {

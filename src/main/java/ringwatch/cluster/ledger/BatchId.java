@@ -6,7 +6,7 @@ public record BatchId(long sender, long sequence) {
     static final BatchId INHERITED = new BatchId(0, 0);
 
     /** For the events that the ledger saves by itself. */
-    static final BatchId LEDGER = new BatchId(0, 1);
+    public static final BatchId LEDGER = new BatchId(0, 1);
 
     /** For an owed check whose batch no longer matters. Only 0.1.0 timed transfers out by the batch. */
     static final BatchId ANY = new BatchId(0, 2);

@@ -45,6 +45,11 @@ public final class ParcelFiles {
         return SEALED.seal(new Contents(parcel, chunks));
     }
 
+    /** For a restore, before the node has run. */
+    public static void put(Disk disk, Parcel parcel, List<Events.History> chunks) {
+        disk.replace(nameOf(parcel), seal(parcel, chunks));
+    }
+
     /** Empty unless these are the sound bytes of this parcel. */
     public static Optional<List<Events.History>> open(Parcel parcel, byte[] sealed) {
         return SEALED.open(sealed).filter(found -> found.parcel.equals(parcel)).map(Contents::chunks);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
@@ -77,7 +78,8 @@ public final class GraphWriter {
     private boolean open;
     private volatile boolean caughtUp;
 
-    public GraphWriter(int self, Stores stores, Copies copies, Rebuilder.Loops loops, Listener listener) {
+    /** A writer without loops must never be given a shard that it lacks. */
+    public GraphWriter(int self, Stores stores, Copies copies, Rebuilder.@Nullable Loops loops, Listener listener) {
         this.self = self;
         this.keys = stores.keys;
         this.edges = stores.edges;

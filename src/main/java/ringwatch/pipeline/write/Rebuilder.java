@@ -2,9 +2,11 @@ package ringwatch.pipeline.write;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
@@ -22,7 +24,7 @@ public final class Rebuilder {
     public record Loops(Loop write, Loop upkeep, Loop fetch, Router background, BooleanSupplier awaitsRoom) {}
 
     private final GraphWriter.Stores stores;
-    private final Loops loops;
+    private final @Nullable Loops loops;
     private final IntConsumer onRebuilt;
 
     /** For each shard that waits its turn, the last position that the writer has not written. */
@@ -36,7 +38,7 @@ public final class Rebuilder {
     private long announcedThrough;
     private long notBefore;
 
-    Rebuilder(GraphWriter.Stores stores, Loops loops, IntConsumer onRebuilt) {
+    Rebuilder(GraphWriter.Stores stores, @Nullable Loops loops, IntConsumer onRebuilt) {
         this.stores = stores;
         this.loops = loops;
         this.onRebuilt = onRebuilt;
@@ -76,8 +78,9 @@ public final class Rebuilder {
             if (Math.max(position, notBefore) <= announcedThrough) {
                 all.remove();
                 var job = new Job(index);
+                var on = Objects.requireNonNull(loops);
                 var fetch = new ShardFetch(
-                        stores, loops, shard, position, job, () -> loops.write.execute(() -> onFetched(shard, job)));
+                        stores, on, shard, position, job, () -> on.write.execute(() -> onFetched(shard, job)));
                 fetching.put(shard, fetch);
                 fetch.start();
             }

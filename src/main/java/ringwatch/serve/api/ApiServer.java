@@ -121,6 +121,7 @@ public final class ApiServer implements AutoCloseable {
         new LookRoutes(service, names, config.currency()).addTo(routes);
         new ConsoleRoutes(service, config).addTo(routes);
         new BackupRoutes(service, config.lineage()).addTo(routes);
+        new ArchiveRoutes(service).addTo(routes);
         new MemberRoutes(service).addTo(routes);
         new UpgradeRoutes(service).addTo(routes);
         new ClockRoutes(service).addTo(routes);

@@ -8,15 +8,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import ringwatch.base.config.Lineage;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Digests;
 import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.NewerFormat;
 import ringwatch.base.wire.Sealed;
+import ringwatch.client.Call;
 import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
+import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.FormatHistory;
+import ringwatch.serve.archive.Answer;
+import ringwatch.serve.archive.Request;
 import ringwatch.store.disk.FolderDisk;
 
 /** A finished backup in a folder. */
@@ -28,6 +36,9 @@ public final class Backup {
 
     /** Each has one page under way, which spares live traffic. */
     private static final int SHARDS_AT_ONCE = 4;
+
+    private static final int NOTE_TRIES = 20;
+    private static final long NOTE_RETRY_NANOS = Nanos.millis(250);
 
     private final Path folder;
     private final Manifest manifest;
@@ -85,10 +96,47 @@ public final class Backup {
         }
     }
 
+    /** Offers the log a note until it shows there. */
+    public static void tell(
+            RingwatchClient cluster, String clusterId, Archives.Note note, Predicate<Archives.State> shows) {
+        var body = Request.SEALED.seal(new Request(clusterId, new Request.Tell(note)));
+        for (int tries = 0; tries < NOTE_TRIES; tries++) {
+            var reply = cluster.call(Call.post("/v1/archive", "application/octet-stream", body)
+                            .asRepeatable())
+                    .join()
+                    .orThrow();
+            if (Answer.SEALED.open(reply.body()).orElse(null) instanceof Answer.Standing standing
+                    && shows.test(standing.archives())) {
+                return;
+            }
+            LockSupport.parkNanos(NOTE_RETRY_NANOS);
+        }
+        throw new CallFailed("The log has not taken note of it");
+    }
+
+    /** Tells the cluster that this backup is whole, for the alert on its age. An earlier release keeps no such note. */
+    public void reportTo(RingwatchClient cluster) {
+        var id = snapshot().cluster();
+        var then = snapshot().ledger().archives();
+        if (id != null && then != null) {
+            tell(
+                    cluster,
+                    id,
+                    new Archives.Note.BackedUp(then.last()),
+                    now -> now.backup() != null
+                            && now.backup().index() >= then.last().index());
+        }
+    }
+
     /** Reads every byte, and fails unless all are as they were written. Gives their number. */
     public long verify() throws IOException, InterruptedException, ExecutionException {
+        return verify(IntStream.range(0, snapshot().shards()).toArray());
+    }
+
+    long verify(int[] shards) throws IOException, InterruptedException, ExecutionException {
         var _ = lineage();
-        var sizes = JobPool.run(snapshot().shards(), SHARDS_AT_ONCE, shard -> {
+        var sizes = JobPool.run(shards.length, SHARDS_AT_ONCE, number -> {
+            int shard = shards[number];
             var file = file(shard);
             if (!Arrays.equals(file.digest(), manifest.digests().get(shard))) {
                 throw file.damaged();

@@ -5,6 +5,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Since;
+import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.LedgerState;
@@ -48,6 +49,11 @@ public record Snapshot(
                 .filter(grant -> grant.role() == own.role() && grant.name().equals(own.name()))
                 .count();
         return FormatHistory.formatOf(ledger) < 4 && left > noted.forks().size();
+    }
+
+    /** If so, a restored cluster need not read all its data for names to respell. */
+    boolean hasOnlyTodaysNames() {
+        return currentNamesOnly && FormatHistory.formatOf(ledger) == Formats.NEWEST;
     }
 
     /** The token of the cluster's folder, as a restored cluster knows it. */

@@ -15,12 +15,14 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.Release;
+import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.RecentPast;
 import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.placement.ArchiveBound;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.pipeline.ingest.Ingest;
 
@@ -35,6 +37,7 @@ public final class Gauges {
     private final Presence presence;
     private final int self;
     private volatile Books books = new Books(0, 0, 0, 0, Cutoff.NONE);
+    private volatile Archives.State archives;
     private final RecentPast saved = new RecentPast();
 
     public Gauges(PrometheusRegistry registry, int self, Ledger ledger, Presence presence, Supplier<Outlook> outlook) {
@@ -42,6 +45,7 @@ public final class Gauges {
         this.self = self;
         this.ledger = ledger;
         this.presence = presence;
+        archives = ledger.archives().state();
         addRelease();
         addLog();
         addCopies();
@@ -97,8 +101,38 @@ public final class Gauges {
                 () -> placement.siteReport().mayFail());
     }
 
+    public void watch(ArchiveBound bound) {
+        add(
+                "archives",
+                "Archives that the cluster knows of",
+                () -> archives.archives().size());
+        add(
+                "archive_lag_seconds",
+                "How far the slowest archive last said that it is behind the log",
+                () -> archives.lagMicros() / 1e6);
+        add(
+                "archive_hold_ratio",
+                "Of the log that is kept for archives. At 1 it is trimmed without them",
+                () -> bound.usedBy(archives));
+        add(
+                "archive_continues_backup",
+                "1 if a restore could replay an archive on the last backup",
+                () -> archives.continuesBackup() ? 1 : 0);
+        add("backup_age_seconds", "Of the newest whole backup, or +Inf", () -> {
+            var now = archives;
+            var backup = now.backup();
+            return backup == null ? Double.POSITIVE_INFINITY : (now.last().micros() - backup.micros()) / 1e6;
+        });
+    }
+
+    /** From any thread: as of the last tick. */
+    public Archives.State archives() {
+        return archives;
+    }
+
     /** On the front loop, which owns the ledger. */
     public void tick(long nowNanos) {
+        archives = ledger.archives().state();
         saved.note(nowNanos, ledger.lastPosition());
         long late = ledger.owed().through(saved.at(nowNanos - ALERT_DUE_NANOS)).count();
         books = new Books(

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import ringwatch.client.CallFailed;
 import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Horizon;
 import ringwatch.tools.command.DirOption;
@@ -34,6 +36,11 @@ final class BackupCommand extends Printing implements Callable<Integer> {
                             horizon.alerts(),
                             backup.verify(),
                             to);
+            try {
+                backup.reportTo(client);
+            } catch (CallFailed | CompletionException e) {
+                err().println("The backup is whole, but the cluster's metrics will not show it: " + e.getMessage());
+            }
         }
         return 0;
     }

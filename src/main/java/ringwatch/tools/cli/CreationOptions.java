@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,8 @@ import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.serve.backup.Backup;
-import ringwatch.serve.backup.Restore;
+import ringwatch.serve.backup.Origin;
+import ringwatch.serve.backup.Replay;
 import ringwatch.tools.command.Failure;
 
 /** The options that {@code up} and {@code init} share. All are fixed once the cluster exists. */
@@ -57,13 +61,33 @@ final class CreationOptions {
             description = "Start from a backup, whose currency and zone are kept.")
     private @Nullable Path restore;
 
-    ClusterConfig create(ClusterFolder folder, Blueprint blueprint, PrintWriter err)
+    @Option(
+            names = "--archive",
+            paramLabel = "TO",
+            description = "With --restore: replay this archive of the log on top of the backup.")
+    private @Nullable Path archive;
+
+    @Option(
+            names = "--until",
+            paramLabel = "POSITION",
+            description = "With --archive: the last position to restore. Default: its end.")
+    private @Nullable Long until;
+
+    /** With {@code onHosts}, a restore leaves each node's data to its host. */
+    ClusterConfig create(ClusterFolder folder, Blueprint blueprint, boolean onHosts, PrintWriter err)
             throws IOException, InterruptedException, ExecutionException {
         if (restore == null) {
             return folder.create(blueprint);
         }
         var backup = Backup.open(restore);
-        var config = Restore.into(folder, blueprint, backup);
+        new Origin(backup, archive)
+                .restoreInto(folder, blueprint, requireNonNullElse(until, Replay.TO_THE_END), onHosts)
+                .ifPresent(survey -> err.printf(
+                        Locale.ROOT,
+                        "The backup ends at position %d. With the archive it reaches position %d, as of %s.%n",
+                        backup.snapshot().ledger().lastPosition(),
+                        survey.ledger().lastPosition(),
+                        Instant.EPOCH.plus(survey.atMicros(), ChronoUnit.MICROS)));
         err.println("These tokens of the backup are disabled, since they may have been revoked after it was taken."
                 + " Use `token enable` on those that are to work:");
         Stream.concat(
@@ -71,7 +95,20 @@ final class CreationOptions {
                         Stream.of(backup.snapshot().adminGrant()))
                 .forEach(grant -> err.printf(
                         "  %s  %-7s  %s%n", grant.id(), grant.role().name().toLowerCase(Locale.ROOT), grant.name()));
-        return config;
+        return folder.config();
+    }
+
+    /** What is wrong with these options together. */
+    Optional<String> mistake(boolean onHosts) {
+        if (restore == null && (archive != null || onHosts)) {
+            return Optional.of((onHosts ? "--on-hosts" : "--archive") + " needs --restore");
+        }
+        return until != null && archive == null ? Optional.of("--until needs --archive") : Optional.empty();
+    }
+
+    /** As {@code restore} takes them. */
+    String originArguments() {
+        return restore + (archive == null ? "" : " --archive " + archive);
     }
 
     Blueprint blueprint(List<String> hosts, boolean tls, boolean logOnlySeats) throws IOException {
@@ -91,8 +128,11 @@ final class CreationOptions {
     }
 
     /** An option that differs from an existing cluster's is refused, not ignored. */
-    void requireSameAs(ClusterConfig config) throws IOException {
-        if (restore != null && !Backup.open(restore).id().equals(config.restoredFrom())) {
+    void requireSameAs(ClusterFolder folder) throws IOException {
+        var config = folder.config();
+        if (restore != null
+                && !new Origin(Backup.open(restore), archive)
+                        .isThatOf(folder, requireNonNullElse(until, Replay.TO_THE_END))) {
             throw new Failure("A backup is restored only into a new cluster. Choose a new folder");
         }
         requireSame("--base-port", basePort, config.members().getFirst().port());

@@ -35,16 +35,25 @@ final class InitCommand extends Printing implements Callable<Integer> {
     @Option(names = "--log-only", description = "The first five nodes keep the log and no graph. Needs 8 or more.")
     private boolean logOnly;
 
+    @Option(
+            names = "--on-hosts",
+            description =
+                    "With --restore: write no data here. Each host writes its own with `restore`, which is faster.")
+    private boolean onHosts;
+
     @Mixin
     private CreationOptions creation = new CreationOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        creation.mistake(onHosts).ifPresent(words -> {
+            throw mistake(words);
+        });
         var folder = dir.folder();
         var config = creation.create(
-                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly), err());
+                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly), onHosts, err());
         out().println("Created " + folder.dir() + ".");
-        HostSteps.print(folder, config.members(), out());
+        HostSteps.print(folder, config.members(), onHosts ? creation.originArguments() : null, out());
         out().println("Clients need authority.pem and a token.");
         out().println(new Sites(config.members())
                 .warning()

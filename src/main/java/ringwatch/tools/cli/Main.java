@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.wire.Release;
 import ringwatch.client.CallFailed;
+import ringwatch.tools.archive.ArchiveCommand;
 import ringwatch.tools.audit.AuditCommand;
 import ringwatch.tools.backtest.BacktestCommand;
 import ringwatch.tools.bench.BenchCommand;
@@ -49,6 +50,8 @@ import ringwatch.tools.generate.GenerateCommand;
             NodesCommand.class,
             CertificatesCommand.class,
             BackupCommand.class,
+            ArchiveCommand.class,
+            RestoreCommand.class,
             RetentionCommand.class,
             ClockCommand.class,
             UpgradeCommand.class,

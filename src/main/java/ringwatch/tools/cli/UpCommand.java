@@ -48,13 +48,16 @@ final class UpCommand extends Printing implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        creation.mistake(false).ifPresent(words -> {
+            throw mistake(words);
+        });
         var folder = dir.folder();
         if (folder.exists()) {
             if (nodes != null && nodes != folder.members().size()) {
                 throw new Failure("This cluster has --nodes " + folder.members().size() + ", not " + nodes
                         + ". Leave the option out, or use `nodes add` or `nodes remove`");
             }
-            creation.requireSameAs(folder.config());
+            creation.requireSameAs(folder);
             CreationOptions.requireSame(
                     "--sites",
                     sites,
@@ -67,7 +70,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
             var blueprint = creation.blueprint(sites == null ? hosts : inSites(hosts, sites), false, false);
             // Before the ports are fixed for good.
             blueprint.members().forEach(UpCommand::requireFreePorts);
-            creation.create(folder, blueprint, err());
+            creation.create(folder, blueprint, false, err());
         }
         new LocalNodes(folder, err()).up(Duration.ofSeconds(waitSeconds));
         out().printf(

@@ -55,7 +55,7 @@ public final class StatusPoll {
 
     public StatusPoll(ClusterFolder folder) {
         this.folder = folder;
-        this.tls = folder.authority().map(StatusPoll::trusting);
+        this.tls = folder.authority().map(StatusPoll::trusting).map(SSLContext::getSocketFactory);
         this.token = folder.adminToken();
     }
 
@@ -252,11 +252,11 @@ public final class StatusPoll {
         return JsonMapper.shared().createObjectNode().put("problem", problem);
     }
 
-    private static SSLSocketFactory trusting(Path authority) {
+    public static SSLContext trusting(Path authority) {
         try {
             var context = SSLContext.getInstance("TLS");
             context.init(null, new TrustManager[] {Trust.in(authority).manager()}, null);
-            return context.getSocketFactory();
+            return context;
         } catch (BadCertificate | GeneralSecurityException e) {
             throw new Failure("Cannot read the cluster's authority: " + e.getMessage());
         }

@@ -146,10 +146,12 @@ class BackupIT {
     void aRestoreKeepsNoEdgesInItsOwnMemory() throws Exception {
         long before = privateCopyKib();
 
-        Restore.into(
-                new ClusterFolder(scratch.resolve("new")),
-                Blueprint.loopback(5, Blueprint.DEFAULT_BASE_PORT),
-                Backup.open(backup));
+        new Origin(Backup.open(backup), null)
+                .restoreInto(
+                        new ClusterFolder(scratch.resolve("new")),
+                        Blueprint.loopback(5, Blueprint.DEFAULT_BASE_PORT),
+                        Replay.TO_THE_END,
+                        false);
 
         assertThat(privateCopyKib()).isLessThanOrEqualTo(before);
     }

@@ -1,0 +1,71 @@
+package ringwatch.serve.archive;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.log.ReplicatedLog;
+
+/** Reads an archive's blocks in order, from the file that has a backup's last entry. The archive may still be growing. */
+public final class ArchiveReader {
+    private final Shelf shelf;
+    private final Label label;
+    private final ArrayDeque<String> unread;
+    private @Nullable Segment segment;
+    private ReplicatedLog.@Nullable Entry last;
+
+    public ArchiveReader(Shelf shelf, String cluster, long backupIndex) throws IOException {
+        this.shelf = shelf;
+        label = Label.readFrom(shelf);
+        if (!label.cluster().equals(cluster)) {
+            throw otherHistory("it is of cluster " + label.cluster() + ", and the backup of cluster " + cluster);
+        }
+        var names = Segment.namesOn(shelf);
+        int earlier = (int) names.stream()
+                .filter(name -> Segment.afterIndexOf(name) < backupIndex)
+                .count();
+        if (earlier == 0 && !names.isEmpty()) {
+            throw gap("it begins after entry " + Segment.afterIndexOf(names.getFirst())
+                    + " of the log, and the backup ends at entry " + backupIndex + ". It needs a later backup");
+        }
+        unread = new ArrayDeque<>(names.subList(Math.max(0, earlier - 1), names.size()));
+    }
+
+    /** Null after the last. Throws if the next is missing, damaged or of another history. */
+    public @Nullable Block next() throws IOException {
+        var before = segment;
+        var block = before == null ? null : before.next();
+        if (block == null && !unread.isEmpty()) {
+            var name = unread.remove();
+            if (before != null && (last == null || last.index() != Segment.afterIndexOf(name))) {
+                throw lacks(Segment.afterIndexOf(name));
+            }
+            segment = new Segment(shelf, name);
+            return next();
+        } else if (block == null) {
+            if (label.lastIndex() > (last == null ? 0 : last.index())) {
+                throw lacks(label.lastIndex());
+            }
+            return null;
+        } else if (last != null && block.previous() != Block.fingerprintOf(last)) {
+            throw otherHistory("what follows entry " + last.index() + " does not continue it");
+        }
+        last = block.entries().getLast();
+        return block;
+    }
+
+    public IOException otherHistory(String how) {
+        return new IOException("The archive " + shelf.where() + " is of another history: " + how);
+    }
+
+    public IOException gap(String how) {
+        return new IOException("The archive " + shelf.where() + " has a gap: " + how);
+    }
+
+    private IOException lacks(long throughIndex) {
+        if (segment != null && !segment.isAtEnd()) {
+            return Label.damaged(shelf, segment.name + " fails its checksum after byte " + segment.soundBytes());
+        }
+        return gap("no file has the entries " + (last == null ? "" : "after " + last.index() + " and ") + "through "
+                + throughIndex);
+    }
+}

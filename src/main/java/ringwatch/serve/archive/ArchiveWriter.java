@@ -1,0 +1,110 @@
+package ringwatch.serve.archive;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.ledger.Archives;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.log.ReplicatedLog;
+
+/** Adds blocks to an archive. A crash or a failed write at any line loses at most the block under way, and the next one takes its place. */
+public final class ArchiveWriter {
+    /** A reader has a whole file in memory. */
+    public static final int SEGMENT_BYTES = 32 << 20;
+
+    private final Shelf shelf;
+    private final int segmentBytes;
+    private Label label;
+    private ReplicatedLog.@Nullable Entry last;
+    private String segment = "";
+    private long length;
+    private long afterIndex;
+
+    /** Begins an archive on an empty shelf, and else goes on after the last sound block. */
+    public ArchiveWriter(Shelf shelf, String cluster, String idIfNew, int segmentBytes) throws IOException {
+        this.shelf = shelf;
+        this.segmentBytes = segmentBytes;
+        if (shelf.list().isEmpty()) {
+            new Label(cluster, idIfNew, 0).writeTo(shelf);
+        }
+        label = Label.readFrom(shelf);
+        if (!label.cluster().equals(cluster)) {
+            throw new IOException(shelf.where() + " is the archive of another cluster, " + label.cluster()
+                    + ". Each cluster needs a folder of its own, and so does a restored one");
+        }
+        findEnd(Segment.namesOn(shelf));
+    }
+
+    String cluster() {
+        return label.cluster();
+    }
+
+    String id() {
+        return label.id();
+    }
+
+    /** Null until it has one. */
+    ReplicatedLog.@Nullable Entry last() {
+        return last;
+    }
+
+    /** {@code startIndex} counts only for the archive's first block. */
+    void append(long startIndex, List<ReplicatedLog.Entry> entries, List<Block.Cited> chunks) throws IOException {
+        var block = last == null
+                ? new Block(startIndex, 0, entries, chunks)
+                : new Block(last.index(), Block.fingerprintOf(last), entries, chunks);
+        if (last == null || length >= segmentBytes) {
+            begin(Segment.nameAfter(block.afterIndex()));
+        }
+        var bytes = Segment.encode(block);
+        shelf.append(segment, length, bytes);
+        length += bytes.length;
+        last = entries.getLast();
+    }
+
+    /** What to tell the cluster. The label says it first, so that a later loss of those entries does not pass for a torn end. */
+    Archives.Note vouch() throws IOException {
+        if (last == null) {
+            return new Archives.Note.Began(id());
+        } else if (last.index() > label.lastIndex()) {
+            var next = new Label(cluster(), id(), last.index());
+            next.writeTo(shelf);
+            label = next;
+        }
+        // The last entry stays in the log, since the next page is known by it.
+        return new Archives.Note.Reached(new Archives.Archive(
+                id(), afterIndex, last.index() - 1, Envelope.open(last).wallMicros()));
+    }
+
+    private void begin(String name) throws IOException {
+        var names = Segment.namesOn(shelf);
+        if (last == null) {
+            for (var torn : names) {
+                shelf.delete(torn);
+            }
+        }
+        afterIndex = Segment.afterIndexOf(last == null || names.isEmpty() ? name : names.getFirst());
+        segment = name;
+        length = 0;
+    }
+
+    private void findEnd(List<String> names) throws IOException {
+        if (!names.isEmpty()) {
+            var newest = new Segment(shelf, names.getLast());
+            last = newest.lastEntry();
+            segment = newest.name;
+            length = newest.soundBytes();
+            afterIndex = Segment.afterIndexOf(names.getFirst());
+            if (last == null && names.size() > 1) {
+                var before = new Segment(shelf, names.get(names.size() - 2)).lastEntry();
+                last = before != null && before.index() == Segment.afterIndexOf(segment) ? before : null;
+            }
+        }
+        if (last == null && (label.lastIndex() > 0 || names.size() > 1)) {
+            throw Label.damaged(shelf, "its last entries are missing. Start a new archive, and then take a backup");
+        } else if (last != null && last.index() >= label.lastIndex()) {
+            // An archiver that was killed may have written the last block and not forced it.
+            shelf.append(segment, length, new byte[0]);
+        }
+    }
+}

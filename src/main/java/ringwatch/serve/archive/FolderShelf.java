@@ -1,0 +1,95 @@
+package ringwatch.serve.archive;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import ringwatch.base.files.Folders;
+
+/** An archive's real folder. It opens each file anew, so it notices when the folder is deleted or unmounted. */
+public record FolderShelf(Path folder) implements Shelf {
+    private static final String LOCK = "lock";
+    private static final String DRAFT = "draft";
+
+    /** Creates the folder if need be, and keeps other archivers out until it is closed or this process ends. Only its owner can read a new one. */
+    public Closeable lock() throws IOException {
+        var names = Files.exists(folder) ? list() : List.<String>of();
+        if (names.isEmpty()) {
+            Files.setPosixFilePermissions(Folders.create(folder), PosixFilePermissions.fromString("rwx------"));
+        } else if (!names.contains(Label.FILE)) {
+            throw new IOException(folder + " is neither empty nor an archive. Give each archive a folder of its own");
+        }
+        var file = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+        if (file.tryLock() == null) {
+            file.close();
+            throw new IOException("Another archiver is writing to " + folder);
+        }
+        return file;
+    }
+
+    @Override
+    public String where() {
+        return folder.toString();
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        if (!Files.isDirectory(folder)) {
+            throw new IOException(folder + " is not a folder");
+        }
+        try (var files = Files.list(folder)) {
+            return files.map(file -> folder.relativize(file).toString())
+                    .filter(name -> !List.of(LOCK, DRAFT, "lost+found").contains(name))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public byte[] read(String name) throws IOException {
+        return Files.readAllBytes(folder.resolve(name));
+    }
+
+    @Override
+    public void append(String name, long offset, byte[] bytes) throws IOException {
+        write(name, offset, bytes);
+        if (offset == 0) {
+            Folders.force(folder);
+        }
+    }
+
+    @Override
+    public void replace(String name, byte[] bytes) throws IOException {
+        write(DRAFT, 0, bytes);
+        Files.move(folder.resolve(DRAFT), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        Folders.force(folder);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.delete(folder.resolve(name));
+        Folders.force(folder);
+    }
+
+    private void write(String name, long offset, byte[] bytes) throws IOException {
+        var path = folder.resolve(name);
+        if (offset > 0 && (Files.notExists(path) || Files.size(path) < offset)) {
+            throw new IOException(path + " is gone, or has lost its end");
+        }
+        try (var file = FileChannel.open(path, CREATE, WRITE)) {
+            file.truncate(offset);
+            for (var buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+                file.write(buffer, offset + buffer.position());
+            }
+            file.force(false);
+        }
+    }
+}

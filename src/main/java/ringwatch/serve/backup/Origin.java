@@ -1,0 +1,157 @@
+package ringwatch.serve.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.Blueprint;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.files.Folders;
+import ringwatch.base.memory.HeapBudget;
+import ringwatch.base.wire.Sealed;
+import ringwatch.cluster.ledger.Placement;
+import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.serve.archive.FolderShelf;
+import ringwatch.store.disk.FactFolder;
+import ringwatch.store.disk.FolderDisk;
+import ringwatch.store.disk.GraphFolder;
+
+/** The folders that a cluster is restored from: a backup, and perhaps an archive to replay on top of it. */
+public record Origin(Backup backup, @Nullable Path archive) {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int MOST_NODES_AT_ONCE = 8;
+    private static final int MOST_SHARDS_AT_ONCE = 4;
+    private static final long MOST_RECENT_BYTES = 256 << 20;
+    private static final long FACT_MEMORY_BYTES = 256 << 20;
+
+    /** All nodes' edges together may be many times this machine's memory, so the runs stay on disk. */
+    private static final long EDGE_MEMORY_BYTES = 0;
+
+    /** Lies in a node's graph folder while a restore fills it. Only then may another restore clear that folder. */
+    private static final String UNFINISHED = "restoring";
+
+    /** Where the replay ends, so that every host restores the same. It has no end without an archive. */
+    private record Plan(String cluster, Replay.@Nullable End end) {
+        static final Sealed<Plan> SEALED = new Sealed<>(Plan.class, 1);
+    }
+
+    /**
+     * Makes a new cluster's folder, and gives the archive's survey. Damage is refused before anything is written, and the cluster
+     * exists only once all its data does.
+     *
+     * @param onHosts writes no data and reads no shard, since each host will {@link #restoreNode} its own
+     */
+    public Optional<Replay.Survey> restoreInto(
+            ClusterFolder folder, Blueprint blueprint, long untilPosition, boolean onHosts)
+            throws IOException, InterruptedException, ExecutionException {
+        var snapshot = backup.snapshot();
+        var survey = archive == null ? null : Replay.survey(snapshot, new FolderShelf(archive), untilPosition);
+        backup.verify(IntStream.range(0, onHosts ? 0 : snapshot.shards()).toArray());
+        try (var _ = folder.lock()) {
+            var fork = survey == null ? Horizon.of(snapshot.ledger()) : survey.shared();
+            var fresh = folder.prepare(blueprint, snapshot.keySeed(), snapshot.shards(), backup.id());
+            var config = fresh.inheriting(
+                    backup.lineage().continuedBy(fresh.id(), fork.rows(), fork.alerts(), fork.lastPosition()),
+                    snapshot.hasOnlyTodaysNames());
+            var end = survey == null ? null : survey.end();
+            if (end != null || onHosts) {
+                folder.writeRestorePlan(Plan.SEALED.seal(new Plan(config.id().toString(), end)));
+            }
+            int nodes = config.members().size();
+            int atOnce = Math.min(nodes, Math.min(CORES, MOST_NODES_AT_ONCE));
+            JobPool.run(
+                    onHosts ? 0 : nodes,
+                    atOnce,
+                    node -> layOut(config, end, node, graphIn(folder.dataFolder(node)), atOnce));
+            folder.complete(config, blueprint.tls());
+        }
+        return Optional.ofNullable(survey);
+    }
+
+    /** Whether a cluster was made from this. */
+    public boolean isThatOf(ClusterFolder folder, long untilPosition) throws IOException {
+        var end = planIn(folder).map(Plan::end).orElse(null);
+        return backup.id().equals(folder.config().restoredFrom())
+                && (end == null ? archive == null : archive != null && end.untilPosition() == untilPosition);
+    }
+
+    /** Writes one node's data, from its own shards' files. It begins again after a crash, and returns false if the node has its data. */
+    public boolean restoreNode(ClusterFolder folder, int node, Path data)
+            throws IOException, InterruptedException, ExecutionException {
+        var config = folder.config();
+        if (!backup.id().equals(config.restoredFrom())) {
+            throw new IOException("The cluster in " + folder.dir()
+                    + " was not made from this backup. Give the one that `init --restore` had");
+        }
+        var end = planIn(folder)
+                .orElseThrow(() -> new IOException("Copy the restore.plan that `init` wrote to " + folder.dir()))
+                .end;
+        if ((end == null) != (archive == null)) {
+            throw new IOException(
+                    end == null
+                            ? "The cluster was made without an archive. Leave --archive out"
+                            : "The cluster was made with an archive. Give it with --archive");
+        }
+        var graph = graphIn(data);
+        var disk = new FolderDisk(graph.edges());
+        var marker = graph.root().resolve(UNFINISHED);
+        boolean isDue = Checkpoint.readOrFirst(disk, config, node).ledger().index() == 0;
+        if (isDue) {
+            backup.verify(Placement.first(config).shardsOf(node).stream().toArray());
+            clear(graph, Files.exists(marker));
+            Files.write(marker, new byte[0]);
+            Folders.force(graph.root());
+            layOut(config, end, node, graph, 1);
+        }
+        Files.deleteIfExists(marker);
+        return isDue;
+    }
+
+    private Checkpoint layOut(
+            ClusterConfig config, Replay.@Nullable End end, int node, GraphFolder graph, int nodesAtOnce)
+            throws IOException {
+        var effort = new Restore.Effort(
+                Math.clamp(CORES / nodesAtOnce, 1, MOST_SHARDS_AT_ONCE),
+                Math.min(MOST_RECENT_BYTES, HeapBudget.HEAP_BYTES / 8 / nodesAtOnce));
+        var restore = new Restore(
+                backup.snapshot(), (shard, inOrder) -> backup.file(shard).read(inOrder), config, effort);
+        var disk = new FolderDisk(graph.edges(), EDGE_MEMORY_BYTES);
+        try (var facts = FactFolder.open(graph.facts(), FACT_MEMORY_BYTES)) {
+            return archive == null || end == null
+                    ? restore.layOut(node, disk, facts)
+                    : restore.layOut(node, disk, facts, new FolderShelf(archive), end);
+        }
+    }
+
+    /** A host that served another cluster may still have that one's plan. */
+    private static Optional<Plan> planIn(ClusterFolder folder) throws IOException {
+        var file = folder.restorePlan();
+        if (Files.notExists(file)) {
+            return Optional.empty();
+        }
+        var plan = Plan.SEALED
+                .open(Files.readAllBytes(file))
+                .orElseThrow(() -> new IOException(file + " fails its checksum"));
+        return Optional.of(plan)
+                .filter(_ -> plan.cluster.equals(folder.config().id().toString()));
+    }
+
+    private static GraphFolder graphIn(Path data) {
+        return new GraphFolder(data.resolve(GraphFolder.NAME));
+    }
+
+    private static void clear(GraphFolder graph, boolean isUnfinished) throws IOException {
+        for (var store : List.of(graph.edges(), graph.facts())) {
+            var disk = new FolderDisk(store);
+            if (!isUnfinished && !disk.list().isEmpty()) {
+                throw new IOException(store + " has files that no restore wrote. Move them away, and run this again");
+            }
+            disk.list().forEach(disk::delete);
+        }
+    }
+}

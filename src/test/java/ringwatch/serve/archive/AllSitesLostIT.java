@@ -1,0 +1,174 @@
+package ringwatch.serve.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static ringwatch.tools.cli.LocalCluster.metric;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.config.Blueprint;
+import ringwatch.client.ClientSettings;
+import ringwatch.tools.cli.LocalCluster;
+import ringwatch.tools.cli.SteadyLoad;
+import tools.jackson.databind.JsonNode;
+
+class AllSitesLostIT {
+    private static final Duration MAY_BE_LOST = Duration.ofSeconds(5);
+
+    @TempDir
+    Path scratch;
+
+    private Path backup;
+    private Path archive;
+    private String token;
+    private String cursor;
+    private List<JsonNode> alerts;
+    private JsonNode changes;
+    private List<JsonNode> mustBeKept;
+    private List<JsonNode> acknowledged;
+
+    @Test
+    void everyProcessIsKilledUnderLoadAndEachHostOfALargerClusterRestoresItsShare() throws Exception {
+        backup = scratch.resolve("backup");
+        archive = scratch.resolve("archive");
+        loseEverythingUnderLoad();
+
+        try (var cluster = new LocalCluster(scratch.resolve("new"), 6)) {
+            var hosts = String.join(",", Blueprint.loopbackHosts(6));
+            cluster.run(
+                            "init",
+                            "--hosts",
+                            hosts,
+                            "--base-port",
+                            cluster.basePort(),
+                            "--restore",
+                            backup,
+                            "--archive",
+                            archive,
+                            "--on-hosts")
+                    .succeeded();
+            assertThat(cluster.folder().dataFolder(0)).doesNotExist();
+            assertThat(cluster.run("restore", "--id", 0, backup).err()).contains("Give it with --archive");
+            var interrupted = cluster.spawn("restore", "--id", 0, backup, "--archive", archive);
+            cluster.await(
+                    "the restore to begin",
+                    () -> Files.exists(cluster.folder().dataFolder(0).resolve("graph/facts/CURRENT")));
+            interrupted.process().destroyForcibly().waitFor();
+            var restores = new ArrayList<LocalCluster.Running>();
+            for (int node = 0; node < 6; node++) {
+                restores.add(cluster.spawn("restore", "--id", node, backup, "--archive", archive));
+            }
+            for (var restore : restores) {
+                restore.finish().succeeded();
+            }
+            cluster.restart();
+
+            assertHasAllButTheLastMoment(cluster);
+            cluster.run("audit").succeeded();
+            assertThat(cluster.run("archive", archive, "--once").err()).contains("the archive of another cluster");
+            assertThat(cluster.run("archive", scratch.resolve("next"), "--once")
+                            .succeeded()
+                            .err())
+                    .contains("Take one now");
+            cluster.run("archive", "--forget").succeeded();
+            var node = cluster.clientOf(0);
+            cluster.await("the archive to be forgotten", () -> metric(node, "ringwatch_archives") == 0);
+        }
+    }
+
+    private void loseEverythingUnderLoad() throws Exception {
+        try (var old = LocalCluster.up(scratch.resolve("old"), 5)) {
+            var sender = old.client(ClientSettings.of(old.folder()));
+            var load = new SteadyLoad(sender, "T");
+            awaitMore(old, load);
+            old.run("backup", backup).succeeded();
+            old.run("archive", archive, "--once").succeeded();
+            var archiver = old.spawn("archive", archive);
+            old.await("the archiver to catch up", () -> archiver.out().toFile().length() > 0);
+            assertThat(old.run("archive", archive).err()).contains("Another archiver is writing");
+            assertThat(metric(old.clientOf(0), "ringwatch_archive_continues_backup"))
+                    .isOne();
+
+            archiver.process().destroyForcibly().waitFor();
+            token = old.run("token create", "--role", "analyst", "--name", "ada")
+                    .succeeded()
+                    .out()
+                    .strip();
+            var successor = old.spawn("archive", archive);
+            old.await(
+                    "its successor to catch up", () -> successor.out().toFile().length() > 0);
+            int leader = old.leader();
+            old.kill(leader);
+            awaitMore(old, load);
+
+            mustBeKept = load.answers();
+            alerts = old.feed("alerts");
+            changes = old.client().get("/v1/changes").join().json().path("items");
+            cursor = old.client()
+                    .page("decisions", null, Math.min(mustBeKept.size(), 10_000))
+                    .join()
+                    .json()
+                    .path("next")
+                    .asString();
+            var all = IntStream.range(0, 5)
+                    .filter(node -> node != leader)
+                    .mapToObj(node -> ProcessHandle.of(old.pid(node)).orElseThrow())
+                    .toList();
+            Thread.sleep(MAY_BE_LOST);
+            successor.process().destroyForcibly();
+            all.forEach(ProcessHandle::destroyForcibly);
+            successor.process().waitFor();
+            old.await("the end of all nodes", () -> old.status().stream().allMatch(node -> node.pid() == null));
+            sender.close();
+            var _ = catchThrowable(load::close);
+            acknowledged = load.answers();
+        }
+    }
+
+    private void assertHasAllButTheLastMoment(LocalCluster cluster) throws InterruptedException {
+        var end = cluster.folder().config().lineage().forks().getLast();
+        var saved = acknowledged.stream()
+                .filter(answer -> answer.path("position").asLong() <= end.positions())
+                .toList();
+        var rows = new LinkedHashMap<JsonNode, JsonNode>();
+        cluster.await("the checks that were owed", () -> {
+            cluster.feed("decisions").forEach(row -> rows.put(row.path("id"), row));
+            return saved.stream().allMatch(answer -> rows.containsKey(answer.path("id")));
+        });
+        var replayed = rows.values().stream().limit(end.rows()).collect(Collectors.toSet());
+        assertThat(mustBeKept).isNotEmpty().allMatch(replayed::contains);
+        for (var answer : acknowledged) {
+            var row = rows.get(answer.path("id"));
+            if (answer.path("position").asLong() > end.positions()) {
+                assertThat(row).isNull();
+            } else if (replayed.contains(row)) {
+                assertThat(row).isEqualTo(answer);
+            } else if (!answer.path("reasons").toString().contains("timeout")) {
+                assertThat(row.path("reasons")).isEqualTo(answer.path("reasons"));
+            }
+        }
+        assertThat(cluster.feed("alerts").subList(0, alerts.size()))
+                .isNotEmpty()
+                .isEqualTo(alerts);
+        assertThat(cluster.client().get("/v1/changes").join().json().path("items"))
+                .hasSize(2)
+                .isEqualTo(changes);
+        assertThat(cluster.client().page("decisions", cursor, 1).join().json().at("/items/0"))
+                .isEqualTo(List.copyOf(rows.values()).get(Math.min(mustBeKept.size(), 10_000)));
+        var analyst = cluster.client(ClientSettings.of(cluster.folder()).withToken(token));
+        assertThat(analyst.get("/v1/me").join().status()).isEqualTo(401);
+    }
+
+    private static void awaitMore(LocalCluster cluster, SteadyLoad load) throws InterruptedException {
+        int before = load.answers().size();
+        cluster.await("more rings", () -> load.answers().size() > before + 200);
+    }
+}

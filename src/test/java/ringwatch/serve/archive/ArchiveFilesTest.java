@@ -1,0 +1,158 @@
+package ringwatch.serve.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.wire.Sealed;
+import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.log.ReplicatedLog;
+
+class ArchiveFilesTest {
+    /** About three blocks. */
+    private static final int SEGMENT_BYTES = 80;
+
+    private final MemoryShelf shelf = new MemoryShelf();
+
+    @Test
+    void aBlockThatIsTornAtAnyByteIsLeftOutAndThenWrittenAgain() throws IOException {
+        for (int whole = 0; whole < 8; whole++) {
+            for (int kept = 0; kept < 40; kept++) {
+                for (boolean restarts : List.of(true, false)) {
+                    var torn = new MemoryShelf();
+                    var writer = fill(writerOn(torn), 1, whole);
+                    int most = kept;
+                    long next = whole + 1L;
+                    torn.tears = length -> Math.min(most, length - 1);
+                    assertThatThrownBy(() -> fill(writer, next, next)).hasMessageContaining("No space");
+                    torn.tears = null;
+                    assertThat(indexesOn(torn, 1)).isEqualTo(range(1, whole));
+
+                    fill(restarts ? writerOn(torn) : writer, next, 12);
+
+                    assertThat(indexesOn(torn, 1)).isEqualTo(range(1, 12));
+                }
+            }
+        }
+    }
+
+    @Test
+    void anyChangedByteIsRefused() throws IOException {
+        fill(writerOn(shelf), 1, 12);
+
+        for (var name : shelf.list()) {
+            for (int i = 0; i < shelf.read(name).length; i++) {
+                var rotten = shelf.copy();
+                var bytes = shelf.read(name);
+                bytes[i] ^= 4;
+                rotten.files.put(name, bytes);
+
+                assertThatThrownBy(() -> indexesOn(rotten, 1))
+                        .hasMessageContaining("is damaged: " + name + " fails its checksum");
+            }
+        }
+    }
+
+    @Test
+    void anyMissingFileIsAGapUnlessItEndsBeforeTheBackup() throws IOException {
+        fill(writerOn(shelf), 1, 12);
+        var names = Segment.namesOn(shelf);
+        assertThat(names).hasSize(4);
+
+        for (var name : names) {
+            var lacking = shelf.copy();
+            lacking.delete(name);
+            assertThatThrownBy(() -> indexesOn(lacking, 1)).hasMessageContaining("has a gap");
+        }
+        shelf.delete(names.getFirst());
+        assertThat(indexesOn(shelf, 4)).isEqualTo(range(4, 12));
+    }
+
+    @Test
+    void anEndThatWasLostIsRefusedUntilItIsCopiedAgain() throws IOException {
+        fill(writerOn(shelf), 1, 12);
+        shelf.files.pollLastEntry();
+
+        var writer = fill(writerOn(shelf), 10, 11);
+        assertThatThrownBy(() -> indexesOn(shelf, 1)).hasMessageEndingWith("entries after 11 and through 12");
+
+        fill(writer, 12, 12);
+        assertThat(indexesOn(shelf, 1)).isEqualTo(range(1, 12));
+    }
+
+    @Test
+    void aFileOfAnotherHistoryIsRefusedThoughItsNumbersFit() throws IOException {
+        fill(writerOn(shelf), 1, 12);
+        var other = new MemoryShelf();
+        var writer = writerOn(other);
+        for (long index : range(1, 12)) {
+            writer.append(
+                    0, List.of(new ReplicatedLog.Entry(index, 1, Envelope.seal(index + 1, List.of()))), List.of());
+        }
+
+        shelf.files.put(shelf.files.lastKey(), other.read(shelf.files.lastKey()));
+
+        assertThatThrownBy(() -> indexesOn(shelf, 1)).hasMessageContaining("another history: what follows entry 9");
+    }
+
+    @Test
+    void anotherClustersArchiveIsNeitherWrittenNorRead() throws IOException {
+        fill(writerOn(shelf), 1, 2);
+
+        assertThatThrownBy(() -> new ArchiveWriter(shelf, "other", "id", SEGMENT_BYTES))
+                .hasMessageContaining("another cluster");
+        assertThatThrownBy(() -> new ArchiveReader(shelf, "other", 1)).hasMessageContaining("another history");
+    }
+
+    @Test
+    void anArchiveOfALaterVersionIsRefusedByName() throws IOException {
+        shelf.replace(Label.FILE, new Sealed<>(Label.class, 2).seal(new Label("hub", "id", 0)));
+
+        assertThatThrownBy(() -> writerOn(shelf)).hasMessageEndingWith("not version 2");
+    }
+
+    @Test
+    void aRealFolderMustBeTheArchivesOwnAndStayThere(@TempDir Path scratch) throws IOException {
+        var folder = new FolderShelf(scratch.resolve("to"));
+        try (var _ = folder.lock()) {
+            var writer = fill(writerOn(folder), 1, 5);
+            assertThat(indexesOn(folder, 1)).isEqualTo(range(1, 5));
+
+            folder.delete(Segment.namesOn(folder).getLast());
+
+            assertThatThrownBy(() -> fill(writer, 6, 6)).hasMessageContaining("is gone");
+        }
+        assertThatThrownBy(() -> new FolderShelf(scratch).lock()).hasMessageContaining("neither empty nor an archive");
+    }
+
+    private static ArchiveWriter writerOn(Shelf shelf) throws IOException {
+        return new ArchiveWriter(shelf, "hub", "id", SEGMENT_BYTES);
+    }
+
+    private static ArchiveWriter fill(ArchiveWriter writer, long from, long through) throws IOException {
+        for (long index : range(from, through)) {
+            writer.append(0, List.of(new ReplicatedLog.Entry(index, 1, Envelope.seal(index, List.of()))), List.of());
+            var _ = writer.vouch();
+        }
+        return writer;
+    }
+
+    private static List<Long> indexesOn(Shelf shelf, long backupIndex) throws IOException {
+        var reader = new ArchiveReader(shelf, "hub", backupIndex);
+        var indexes = new ArrayList<Long>();
+        for (var block = reader.next(); block != null; block = reader.next()) {
+            block.entries().forEach(entry -> indexes.add(entry.index()));
+        }
+        return indexes;
+    }
+
+    private static List<Long> range(long from, long through) {
+        return LongStream.rangeClosed(from, through).boxed().toList();
+    }
+}

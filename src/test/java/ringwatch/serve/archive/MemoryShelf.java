@@ -1,0 +1,64 @@
+package ringwatch.serve.archive;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** An archive's files in memory, on a disk that can fill up. */
+public final class MemoryShelf implements Shelf {
+    public final TreeMap<String, byte[]> files = new TreeMap<>();
+
+    /** If set, each write fails after so many of its bytes. A crash leaves the same. */
+    public @Nullable IntUnaryOperator tears;
+
+    public MemoryShelf copy() {
+        var copy = new MemoryShelf();
+        copy.files.putAll(files);
+        return copy;
+    }
+
+    @Override
+    public String where() {
+        return "TO";
+    }
+
+    @Override
+    public List<String> list() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public byte[] read(String name) {
+        return Objects.requireNonNull(files.get(name)).clone();
+    }
+
+    @Override
+    public void append(String name, long offset, byte[] bytes) throws IOException {
+        int written = tears == null ? bytes.length : tears.applyAsInt(bytes.length);
+        var file = Arrays.copyOf(files.getOrDefault(name, new byte[0]), (int) offset + written);
+        System.arraycopy(bytes, 0, file, (int) offset, written);
+        files.put(name, file);
+        requireRoom();
+    }
+
+    @Override
+    public void replace(String name, byte[] bytes) throws IOException {
+        requireRoom();
+        files.put(name, bytes);
+    }
+
+    @Override
+    public void delete(String name) {
+        files.remove(name);
+    }
+
+    private void requireRoom() throws IOException {
+        if (tears != null) {
+            throw new IOException("No space left on device");
+        }
+    }
+}
