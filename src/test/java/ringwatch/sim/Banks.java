@@ -54,6 +54,9 @@ final class Banks {
 
     int linesPerRequest = 1;
 
+    /** Whether they do heed {@code Retry-After}, and then never give up. So what is refused stays as a backlog. */
+    boolean arePatient;
+
     /** What they send. By default, payments between new accounts. */
     Supplier<Transfer> transfers;
 
@@ -125,8 +128,8 @@ final class Banks {
                 var outcome = cluster.clients.outcomes(transfer.id()).getLast();
                 tries.add(new Try(bank, attempt, sentNanos - startNanos, scheduler.now() - sentNanos, outcome));
             }
-            if (settled.isEmpty() && attempt < TRIES) {
-                long waitNanos = Nanos.millis(10L << (attempt - 1));
+            if (settled.isEmpty() && (arePatient || attempt < TRIES)) {
+                long waitNanos = arePatient ? Nanos.seconds(1) : Nanos.millis(10L << (attempt - 1));
                 scheduler.after(
                         scheduler.between(waitNanos, waitNanos * 3 / 2), () -> send(bank, request, attempt + 1));
             }

@@ -104,6 +104,39 @@ class SurgeTest {
         assertThat(banks.between(14, 16).timeoutShare()).isLessThan(0.01);
     }
 
+    /** Fewer in flight would be no quicker there, and the resends are an excess for as long as anything is refused. */
+    @ParameterizedTest
+    @EnumSource
+    void busyHostsDecideNoLessWhileTheyShedAndSoWorkOffTheResends(Bottleneck bottleneck) {
+        var cluster = onBusyHosts(bottleneck.cluster(56), 26);
+        var banks = new Banks(cluster);
+        banks.arePatient = true;
+        banks.send(bottleneck.percent(65), ofSeconds(8));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(2)));
+        banks.send(bottleneck.percent(65), ofSeconds(18));
+
+        assertThat(banks.between(0, 8).refused()).isZero();
+        assertThat(banks.between(8, 11).refused()).isPositive();
+        assertThat(banks.between(11, 15).inTime())
+                .isGreaterThan(banks.between(4, 8).inTime());
+        assertThat(banks.between(18, 26).refused()).isZero();
+    }
+
+    /** The hops' time wanders, and one host or another often stands still. About 4 percent time out at any load. */
+    private static SimulatedCluster onBusyHosts(SimulatedCluster cluster, int seconds) {
+        var scheduler = cluster.scheduler;
+        for (long at = 0; at < Nanos.seconds(seconds); at += Nanos.millis(scheduler.between(100, 300))) {
+            scheduler.after(at, () -> {
+                long hopNanos = Nanos.micros(scheduler.between(2000, 4500));
+                cluster.hosts.forEach(host -> cluster.network.setExtraNanos(host.id, hopNanos));
+                cluster.faults.stall(
+                        scheduler.pick(cluster.followers()), "front", Nanos.millis(scheduler.between(60, 140)));
+            });
+        }
+        return cluster;
+    }
+
     /** About every hundredth transfer closes a ring of three. */
     private static Banks banksThatCloseRings(SimulatedCluster cluster) {
         var banks = new Banks(cluster);

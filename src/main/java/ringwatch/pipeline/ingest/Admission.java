@@ -3,6 +3,8 @@ package ringwatch.pipeline.ingest;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.feed.Broadcast;
@@ -31,6 +33,9 @@ public final class Admission {
 
     private static final long REPORTS_FOR_NANOS = Nanos.seconds(1);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final long LOG_EVERY_NANOS = Nanos.seconds(1);
+
     final Limiter limiter;
 
     private final int self;
@@ -55,6 +60,7 @@ public final class Admission {
     private boolean hadCrowd;
     private long periodStartNanos;
     private long reportsUntilNanos;
+    private long loggedNanos;
 
     public Admission(Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, SearchCosts searches) {
         this.self = mesh.self();
@@ -64,6 +70,7 @@ public final class Admission {
         limiter = new Limiter(loop, inFlight, cluster, overload);
         periodStartNanos = loop.nowNanos();
         reportsUntilNanos = periodStartNanos;
+        loggedNanos = periodStartNanos;
         mesh.listen(Load.class, loop, (from, load) -> {
             if (from != self) {
                 hear(from, load, loop.nowNanos());
@@ -189,10 +196,14 @@ public final class Admission {
         var answers = inFlight.takeAnswers();
         report(answers, queued.get(), nowNanos);
         shares.endPeriod(elapsedNanos);
-        limiter.endPeriod(answers, hasBulk);
+        limiter.endPeriod(answers, hasBulk, shares.isFlooded());
         cluster.endPeriod(nowNanos);
         limit = limiter.limit();
         queueDelayNanos = limiter.queueDelayNanos();
+        if (isShedding() && nowNanos - loggedNanos >= LOG_EVERY_NANOS) {
+            loggedNanos = nowNanos;
+            LOG.info("Shedding {}: {}", shares.isFlooded() ? "a flood" : "load", limiter.describe());
+        }
     }
 
     private boolean hasSpareRoom(Sender sender, int lines) {

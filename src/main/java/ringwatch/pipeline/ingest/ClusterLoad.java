@@ -15,6 +15,9 @@ final class ClusterLoad {
     /** Of the answers, from one period to the next. */
     private static final double KEPT = 0.25;
 
+    /** In a large cluster some node always has a few waiting. What is decided in this time is no queue of the cluster's. */
+    private static final long FEW_NANOS = Nanos.millis(2);
+
     private record Heard(Load.Queued queued, boolean isBusy, int hard, long atNanos) {}
 
     private final Map<Integer, Heard> nodes = new HashMap<>();
@@ -102,8 +105,12 @@ final class ClusterLoad {
         return nodes.values().stream().mapToInt(Heard::hard).sum();
     }
 
-    int queued() {
-        return sum(Load.Queued::all);
+    boolean hasQueue() {
+        return sum(Load.Queued::all) > throughput.in(FEW_NANOS);
+    }
+
+    boolean hasOverdue() {
+        return overdue > throughput.in(FEW_NANOS);
     }
 
     int overdue() {

@@ -36,8 +36,12 @@ final class FairShares {
 
     private static final double LEAST_FITTING_PART = 1.0 / 64;
 
+    /** In a flood the senders want over so many times the total. */
+    private static final double FLOOD = 1.75;
+
     private final Map<String, Sender> senders = new ConcurrentHashMap<>();
     private double total;
+    private boolean isFlooded;
     private volatile double sparedBelow = LEAST_TOTAL;
 
     /** While a costly sender is held back, the total says little of what the others could have. */
@@ -54,6 +58,11 @@ final class FairShares {
         double offered = Math.max(sender.recentlyOffered + unreported, UNREPORTED_WEIGHT * unreported);
         return sender.price * (offered + 2 * sender.lastRequestSize)
                 < (sender.isCheap ? Math.max(sparedBelow, sparedIfCheap) : sparedBelow);
+    }
+
+    /** Whether much must be refused however wide the limits are. */
+    boolean isFlooded() {
+        return isFlooded;
     }
 
     /** What each has done at this node since the last call. */
@@ -82,6 +91,7 @@ final class FairShares {
         double sum = Arrays.stream(given).sum();
         double transfers = all.stream().mapToDouble(Sender::given).sorted().sum();
         total = Math.max(sum, total * Math.exp(-(double) elapsedNanos / PEAK_MEMORY_NANOS));
+        isFlooded = Arrays.stream(wanted).sum() > FLOOD * total;
         double share = waterLevel(wanted, Math.max(LEAST_TOTAL, total));
         double highestPrice = all.stream()
                 .filter(sender -> sender.workWanted() > share)

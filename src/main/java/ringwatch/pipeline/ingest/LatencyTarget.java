@@ -54,39 +54,22 @@ final class LatencyTarget {
 
     private static final double FUTILE_SPEED = 0.6;
 
-    /**
-     * Busy neighbours make answers slow whatever the limit is. So up to this multiple of the rate that it has been carrying, the cluster
-     * may have so much over the base, unless this share is late. Shedding a fifth of a load to spare one percent a timeout is a bad trade.
-     */
-    private static final double LENIENT_UP_TO = 1.1;
-
-    private static final double LENIENT_NANOS = 45e6;
-    private static final double LENIENT_LATE = 0.03;
-    private static final double LENIENCE_STEP = 0.1;
-
-    /** That rate is the mean of so many periods, and fades in so many while load is held back. */
-    private static final int CARRIED_PERIODS = 80;
-
-    private static final int CARRIED_MEMORY_PERIODS = 2400;
-
     private double baseNanos = AMPLE_NANOS - QUEUE_NANOS;
     private double targetNanos = AMPLE_NANOS;
     private int periods;
     private int periodsAbove;
-
-    /** What the cluster decides in a period while it holds nothing back, on average. */
-    private double carried;
-
-    /** From 0 to 1: how far the target is raised towards the lenient one. */
-    private double lenience;
 
     Levels levels() {
         return new Levels((long) baseNanos, (long) targetNanos);
     }
 
     long nanos() {
-        double lenientNanos = Math.min(HIGHEST_NANOS, baseNanos + LENIENT_NANOS);
-        return (long) (targetNanos + lenience * Math.max(0, lenientNanos - targetNanos));
+        return (long) targetNanos;
+    }
+
+    /** The base, and room for its noise. Only in a flood is the target less. */
+    long roomyNanos() {
+        return (long) Math.clamp(baseNanos + Math.min(baseNanos, QUEUE_NANOS), QUEUE_NANOS, HIGHEST_NANOS);
     }
 
     /** An answer that is quicker than this met no queue to speak of. */
@@ -105,24 +88,16 @@ final class LatencyTarget {
     }
 
     /** For a period with answers. */
-    void endPeriod(ClusterLoad load, boolean isHolding) {
+    void endPeriod(ClusterLoad load, boolean isHolding, boolean isFlooded) {
         baseNanos = (double) load.levels().baseNanos();
         targetNanos = (double) load.levels().targetNanos();
-        double rate = load.throughput().lately();
-        boolean isLenient = rate < LENIENT_UP_TO * carried && load.lateShare() < LENIENT_LATE;
-        lenience = Math.clamp(lenience + (isLenient ? LENIENCE_STEP : -LENIENCE_STEP), 0, 1);
-        if (isHolding || load.overdue() > 0) {
-            carried -= carried / CARRIED_MEMORY_PERIODS;
-        } else if (load.lateShare() < LENIENT_LATE) {
-            carried += (rate - carried) / CARRIED_PERIODS;
-        }
         if (load.lateShare() < LATE_IN_STALL) {
-            learnBase(load, isHolding);
+            learnBase(load, isHolding, isFlooded);
         }
         if (load.lateShare() < LATE_IN_STALL || isHolding) {
             targetNanos += STEP_NANOS * Math.max(-MOST_STEPS_DOWN, steps(load, isHolding));
         }
-        targetNanos = Math.clamp(targetNanos, leastNanos(), HIGHEST_NANOS);
+        targetNanos = Math.clamp(targetNanos, isFlooded ? leastNanos() : (double) roomyNanos(), HIGHEST_NANOS);
     }
 
     /** The base may be that of a far lighter load, so while the target holds load back it rises for as long as the answers allow. */
@@ -132,10 +107,10 @@ final class LatencyTarget {
                 : Math.min(OPEN.margin(load), targetNanos < restingNanos() ? 1 : -1);
     }
 
-    private void learnBase(ClusterLoad load, boolean isHolding) {
+    private void learnBase(ClusterLoad load, boolean isHolding, boolean isFlooded) {
         double latency = (double) load.latencyNanos();
         periodsAbove = latency > targetNanos ? periodsAbove + 1 : 0;
-        boolean isCalm = !isHolding && load.queued() == 0 && load.lateShare() < OPEN.late / 2;
+        boolean isCalm = !isHolding && !load.hasQueue() && load.lateShare() < OPEN.late / 2;
         if (periods == 0 || (isCalm && periods < FIRST_PERIODS)) {
             moveBase(latency, ++periods);
             targetNanos = restingNanos();
@@ -146,9 +121,7 @@ final class LatencyTarget {
             moveBase(latency, PERIODS_WHEN_WRONG);
         } else if (isCalm || (periodsAbove >= FUTILE_PERIODS && load.lateShare() < HOLDING.late)) {
             moveBase(latency, PERIODS_UP);
-        } else if (load.lateShare() > OPEN.late
-                && load.throughput().lately() > carried
-                && targetNanos < leastNanos() + STEP_NANOS) {
+        } else if (load.lateShare() > OPEN.late && isFlooded && targetNanos < leastNanos() + STEP_NANOS) {
             // The base may be too high, which only a lower latency can show.
             baseNanos *= 1 - Math.min(load.lateShare(), 0.2) / 4;
         }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import java.util.Locale;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.check.Timeline;
@@ -45,6 +46,7 @@ final class Limiter {
     private final Overload overload;
     private final LatencyTarget target = new LatencyTarget();
     private final ConcurrencyLimit limit = new ConcurrencyLimit(FIRST_LIMIT);
+    private final ProvenRate provenRate = new ProvenRate();
     private final Throughput throughput = new Throughput(FLOOR_MEMORY_NANOS);
 
     /** The mean of all nodes' answers, and of this node's last few, which show a queue before any report does. */
@@ -157,17 +159,36 @@ final class Limiter {
     }
 
     /** {@code own} are this node's answers in the period, which the cluster's sums must include by now. */
-    void endPeriod(Load.Answers own, boolean hasBulk) {
+    void endPeriod(Load.Answers own, boolean hasBulk, boolean isFlooded) {
         throughput.endPeriod(own.count() - own.late());
         overload.endPeriod(cluster, latencyNanos > target.nanos(), loop.nowNanos());
         if (cluster.hasAnswers()) {
             latencyNanos = cluster.latencyNanos();
-            target.endPeriod(cluster, overload.isShedding() || hasBulk);
+            target.endPeriod(cluster, overload.isShedding() || hasBulk, isFlooded);
+            provenRate.endPeriod(cluster, overload.isShedding() || cluster.hasQueue(), isFlooded);
             limit.steer(latencyNanos, target.nanos(), cluster.lateShare());
-        } else if (inFlight() == 0 && cluster.queued() == 0) {
+        } else if (inFlight() == 0 && !cluster.hasQueue()) {
             latencyNanos = ownLatencyNanos = target.levels().baseNanos();
         }
         limit.endPeriod(inFlight(), floor(), UNUSED + throughput.in(SLACK_NANOS), cap());
+    }
+
+    /** For the node's log. */
+    String describe() {
+        return String.format(
+                Locale.ROOT,
+                "%d in flight here, limit %d, floor %.0f. The cluster decides %.0f a second of %.0f proven, in %.0f ms"
+                        + " (base %.0f, target %.0f), %.1f%% late, with %d overdue",
+                inFlight(),
+                limit(),
+                floor(),
+                cluster.throughput().lately() * (double) Nanos.seconds(1) / Admission.PERIOD_NANOS,
+                provenRate.in(Nanos.seconds(1)),
+                latencyNanos / 1e6,
+                target.levels().baseNanos() / 1e6,
+                target.nanos() / 1e6,
+                100 * cluster.lateShare(),
+                cluster.overdue());
     }
 
     /** By the nodes' mean too, or one that has had little would go on getting little. */
@@ -198,7 +219,7 @@ final class Limiter {
     private int inTheWay() {
         if (inFlight() < limit() || overload.isShedding()) {
             return inFlight();
-        } else if (cluster.overdue() > 0) {
+        } else if (cluster.hasOverdue()) {
             return inFlight() - inFlight.uncheckedOverdue();
         }
         return Math.max(inFlight.young(loop.nowNanos()), inFlight() - (int) throughput.in(SLACK_NANOS));
@@ -214,6 +235,12 @@ final class Limiter {
             double pair = Math.min(2 * requestSize, throughput.in(Nanos.seconds(1)));
             proven = Math.max(overload.isSaturated() ? proven : throughput.in(FLOOR_AFTER_PAUSE_NANOS), pair);
         }
-        return Math.max(LEAST_LIMIT, Math.max(least, proven));
+        return Math.max(Math.max(LEAST_LIMIT, least), Math.max(proven, ownPart() * provenRate.in(target.roomyNanos())));
+    }
+
+    /** Of the cluster's transfers, and at least an equal one. */
+    private double ownPart() {
+        double all = cluster.throughput().in(Admission.PERIOD_NANOS);
+        return Math.clamp(throughput.in(Admission.PERIOD_NANOS) / (all + 1), 1.0 / cluster.busyNodes(), 1);
     }
 }

@@ -25,6 +25,9 @@ final class Overload {
 
     private static final int LEAST_REQUESTS = 7;
 
+    /** At a high rate it must be what is decided in this time, which one starved node does not gather. */
+    private static final long LEAST_STANDING_NANOS = Nanos.millis(20);
+
     /** It also stands if it is longer than a stall would leave, by so many. */
     private static final int LARGEST_BURST = 50 * Intake.MAX_UNPACED;
 
@@ -112,16 +115,17 @@ final class Overload {
         overdueBefore = lastOverdue;
         lastOverdue = overdue;
         slowNanos = isSlow ? slowNanos + Admission.PERIOD_NANOS : 0;
-        if (overdue == 0 && !isSlow && (mostOverdue == 0 || nowNanos - overdueNanos > DRAINED_NANOS)) {
+        if (!load.hasOverdue() && !isSlow && (mostOverdue == 0 || nowNanos - overdueNanos > DRAINED_NANOS)) {
             mostOverdue = 0;
             ageNanos = 0;
             stalledNanos = 0;
             return false;
         }
-        overdueNanos = overdue > 0 || isSlow ? nowNanos : overdueNanos;
+        overdueNanos = load.hasOverdue() || isSlow ? nowNanos : overdueNanos;
         ageNanos += Admission.PERIOD_NANOS;
         stalledNanos += load.throughput().speed() < STALLED_SPEED ? Admission.PERIOD_NANOS : 0;
-        boolean isLong = overdue > LEAST_STANDING / (isSaturated() ? 5 : 1)
+        double least = Math.max(LEAST_STANDING, load.throughput().in(LEAST_STANDING_NANOS));
+        boolean isLong = overdue > least / (isSaturated() ? 5 : 1)
                 && load.overdueRequests() > (slowNanos > BURST_NANOS ? 2 : LEAST_REQUESTS);
         boolean grows = overdue > mostOverdue;
         mostOverdue = Math.max(mostOverdue, overdue);

@@ -1,0 +1,40 @@
+package ringwatch.pipeline.ingest;
+
+/**
+ * The rate that the cluster has shown it can carry, for which the concurrency limits always leave room. Busy hosts and long searches
+ * make answers slow whatever the load is. Without this, cuts would go on in vain, and the resends of what they refuse would keep the
+ * overload going: see journal/shedding-that-ends.md. Owned by the front loop.
+ */
+final class ProvenRate {
+    /** It is the mean of about so many periods. */
+    private static final int PERIODS = 40;
+
+    /** A flood proves this share of the best rate that it brought, which came with too many timeouts. */
+    private static final double OF_FLOOD = 0.6;
+
+    /** With more late than this, less load would have more decided in time. */
+    private static final double MOST_LATE = 0.05;
+
+    private static final double TRUST_STEP = 0.025;
+
+    private double perPeriod;
+
+    /** From 0 to 1. It falls while most periods have too many late, as when the cluster has lost capacity. */
+    private double trust = 1;
+
+    /** How many it decides in this time. */
+    double in(long nanos) {
+        return trust * perPeriod * (double) nanos / Admission.PERIOD_NANOS;
+    }
+
+    /** For a period with answers. While load is held back, a lower rate may be the limits' own doing, and so proves nothing. */
+    void endPeriod(ClusterLoad load, boolean isHolding, boolean isFlooded) {
+        double best = load.throughput().in(Admission.PERIOD_NANOS);
+        double rate = isFlooded ? OF_FLOOD * best : Math.min(load.throughput().lately(), best);
+        boolean isLate = load.lateShare() > MOST_LATE;
+        if (rate > perPeriod || !(isHolding || isLate)) {
+            perPeriod += (rate - perPeriod) / PERIODS;
+        }
+        trust = Math.clamp(trust + (isLate ? -TRUST_STEP : TRUST_STEP), 0, 1);
+    }
+}
