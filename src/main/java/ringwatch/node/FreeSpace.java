@@ -87,7 +87,7 @@ final class FreeSpace {
     private void lookAtMargins(long nowNanos) {
         int marginDivisor = onlyKeepsLog ? LOG_ONLY_MARGIN_DIVISOR : MARGIN_DIVISOR;
         boolean tight = memory.freeBytes() < machine.edgeMemoryBytes() / marginDivisor;
-        double growth = ratio(memory.freeBytes() - machine.edgeMemoryBytes() / marginDivisor, edges.runBytes());
+        double growth = ratio(memory.freeBytes() - machine.edgeMemoryBytes() / marginDivisor, edges.leastMemoryBytes());
         for (int i = 0; i < volumes.size(); i++) {
             long room = volumes.get(i).forecast.freeBytes();
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
@@ -156,6 +156,6 @@ final class FreeSpace {
     }
 
     private long lookAtMemory() {
-        return machine.edgeMemoryBytes() - edges.runBytes();
+        return machine.edgeMemoryBytes() - edges.leastMemoryBytes();
     }
 }

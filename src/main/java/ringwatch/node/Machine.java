@@ -96,7 +96,7 @@ public interface Machine {
 
     /** The memory that this node's edge files may fill. */
     default long edgeMemoryBytes() {
-        return Long.MAX_VALUE;
+        return disk().memoryBytes();
     }
 
     /** For the cached lists, within {@link #edgeMemoryBytes}. */

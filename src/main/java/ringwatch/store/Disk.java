@@ -29,12 +29,25 @@ public interface Disk {
     /** A private copy of a finished file while there is memory for it. Otherwise each read goes to the file, which may rot. */
     FileBytes load(String name);
 
+    /** A finished file that takes no memory, not even in the page cache if the device allows that. */
+    FileBytes open(String name);
+
+    /** What loaded files and the blocks of {@link #memory} should stay within. */
+    default long memoryBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    /** For what is kept of the files that are not loaded. */
+    default Memory memory() {
+        return Memory.HEAP;
+    }
+
     /** Applies a function that reads much to each item, perhaps on several threads at once. The results keep the order. */
     default <T, R> List<R> readEach(List<T> items, Function<T, R> read) {
         return items.stream().map(read).toList();
     }
 
-    /** Part of a finished file, past every cache if the device allows it. The offset is a whole number of MiB. */
+    /** Part of a finished file, past every cache if the device allows it. */
     default MemorySegment readUncached(String name, long offset, int length) {
         return load(name).read(offset, length);
     }

@@ -1,5 +1,6 @@
 package ringwatch.store;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The edges of a node's shards. One thread writes, one other does the slow work, and any may read. */
@@ -51,7 +52,7 @@ public interface EdgeStore extends Edges, LargeLists {
     /** Slow thread. From now on merges leave out the edges through a position, and a run that has any needs a merge. */
     void eraseThrough(long position);
 
-    /** Slow thread. Merges runs of one shard, if any need it. Returns whether it did. */
+    /** Slow thread. Merges runs of one shard if any need it, or else brings one back into memory. Returns whether it did. */
     boolean compact();
 
     /** Slow thread. */
@@ -68,6 +69,15 @@ public interface EdgeStore extends Edges, LargeLists {
 
     /** Any thread. The size of the runs in use. */
     long runBytes();
+
+    /** Any thread. With less memory than this, the runs in use cannot be read at a useful speed. */
+    long leastMemoryBytes();
+
+    /** Any thread. */
+    EdgeMemory memory();
+
+    /** Before the start. The runs leave so much of the memory for edges to others. */
+    void leaveMemory(LongSupplier bytes);
 
     /** Any thread. The memory taken by entries that are in no run yet. */
     long recentBytes();

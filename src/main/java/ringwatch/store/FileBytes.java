@@ -1,5 +1,6 @@
 package ringwatch.store;
 
+import java.util.function.Supplier;
 import java.lang.foreign.MemorySegment;
 
 /** A finished file's bytes, for any thread. They stay readable after it is deleted, for as long as this is reachable. */
@@ -21,4 +22,12 @@ public interface FileBytes {
 
     /** A part, which the disk can no longer change. Throws {@link Damaged} if the disk does not give it. */
     MemorySegment read(long offset, int length);
+
+    /** The same in two steps. The device works on all the reads that a thread has begun before it asks for the first result. */
+    default Supplier<MemorySegment> begin(long offset, int length) {
+        return () -> read(offset, length);
+    }
+
+    /** For its only user, who need not wait for the garbage collector. */
+    default void close() {}
 }

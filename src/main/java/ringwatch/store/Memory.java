@@ -2,7 +2,7 @@ package ringwatch.store;
 
 import java.lang.foreign.MemorySegment;
 
-/** Memory for edges that are in no file. A block stays readable for as long as it is reachable. One thread uses it. */
+/** Memory for edges that are in no file. A block stays readable for as long as it is reachable. Any thread may allocate. */
 public interface Memory {
     Memory HEAP = bytes -> MemorySegment.ofArray(new byte[Math.toIntExact(bytes)]);
 

@@ -15,6 +15,7 @@ final class Drive {
     static final long USUAL_SYNC_NANOS = Nanos.millis(1);
     static final long USUAL_FACT_NANOS = Nanos.micros(1);
     static final long USUAL_FREE_BYTES = 1L << 40;
+    static final long COLD_MEMORY_BYTES = 16 << 20;
 
     MemoryDisk disk = new MemoryDisk();
     MemoryFactFolder facts = new MemoryFactFolder();
@@ -28,6 +29,12 @@ final class Drive {
     long freeBytesForLog = USUAL_FREE_BYTES;
 
     boolean hangs;
+
+    /** No run finds the memory to be whole. */
+    boolean keepsRunsCold = Boolean.getBoolean("coldRuns");
+
+    /** What it costs to read a part of a run that is not in memory. */
+    long readNanos = Nanos.micros(100);
 
     /** Files that were set aside leave no room for a fetch. */
     boolean awaitsRoom;

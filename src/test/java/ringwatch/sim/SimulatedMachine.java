@@ -194,6 +194,12 @@ final class SimulatedMachine implements Machine, Transport {
         }
     }
 
+    void awaitDisk(long nanos) {
+        var loop = running == null ? "" : running.name;
+        Checker.require(!loop.matches("check-.*|front|write"), "No loop that transfers wait for reads edges from the disk", host.id, loop);
+        spend(nanos);
+    }
+
     /** Arranges to die at a point, once it has been passed so many times. With null, calls that off. */
     void crashAt(@Nullable CrashPoint point, int passes) {
         crashPoint = point;

@@ -31,7 +31,29 @@ record SimulatedStorage(SimulatedMachine machine, Drive drive) implements Disk, 
 
     @Override
     public FileBytes load(String name) {
-        return drive.disk.load(name);
+        return drive.keepsRunsCold ? open(name) : drive.disk.load(name);
+    }
+
+    @Override
+    public FileBytes open(String name) {
+        var file = drive.disk.open(name);
+        return new FileBytes() {
+            @Override
+            public long size() {
+                return file.size();
+            }
+
+            @Override
+            public MemorySegment read(long offset, int length) {
+                machine.awaitDisk(drive.readNanos);
+                return file.read(offset, length);
+            }
+        };
+    }
+
+    @Override
+    public long memoryBytes() {
+        return Math.min(machine.edgeMemoryBytes(), drive.keepsRunsCold ? Drive.COLD_MEMORY_BYTES : Long.MAX_VALUE);
     }
 
     @Override

@@ -17,6 +17,7 @@ public final class MemoryDisk implements Disk {
     private final TreeMap<String, byte[]> finished = new TreeMap<>();
 
     private final TreeMap<String, ByteArrayOutputStream> unfinished = new TreeMap<>();
+    private volatile long memoryBytes = Long.MAX_VALUE;
     private volatile long freeBytes = 1L << 40;
 
     @Override
@@ -46,6 +47,41 @@ public final class MemoryDisk implements Disk {
         return new FileBytes.InMemory(
                 MemorySegment.ofArray(read(name).orElseThrow(() -> new Damaged("The file " + name + " is missing")))
                         .asReadOnly());
+    }
+
+    /** As a real file does, it shows the rot that comes later, and outlasts its name. */
+    @Override
+    public synchronized FileBytes open(String name) {
+        long size = load(name).size();
+        return new FileBytes() {
+            private byte[] bytes = finished.get(name);
+
+            @Override
+            public long size() {
+                return size;
+            }
+
+            @Override
+            public MemorySegment read(long offset, int length) {
+                Invariant.check(!DiskWaits.areRefused(), "no read waits where that is refused");
+                synchronized (MemoryDisk.this) {
+                    bytes = finished.getOrDefault(name, bytes);
+                    if (offset + length > bytes.length) {
+                        throw new Damaged("The file " + name + " is cut short");
+                    }
+                    return MemorySegment.ofArray(Arrays.copyOfRange(bytes, (int) offset, (int) offset + length));
+                }
+            }
+        };
+    }
+
+    @Override
+    public long memoryBytes() {
+        return memoryBytes;
+    }
+
+    public void setMemoryBytes(long bytes) {
+        memoryBytes = bytes;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package ringwatch.cluster.reads;
 
+import java.util.ArrayList;
+import ringwatch.store.Fetch;
+import java.util.List;
 import java.util.BitSet;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Slots;
@@ -18,6 +21,9 @@ final class Answering {
 
     /** The questions that have neither an answer nor failed. */
     private final BitSet left = new BitSet();
+
+    /** What those are known to need from the disk. */
+    private final List<Fetch> fetches = new ArrayList<>();
 
     Answering(Asks asks, Copies copies, FailureLog failureLog) {
         this.asks = asks;
@@ -38,6 +44,11 @@ final class Answering {
 
     /** Returns true, unless waits are refused. */
     boolean answerTheRest() {
+        try {
+            Fetch.all(fetches);
+        } catch (RuntimeException failure) {
+            failureLog.survive(FailureLog.Work.QUESTION, failure);
+        }
         for (int i = left.nextSetBit(0); i >= 0; i = left.nextSetBit(i + 1)) {
             left.set(i, !answer(i));
         }
@@ -60,7 +71,8 @@ final class Answering {
             if (question != null && handler != null) {
                 answers.values()[slot] = handler.answer(asks.shards()[slot], question);
             }
-        } catch (WouldWait _) {
+        } catch (WouldWait wait) {
+            fetches.addAll(wait.fetches());
             return false;
         } catch (RuntimeException | StackOverflowError failure) {
             if (!(failure instanceof Erased) && copies.whole() == whole) {

@@ -44,7 +44,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private static final long RESERVED_FOR_FACTS_BYTES = Volume.RESERVE_BYTES / 4;
 
-    /** However small its share of the machine, a node takes so many edges before it refuses. */
+    /** However small its share of the machine, a node has so much memory for edges. */
     private static final long LEAST_EDGE_BYTES = 256 << 20;
 
     /** The launcher knows how many nodes share the machine. */
@@ -57,7 +57,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
     private static final long EDGE_BYTES =
-            Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES);
+            Long.getLong("ringwatch.edge.bytes", Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES));
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
@@ -175,12 +175,6 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public long incarnation() {
         return incarnation;
-    }
-
-    /** The rest is for a merge, which loads its run before the old ones go. */
-    @Override
-    public long edgeMemoryBytes() {
-        return EDGE_BYTES - EDGE_BYTES / 16;
     }
 
     @Override

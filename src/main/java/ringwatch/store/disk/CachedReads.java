@@ -17,11 +17,8 @@ import org.jspecify.annotations.Nullable;
  * follows meets it again and names it. So on a file system without {@code RWF_NOWAIT} all reads miss. Any thread may call.
  */
 final class CachedReads {
-    private static final MethodHandle OPEN = Libc.function("open", JAVA_INT, ADDRESS, JAVA_INT);
-    private static final MethodHandle CLOSE = Libc.function("close", JAVA_INT, JAVA_INT);
     private static final MethodHandle PREADV2 =
             Libc.function("preadv2", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
-    private static final int READ_ONLY_AND_CLOSED_ON_EXEC = 0x80000;
     private static final int NO_WAIT = 0x8;
 
     private static final int VECTOR_BYTES = 2 * Long.BYTES;
@@ -37,9 +34,7 @@ final class CachedReads {
     private int descriptor;
 
     CachedReads(Path file) {
-        try (var arena = Arena.ofConfined()) {
-            descriptor = (int) Libc.call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY_AND_CLOSED_ON_EXEC);
-        }
+        descriptor = Libc.openToRead(file, 0);
     }
 
     byte @Nullable [] read(long offset, int length) {
@@ -63,10 +58,8 @@ final class CachedReads {
     void close() {
         long stamp = lock.writeLock();
         try {
-            if (descriptor >= 0) {
-                Libc.call(CLOSE, descriptor);
-                descriptor = -1;
-            }
+            Libc.close(descriptor);
+            descriptor = -1;
         } finally {
             lock.unlockWrite(stamp);
         }

@@ -1,5 +1,6 @@
 package ringwatch.store.disk;
 
+import ringwatch.store.Memory;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -31,6 +32,9 @@ public final class FolderDisk implements Disk {
     /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
     static final int FORCE_EVERY_BYTES = 8 << 20;
 
+    /** A merge loads its run before the old ones go. */
+    private static final int MERGE_SHARE_DIVISOR = 16;
+
     private static final String DRAFT_SUFFIX = ".draft";
 
     interface Io<T> {
@@ -43,8 +47,11 @@ public final class FolderDisk implements Disk {
 
     private final Path folder;
     private final Map<String, FileChannel> unfinished = new ConcurrentHashMap<>();
+
+    /** Only a collection gives back the memory of a loaded file, or the room on the disk of an open one. */
     private final Map<String, Long> loadedBytes = new ConcurrentHashMap<>();
     private final FileMemory memory;
+    private final long memoryBytes;
 
     /** Creates the folder if need be. */
     public FolderDisk(Path folder) {
@@ -53,6 +60,7 @@ public final class FolderDisk implements Disk {
 
     /** The same, with a limit on the memory for the copies that it {@linkplain #load loads}. */
     public FolderDisk(Path folder, long memoryBytes) {
+        this.memoryBytes = memoryBytes;
         this.memory = new FileMemory(memoryBytes);
         this.folder = folder.toAbsolutePath();
         step(() -> Folders.create(this.folder));
@@ -97,15 +105,30 @@ public final class FolderDisk implements Disk {
     @Override
     public FileBytes load(String name) {
         return io(() -> {
-            var file = open(name);
-            var copy = memory.copy(file);
-            loadedBytes.put(name, file.size());
-            if (copy.isEmpty()) {
-                return new OnDisk(file, this::failure);
+            try (var file = stored(name)) {
+                loadedBytes.put(name, file.size());
+                return memory.copy(file).<FileBytes>map(FileBytes.InMemory::new).orElseGet(() -> open(name));
             }
-            file.close();
-            return new FileBytes.InMemory(copy.get());
         });
+    }
+
+    @Override
+    public FileBytes open(String name) {
+        var path = folder.resolve(name);
+        var options = Uncached.options(path);
+        var file = io(() -> stored(name, options));
+        loadedBytes.put(name, file.size());
+        return new OnDisk(file, options.length == 0 ? null : new DirectFile(path), this::failure);
+    }
+
+    @Override
+    public long memoryBytes() {
+        return memoryBytes - memoryBytes / MERGE_SHARE_DIVISOR;
+    }
+
+    @Override
+    public Memory memory() {
+        return new NativeMemory(memory);
     }
 
     @Override
@@ -121,7 +144,7 @@ public final class FolderDisk implements Disk {
     @Override
     public MemorySegment readUncached(String name, long offset, int length) {
         return io(() -> {
-            try (var file = open(name, Uncached.options(folder.resolve(name)))) {
+            try (var file = stored(name, Uncached.options(folder.resolve(name)))) {
                 return Uncached.read(file, offset, length);
             }
         });
@@ -182,7 +205,7 @@ public final class FolderDisk implements Disk {
         return Volume.of(folder).freeBytes();
     }
 
-    StoredFile open(String name, OpenOption... options) throws IOException {
+    StoredFile stored(String name, OpenOption... options) throws IOException {
         try {
             return new StoredFile(folder.resolve(name), options);
         } catch (NoSuchFileException e) {

@@ -1,5 +1,10 @@
 package ringwatch.store.disk;
 
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import java.lang.ref.Cleaner;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
@@ -8,7 +13,27 @@ import java.lang.invoke.MethodHandle;
 /** Calls of the C library. */
 @SuppressWarnings("restricted") // Its callers say what Java lacks.
 final class Libc {
+    /** Gives the kernel back what an unreachable object held. */
+    static final Cleaner CLEANER = Cleaner.create();
+
+    private static final MethodHandle OPEN = function("open", JAVA_INT, ADDRESS, JAVA_INT);
+    private static final MethodHandle CLOSE = function("close", JAVA_INT, JAVA_INT);
+    private static final int READ_ONLY_AND_CLOSED_ON_EXEC = 0x80000;
+
     private Libc() {}
+
+    /** Gives a descriptor, or -1. */
+    static int openToRead(Path file, int flags) {
+        try (var arena = Arena.ofConfined()) {
+            return (int) call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY_AND_CLOSED_ON_EXEC | flags);
+        }
+    }
+
+    static void close(int descriptor) {
+        if (descriptor >= 0) {
+            call(CLOSE, descriptor);
+        }
+    }
 
     static MethodHandle function(String name, MemoryLayout result, MemoryLayout... arguments) {
         var linker = Linker.nativeLinker();

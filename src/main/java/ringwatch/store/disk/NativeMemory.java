@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import ringwatch.store.Memory;
 
-/** Memory of the kind that holds runs, but counted apart, so that it never keeps one of those from being loaded. */
+/** Memory of the kind that holds runs. Its user keeps to a limit. */
 public final class NativeMemory implements Memory {
     /** Smaller blocks are reported together, since each report counts towards a collection. */
     private static final long REPORTED_BYTES = 1 << 20;
@@ -13,9 +13,13 @@ public final class NativeMemory implements Memory {
     private final FileMemory memory;
     private long unusedBytes;
 
-    /** The memory for edges only decides how much garbage may wait for the collector. */
+    /** Counted apart from the runs. The memory for edges only decides how much garbage may wait for the collector. */
     public NativeMemory(long edgeMemoryBytes) {
-        memory = new FileMemory(edgeMemoryBytes);
+        this(new FileMemory(edgeMemoryBytes));
+    }
+
+    NativeMemory(FileMemory memory) {
+        this.memory = memory;
     }
 
     @Override

@@ -1,17 +1,21 @@
 package ringwatch.store.disk;
 
+import java.nio.ByteBuffer;
+import ringwatch.store.FileBytes;
+import java.util.function.Function;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.StoredFile;
-import ringwatch.store.FileBytes;
-
+import java.util.function.Supplier;
 /**
- * A file that does not fit in memory. It is not mapped: a bad sector under a mapping raises an error some time later, in whatever
- * the thread does then, and names no file.
+ * A file that does not fit in memory. It is not mapped: a page fault would block whichever thread met it, and a bad sector
+ * would raise an error some time later that names no file.
+ *
+ * @param direct null on a file system that cannot read past the page cache
  */
-record OnDisk(StoredFile file, Function<IOException, RuntimeException> failure) implements FileBytes {
+record OnDisk(StoredFile file, @Nullable DirectFile direct, Function<IOException, RuntimeException> failure)
+        implements FileBytes {
     @Override
     public long size() {
         return file.size();
@@ -19,12 +23,40 @@ record OnDisk(StoredFile file, Function<IOException, RuntimeException> failure) 
 
     @Override
     public MemorySegment read(long offset, int length) {
-        var bytes = new byte[length];
         try {
+            if (direct != null) {
+                return Uncached.read(file, offset, length);
+            }
+            var bytes = new byte[length];
             file.read(offset, length, ByteBuffer.wrap(bytes));
+            return MemorySegment.ofArray(bytes);
         } catch (IOException e) {
             throw failure.apply(e);
         }
-        return MemorySegment.ofArray(bytes);
+    }
+
+    /** After any failure the ordinary read meets it again, and names it. */
+    @Override
+    public Supplier<MemorySegment> begin(long offset, int length) {
+        if (direct == null) {
+            return FileBytes.super.begin(offset, length);
+        }
+        var begun = ReadQueue.begin(direct, offset, length);
+        return () -> {
+            var bytes = begun.await();
+            return bytes == null ? read(offset, length) : MemorySegment.ofArray(bytes);
+        };
+    }
+
+    @Override
+    public void close() {
+        if (direct != null) {
+            direct.close();
+        }
+        try {
+            file.close();
+        } catch (IOException e) {
+            throw failure.apply(e);
+        }
     }
 }

@@ -35,7 +35,7 @@ final class SegmentFolder implements SegmentDisk, AutoCloseable {
 
     @Override
     public File open(String name) {
-        var file = new Growing(name, folder.io(() -> folder.open(name)));
+        var file = new Growing(name, folder.io(() -> folder.stored(name)));
         open.add(file);
         return file;
     }
@@ -126,10 +126,7 @@ final class SegmentFolder implements SegmentDisk, AutoCloseable {
 
         @Override
         public byte[] readUncached(long offset, int length) {
-            int before = (int) (offset % Uncached.ALIGNMENT);
-            return folder.readUncached(name, offset - before, before + length)
-                    .asSlice(before)
-                    .toArray(ValueLayout.JAVA_BYTE);
+            return folder.readUncached(name, offset, length).toArray(ValueLayout.JAVA_BYTE);
         }
 
         @Override

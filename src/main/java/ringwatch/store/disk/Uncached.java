@@ -36,10 +36,11 @@ final class Uncached {
 
     /** From a file that was opened with its {@link #options}. */
     static MemorySegment read(StoredFile file, long offset, int length) throws IOException {
+        int before = (int) (offset % ALIGNMENT);
         try (var arena = Arena.ofConfined()) {
-            var bytes = arena.allocate((long) Math.ceilDiv(length, ALIGNMENT) * ALIGNMENT, ALIGNMENT);
-            file.read(offset, length, bytes.asByteBuffer());
-            return MemorySegment.ofArray(bytes.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
+            var bytes = arena.allocate((long) Math.ceilDiv(before + length, ALIGNMENT) * ALIGNMENT, ALIGNMENT);
+            file.read(offset - before, before + length, bytes.asByteBuffer());
+            return MemorySegment.ofArray(bytes.asSlice(before, length).toArray(ValueLayout.JAVA_BYTE));
         }
     }
 

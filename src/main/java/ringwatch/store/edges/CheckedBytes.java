@@ -1,91 +1,144 @@
 package ringwatch.store.edges;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
-import org.jspecify.annotations.Nullable;
 import ringwatch.store.Damaged;
+import ringwatch.store.DiskWaits;
 import ringwatch.store.FileBytes;
-
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.lang.foreign.ValueLayout;
+import ringwatch.store.WouldWait;
 /**
- * Bytes that are read only from a verified copy in the process's own memory, which the disk can no longer change. That is
- * the whole file, unless it did not fit: then each block is copied and verified as it is needed. For any thread.
+ * Bytes that are read only from a verified copy in the process's own memory, which the disk can no longer change. Either that
+ * is made once, or each stretch is copied and verified as it is needed. For any thread.
  */
-final class CheckedBytes {
+final class CheckedBytes implements Words {
     static final int BLOCK_BITS = 16;
     static final int BLOCK_BYTES = 1 << BLOCK_BITS;
+
     /** A checksum reaches one word into the next block, so a word is covered by the block in which it starts. */
     static final int COVERED_BYTES = BLOCK_BYTES + Long.BYTES;
 
     static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-    private static final int CACHED_BLOCKS = 7;
+    /** For a reader that goes through a file in order. A larger copy could take a region of the heap to itself. */
+    private static final int STREAM_BITS = 18;
 
-    private record Copy(int block, MemorySegment bytes) {}
+    private static final int KEPT_COPIES = 7;
 
-    private final String name;
-    private final FileBytes file;
-    private final long size;
-    /** Empty unless the file is in memory. */
-    private final MemorySegment bytes;
-
-    private final int[] checksums;
-    /** Only for a file that is not in memory. Shared without a lock: at worst two threads copy the same block. */
-    private final @Nullable Copy @Nullable [] cache;
-
-    /** The first {@code size} bytes of a file. */
-    CheckedBytes(String name, FileBytes file, long size, int[] checksums) {
-        this.name = name;
-        this.file = file;
-        this.size = size;
-        this.checksums = checksums;
-        if (file instanceof FileBytes.InMemory(var all)) {
-            bytes = all.asSlice(0, size);
-            cache = null;
-            verify(0, size, bytes);
-        } else {
-            bytes = MemorySegment.NULL;
-            cache = new Copy[CACHED_BLOCKS];
-        }
-    }
-
-    long size() {
-        return size;
-    }
-
-    long word(long offset) {
-        return cache == null
-                ? bytes.get(WORD, offset)
-                : copyOf((int) (offset >>> BLOCK_BITS), cache).get(WORD, offset & (BLOCK_BYTES - 1));
-    }
-
-    /** Not verified, so of use only to bring it into the processor's cache. An offset past the end counts as the last. */
-    byte peek(long offset) {
-        return cache == null ? bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset, size - 1)) : 0;
-    }
-
-    /** Verifies the blocks that start in a stretch, from a copy that begins there and reaches one word further. */
-    void verify(long offset, long length, MemorySegment copy) {
-        for (long at = 0; at < Math.min(length, copy.byteSize()); at += BLOCK_BYTES) {
-            if (Checksummed.checksum(covered(copy, at).asByteBuffer())
-                    != checksums[(int) ((offset + at) >>> BLOCK_BITS)]) {
-                throw new Damaged("Wrong checksum in " + name + " at byte " + (offset + at));
+    /** The first {@code size} bytes of a file, and the checksums of their blocks. */
+    record Origin(String name, FileBytes file, long size, int[] checksums) {
+        /** Verifies the blocks that start in a stretch, from a copy that begins there and reaches one word further. */
+        void verify(long offset, long length, MemorySegment copy) {
+            for (long at = 0; at < Math.min(length, copy.byteSize()); at += BLOCK_BYTES) {
+                var covered = copy.asSlice(at, Math.min(COVERED_BYTES, copy.byteSize() - at));
+                if (Checksummed.checksum(covered.asByteBuffer()) != checksums[(int) ((offset + at) >>> BLOCK_BITS)]) {
+                    throw wrongChecksum(offset + at);
+                }
             }
         }
-    }
 
-    private MemorySegment copyOf(int block, @Nullable Copy[] copies) {
-        var copy = copies[block % CACHED_BLOCKS];
-        if (copy == null || copy.block != block) {
-            long offset = (long) block << BLOCK_BITS;
-            copy = new Copy(block, file.read(offset, (int) Math.min(COVERED_BYTES, size - offset)));
-            verify(offset, BLOCK_BYTES, copy.bytes);
-            copies[block % CACHED_BLOCKS] = copy;
+        Damaged wrongChecksum(long offset) {
+            return new Damaged("Wrong checksum in " + name + " at byte " + offset);
         }
-        return copy.bytes;
     }
 
-    private static MemorySegment covered(MemorySegment all, long offset) {
-        return all.asSlice(offset, Math.min(COVERED_BYTES, all.byteSize() - offset));
+    private record Copy(long start, MemorySegment bytes) {}
+
+    private final Origin origin;
+
+    /** From {@link #start} to the end. Empty if they are read from the file. */
+    private final MemorySegment bytes;
+
+    private final long start;
+
+    /** Only if they are read from the file. Shared without a lock: at worst two threads copy the same stretch. */
+    private final @Nullable Copy @Nullable [] copies;
+
+    private final int copyBits;
+
+    private CheckedBytes(Origin origin, MemorySegment bytes, int copyBits) {
+        this.origin = origin;
+        this.bytes = bytes;
+        this.copyBits = copyBits;
+        start = origin.size - bytes.byteSize();
+        copies = copyBits == 0 ? null : new Copy[KEPT_COPIES];
+    }
+
+    static CheckedBytes of(Origin origin) {
+        if (origin.file instanceof FileBytes.InMemory(var all)) {
+            var bytes = all.asSlice(0, origin.size);
+            origin.verify(0, origin.size, bytes);
+            return new CheckedBytes(origin, bytes, 0);
+        }
+        return new CheckedBytes(origin, MemorySegment.NULL, BLOCK_BITS);
+    }
+
+    /** The same file, for one reader that goes through it in order. */
+    CheckedBytes stream() {
+        return new CheckedBytes(origin, MemorySegment.NULL, STREAM_BITS);
+    }
+
+    /** Only the last bytes, as many as fill this room. */
+    CheckedBytes endIn(MemorySegment room) {
+        copy(origin.size - room.byteSize(), room);
+        return new CheckedBytes(origin, room, 0);
+    }
+
+    Origin origin() {
+        return origin;
+    }
+
+    boolean isInMemory() {
+        return copies == null;
+    }
+
+    @Override
+    public long word(long offset) {
+        return copies == null ? bytes.get(WORD, offset - start) : wordOfFile(offset);
+    }
+
+    /** Of use only to bring it into the processor's cache. An offset past the end counts as the last. */
+    byte peek(long offset) {
+        return copies == null ? bytes.get(ValueLayout.JAVA_BYTE, Math.max(0, Math.min(offset - start, bytes.byteSize() - 1))) : 0;
+    }
+
+    /** Fills the room from the file. */
+    void copy(long offset, MemorySegment room) {
+        for (long done = 0; done < room.byteSize(); ) {
+            var copy = copyAt(offset + done);
+            long from = offset + done - copy.start;
+            long length = Math.min(room.byteSize() - done, copy.bytes.byteSize() - from);
+            MemorySegment.copy(copy.bytes, from, room, done, length);
+            done += length;
+        }
+    }
+
+    private long wordOfFile(long offset) {
+        var copy = copyAt(offset);
+        return copy.bytes.get(WORD, offset - copy.start);
+    }
+
+    private Copy copyAt(long offset) {
+        var kept = Objects.requireNonNull(copies);
+        int slot = (int) (offset >>> copyBits) % KEPT_COPIES;
+        long first = offset >>> copyBits << copyBits;
+        var copy = kept[slot];
+        if (copy == null || copy.start != first) {
+            copy = read(first);
+            kept[slot] = copy;
+        }
+        return copy;
+    }
+
+    private Copy read(long first) {
+        if (DiskWaits.areRefused()) {
+            throw new WouldWait();
+        }
+        long length = 1L << copyBits;
+        var read = origin.file.read(first, (int) Math.min(length + Long.BYTES, origin.size - first));
+        origin.verify(first, length, read);
+        return new Copy(first, read);
     }
 }

@@ -44,23 +44,23 @@ final class EntryLayout {
         return (long) index * entryBytes;
     }
 
-    long other(CheckedBytes bytes, int index) {
+    long other(Words bytes, int index) {
         return bytes.word(offset(index));
     }
 
-    long amount(CheckedBytes bytes, int index) {
+    long amount(Words bytes, int index) {
         return field(bytes, index, 0, amountBits);
     }
 
-    long time(CheckedBytes bytes, int index) {
+    long time(Words bytes, int index) {
         return minTime + field(bytes, index, amountBits, timeBits);
     }
 
-    long ref(CheckedBytes bytes, int index) {
+    long ref(Words bytes, int index) {
         return minRef + field(bytes, index, amountBits + timeBits, refBits);
     }
 
-    private long field(CheckedBytes bytes, int index, int start, int bits) {
+    private long field(Words bytes, int index, int start, int bits) {
         long word = bytes.word(offset(index) + Long.BYTES + (start >>> 3));
         return (word >>> (start & 7)) & ((1L << bits) - 1);
     }

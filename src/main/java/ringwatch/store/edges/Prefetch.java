@@ -1,5 +1,8 @@
 package ringwatch.store.edges;
 
+import ringwatch.store.Direction;
+import ringwatch.store.DiskWaits;
+import ringwatch.store.Fetch;
 import static ringwatch.store.edges.SortedEdges.ZONE_EDGES;
 
 import java.util.ArrayList;
@@ -11,6 +14,7 @@ import ringwatch.store.Edges.Band;
  * Brings into the processor's cache what the slices of some bands will read. A slice waits for one cache miss after
  * another: the directory, the list, and in a long list a zone. Here each step is taken for all bands and runs together.
  * Its loads are first noted and then made in one tight loop, because misses overlap only if few instructions part them.
+ * Likewise it fetches together what they will need from the disk.
  */
 final class Prefetch {
     private static final int LINE_BYTES = 64;
@@ -32,6 +36,7 @@ final class Prefetch {
     private record LongPart(Band band, Run run, int from, int to) {}
 
     private final List<LongPart> longParts = new ArrayList<>();
+    private final List<Fetch> fetches = new ArrayList<>();
 
     /** Each load is of a run, at an offset. */
     private final Run[] notedRuns;
@@ -55,6 +60,7 @@ final class Prefetch {
         for (var band : bands) {
             prefetch.noteParts(band, shardOf.apply(band.account()));
         }
+        DiskWaits.await(prefetch.fetches);
         prefetch.load();
         prefetch.longParts.forEach(prefetch::noteZones);
         prefetch.load();
@@ -77,7 +83,12 @@ final class Prefetch {
 
     private void noteParts(Band band, Shard shard) {
         for (var run : shard.runs()) {
-            if (run.reaches(band, Shard.MAX_REF)) {
+            if (!run.reaches(band, Shard.MAX_REF)) {
+                continue;
+            }
+            if (run.form() == Run.Form.COLD) {
+                run.candidates(band).forEach(part -> part.want(band.direction() == Direction.OUT, fetches));
+            } else if (run.form() == Run.Form.WHOLE) {
                 run.find(band.account(), band.direction(), (_, from, to) -> notePart(band, run, from, to));
             }
         }

@@ -1,5 +1,6 @@
 package ringwatch.store.edges;
 
+import ringwatch.store.Memory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -14,8 +15,18 @@ import ringwatch.store.FileBytes;
 /**
  * Reads one immutable file of edges, sorted by account, direction and {@link SortKey}. In order it holds: the entries,
  * the {@link Directory}, the {@link ListFilter}, the zones' first keys, their amounts, the {@link Footer} in its envelope, and that one's length.
+ * All between the entries and the footer is its <i>index</i>.
  */
 final class Run extends SortedEdges implements Source {
+    /** How much of a run is in memory, from least to most. */
+    enum Form {
+        /** Nothing, which is far too slow for checks. */
+        BARE,
+        /** Its index, and what {@link ColdEntries} keeps. */
+        COLD,
+        WHOLE
+    }
+
     /**
      * @param room the bounds that the entries were laid out for
      * @param bounds those that they turned out to have
@@ -35,36 +46,63 @@ final class Run extends SortedEdges implements Source {
         long offset() {
             return zonesOffset + zoneOffset(Math.ceilDiv(edges, ZONE_EDGES));
         }
+
+        long memoryBytes(Form form) {
+            return switch (form) {
+                case BARE -> 0;
+                case COLD -> offset() - directory.offset() + ColdEntries.memoryBytes(new EntryLayout(room), edges);
+                case WHOLE -> offset();
+            };
+        }
     }
 
-    private final String name;
+    private static final int SAMPLED_TIMES = 1024;
+
     private final Footer footer;
     private final CheckedBytes bytes;
+
+    /** The same as {@link #bytes}, unless the run is cold. */
+    private final CheckedBytes indexBytes;
+
+    private final @Nullable ColdEntries cold;
     private final EdgeBounds bounds;
     private final EntryLayout layout;
     private final Directory directory;
     private final ListFilter filter;
     private final long firstKeysOffset;
-    private final long fileBytes;
 
     /** Two threads may find them at once, to the same result. */
     private volatile @Nullable List<LargestAccounts.Sized> largest;
 
-    private Run(String name, Footer footer, CheckedBytes bytes, long fileBytes) {
-        this.fileBytes = fileBytes;
-        this.name = name;
+    private Run(Footer footer, CheckedBytes bytes, CheckedBytes indexBytes, @Nullable ColdEntries cold) {
+        this.indexBytes = indexBytes;
+        this.cold = cold;
         this.footer = footer;
         this.bytes = bytes;
         bounds = footer.bounds();
         layout = new EntryLayout(footer.room());
-        directory = new Directory(bytes, footer.directory());
+        directory = new Directory(indexBytes, footer.directory());
         filter = footer.filter();
         firstKeysOffset = footer.firstKeysOffset();
     }
 
+    /** It is whole if the file is in memory, and else bare. */
     static Run open(String name, FileBytes file) {
         var footer = footerOf(name, file);
-        return new Run(name, footer, new CheckedBytes(name, file, footer.offset(), footer.checksums()), file.size());
+        var bytes = CheckedBytes.of(new CheckedBytes.Origin(name, file, footer.offset(), footer.checksums()));
+        return new Run(footer, bytes, bytes, null);
+    }
+
+    /** Reads and verifies the whole file of a bare run. */
+    Run asCold(Memory memory, BlockCache cache) {
+        var room = memory.allocate(footer.memoryBytes(Form.COLD));
+        long indexSize = footer.offset() - footer.directory().offset();
+        var stream = bytes.stream();
+        var index = stream.endIn(room.asSlice(0, indexSize));
+        long zones = Math.ceilDiv(size(), ZONE_EDGES);
+        var times = new long[(int) Math.min(zones, SAMPLED_TIMES)];
+        Arrays.setAll(times, i -> SortKey.timeOf(index.word(firstKeyOffset((int) (i * zones / times.length)))));
+        return new Run(footer, bytes, index, new ColdEntries(stream, layout, size(), times, room.asSlice(indexSize), cache));
     }
 
     /** Verifies all that follows the blocks. */
@@ -84,11 +122,34 @@ final class Run extends SortedEdges implements Source {
 
     /** With the footer. */
     long fileBytes() {
-        return fileBytes;
+        return bytes.origin().file().size();
     }
 
     String name() {
-        return name;
+        return bytes.origin().name();
+    }
+
+    Footer footer() {
+        return footer;
+    }
+
+    EntryLayout layout() {
+        return layout;
+    }
+
+    Form form() {
+        return cold != null ? Form.COLD : bytes.isInMemory() ? Form.WHOLE : Form.BARE;
+    }
+
+    long memoryBytes() {
+        return footer.memoryBytes(form());
+    }
+
+    /** It stays readable. */
+    void leaveCache() {
+        if (cold != null) {
+            cold.leaveCache();
+        }
     }
 
     int size() {
@@ -96,11 +157,11 @@ final class Run extends SortedEdges implements Source {
     }
 
     long byteSize() {
-        return bytes.size();
+        return footer.offset();
     }
 
     void verify(long offset, int length, MemorySegment copy) {
-        bytes.verify(offset, length, copy);
+        bytes.origin().verify(offset, length, copy);
     }
 
     EdgeBounds room() {
@@ -123,7 +184,7 @@ final class Run extends SortedEdges implements Source {
     }
 
     boolean mayHold(long account, Direction direction) {
-        return filter.mayHold(bytes, account, direction);
+        return filter.mayHold(indexBytes, account, direction);
     }
 
     long homeOffset(long account) {
@@ -139,7 +200,7 @@ final class Run extends SortedEdges implements Source {
     }
 
     byte peek(long offset) {
-        return bytes.peek(offset);
+        return indexBytes.peek(offset);
     }
 
     @Override
@@ -151,8 +212,30 @@ final class Run extends SortedEdges implements Source {
     }
 
     @Override
+    public void find(Band band, Parts parts) {
+        if (cold == null) {
+            find(band.account(), band.direction(), parts);
+        } else {
+            candidates(band).forEach(part -> part.giveTo(parts));
+        }
+    }
+
+    /** None unless the run is cold. */
+    List<ColdPart> candidates(Band band) {
+        int slot = directory.seek(band.account());
+        if (cold == null || slot == directory.slots() || directory.key(slot) != band.account()) {
+            return List.of();
+        }
+        return Candidates.of(this, cold, band, directory.start(slot, band.direction()), directory.end(slot, band.direction()));
+    }
+
+    /** What is not in memory is read in long stretches, past the cache. */
+    @Override
     public Accounts accountsFrom(long account) {
-        return new Slots(account);
+        if (bytes.isInMemory()) {
+            return new Slots(account);
+        }
+        return new Run(footer, bytes.stream(), cold == null ? bytes.stream() : indexBytes, null).new Slots(account);
     }
 
     @Override
@@ -192,7 +275,7 @@ final class Run extends SortedEdges implements Source {
 
     @Override
     long firstKeyOf(int zone) {
-        return bytes.word(firstKeyOffset(zone));
+        return indexBytes.word(firstKeyOffset(zone));
     }
 
     @Override
@@ -208,7 +291,7 @@ final class Run extends SortedEdges implements Source {
     @Override
     boolean zoneOverlaps(int index, long minAmount, long maxAmount) {
         long zone = footer.zonesOffset() + zoneOffset(index / ZONE_EDGES);
-        return bytes.word(zone) <= maxAmount && bytes.word(zone + Long.BYTES) >= minAmount;
+        return indexBytes.word(zone) <= maxAmount && indexBytes.word(zone + Long.BYTES) >= minAmount;
     }
 
     private static long zoneOffset(int zone) {
@@ -219,8 +302,16 @@ final class Run extends SortedEdges implements Source {
         int from = directory.start(slot, direction);
         int to = directory.end(slot, direction);
         if (from < to) {
-            parts.accept(this, from, to);
+            parts.accept(cold == null ? this : coldPart(cold, slot, from, to), from, to);
         }
+    }
+
+    /** Whoever reads one whole list mostly reads the account's other one next, so short ones come together. */
+    private ColdPart coldPart(ColdEntries entries, int slot, int from, int to) {
+        int first = directory.start(slot, Direction.OUT);
+        int end = directory.end(slot, Direction.IN);
+        boolean areShort = end - first <= ColdPart.AT_ONCE;
+        return new ColdPart(this, entries, areShort ? first : from, areShort ? end : to, List.of());
     }
 
     private final class Slots implements Accounts {

@@ -1,5 +1,7 @@
 package ringwatch.store.edges;
 
+import ringwatch.store.EdgeMemory;
+import java.util.function.LongSupplier;
 import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,6 +20,7 @@ public final class RunEdgeStore implements EdgeStore {
     private final Keys keys;
     private final ShardStates shards;
     private final RecentWriter writer;
+    private final Residence residence;
     private final RunKeeper keeper;
 
     private RunEdgeStore(Disk disk, Keys keys, Manifest manifest) {
@@ -26,7 +29,8 @@ public final class RunEdgeStore implements EdgeStore {
         this.keys = keys;
         shards = new ShardStates(keys.shards());
         writer = new RecentWriter(shards, manifest.position());
-        keeper = new RunKeeper(disk, shards, manifest);
+        residence = new Residence(disk, shards);
+        keeper = new RunKeeper(disk, shards, residence, manifest);
     }
 
     /**
@@ -181,6 +185,21 @@ public final class RunEdgeStore implements EdgeStore {
     @Override
     public long runBytes() {
         return shards.runs().mapToLong(Run::byteSize).sum();
+    }
+
+    @Override
+    public long leastMemoryBytes() {
+        return residence.leastBytes();
+    }
+
+    @Override
+    public EdgeMemory memory() {
+        return residence.use();
+    }
+
+    @Override
+    public void leaveMemory(LongSupplier bytes) {
+        residence.leave(bytes);
     }
 
     @Override

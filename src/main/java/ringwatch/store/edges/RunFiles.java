@@ -32,18 +32,20 @@ final class RunFiles {
             writer.copy(merge, Integer.MAX_VALUE);
         }
 
-        Run finish() {
-            writer.finish();
+        Run finish(List<? extends Source> replaced) {
+            var footer = writer.finish();
             file.finish();
-            return Run.open(name, disk.load(name));
+            return residence.openNew(name, footer, replaced);
         }
     }
 
     private final Disk disk;
+    private final Residence residence;
     private final NavigableSet<String> present = new TreeSet<>();
     private long nextNumber;
 
-    RunFiles(Disk disk, long nextNumber) {
+    RunFiles(Disk disk, Residence residence, long nextNumber) {
+        this.residence = residence;
         this.disk = disk;
         this.nextNumber = nextNumber;
         disk.list().stream().filter(name -> name.endsWith(SUFFIX)).forEach(present::add);
@@ -53,13 +55,14 @@ final class RunFiles {
         return nextNumber;
     }
 
-    /** From any thread. */
-    Run open(Manifest.Entry entry) {
-        var run = Run.open(entry.file(), disk.load(entry.file()));
-        if (run.fingerprint() != entry.fingerprint()) {
-            throw new Damaged(entry.file() + " is not the run that the manifest names");
+    List<Run> open(List<Manifest.Entry> entries) {
+        var runs = residence.openAll(entries.stream().map(Manifest.Entry::file).toList());
+        for (int i = 0; i < runs.size(); i++) {
+            if (runs.get(i).fingerprint() != entries.get(i).fingerprint()) {
+                throw new Damaged(entries.get(i).file() + " is not the run that the manifest names");
+            }
         }
-        return run;
+        return runs;
     }
 
     Draft draft(int shard, EdgeBounds room) {
@@ -74,7 +77,7 @@ final class RunFiles {
         }
         var draft = draft(shard, Source.boundsOf(sources));
         draft.append(merge);
-        return List.of(draft.finish());
+        return List.of(draft.finish(sources));
     }
 
     void keepOnly(Set<String> needed) {

@@ -23,6 +23,7 @@ final class RunKeeper {
 
     private final ShardStates shards;
     private final RunFiles files;
+    private final Residence residence;
     private final AtomicReference<@Nullable Frozen> frozen = new AtomicReference<>();
     private final List<Load> loads = new ArrayList<>();
 
@@ -36,11 +37,12 @@ final class RunKeeper {
     private long replacedBytes;
     private final MergePolicy policy = new MergePolicy();
 
-    RunKeeper(Disk disk, ShardStates shards, Manifest manifest) {
+    RunKeeper(Disk disk, ShardStates shards, Residence residence, Manifest manifest) {
+        this.residence = residence;
         this.shards = shards;
-        files = new RunFiles(disk, manifest.nextFileNumber());
+        files = new RunFiles(disk, residence, manifest.nextFileNumber());
         latest = manifest;
-        var runs = disk.readEach(manifest.runs(), files::open);
+        var runs = files.open(manifest.runs());
         for (int i = 0; i < runs.size(); i++) {
             var run = runs.subList(i, i + 1);
             shards.update(manifest.runs().get(i).shard(), state -> state.withRuns(concat(List.of(state.runs()), run)));
@@ -87,7 +89,7 @@ final class RunKeeper {
         minRef = Ref.of(position + 1, 0);
     }
 
-    /** Takes the shard with the most runs to merge, or else a run with edges to erase. */
+    /** Takes the shard with the most runs to merge, or else a run with edges to erase, or one that fits in memory again. */
     boolean compact() {
         var states = shards.all();
         int chosen = 0;
@@ -107,7 +109,7 @@ final class RunKeeper {
             policy.onMerged(merged.stream().mapToLong(Run::size).sum());
             setRuns(chosen, states.get(chosen).epoch(), concat(runs.subList(0, kept), merged));
         }
-        return most > 0 || eraseFromOneRun(states);
+        return most > 0 || eraseFromOneRun(states) || residence.bringOneBack();
     }
 
     /** The oldest edges go first, so that every shard has its turn even if the cutoff moves on meanwhile. */
@@ -180,6 +182,7 @@ final class RunKeeper {
         loads.removeIf(load -> load.epoch != shards.get(load.shard).epoch());
         loads.stream().flatMap(Load::fileNames).forEach(needed::add);
         files.keepOnly(needed);
+        residence.makeRoom();
     }
 
     private synchronized List<Shard> statesInUse() {
@@ -218,7 +221,7 @@ final class RunKeeper {
         @Override
         public void finish() {
             if (loads.remove(this) && draft != null) {
-                finished.add(draft.finish());
+                finished.add(draft.finish(List.of()));
                 var held = List.of(shards.get(shard).runs());
                 var runs = concat(finished, held);
                 // A load that is repeated after a crash may meet its own earlier result. A merge keeps each edge once.
@@ -246,7 +249,7 @@ final class RunKeeper {
                 return draft;
             }
             if (draft != null) {
-                finished.add(draft.finish());
+                finished.add(draft.finish(List.of()));
             }
             room = room.union(page.room());
             draft = files.draft(shard, room);

@@ -23,8 +23,7 @@ final class RunScrub implements Scrub {
     private record PastTheCache(Disk disk, String name, long size) implements FileBytes {
         @Override
         public MemorySegment read(long offset, int length) {
-            int before = (int) (offset % STEP_BYTES);
-            return disk.readUncached(name, offset - before, before + length).asSlice(before);
+            return disk.readUncached(name, offset, length);
         }
     }
 

@@ -49,7 +49,7 @@ final class RunWriter {
         return !merge.exhausted();
     }
 
-    void finish() {
+    Run.Footer finish() {
         closeAccount();
         if (edges % SortedEdges.ZONE_EDGES != 0) {
             closeZone();
@@ -67,6 +67,7 @@ final class RunWriter {
         length.set(CheckedBytes.WORD, 0, sealed.length);
         file.accept(MemorySegment.ofArray(sealed));
         file.accept(length);
+        return footer;
     }
 
     private void startList(long nextAccount, Direction nextDirection) {

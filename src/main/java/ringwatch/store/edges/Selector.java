@@ -62,7 +62,7 @@ final class Selector implements Source.Parts {
             long endKey = Slicer.endKey(band, bucket);
             near = edges.seek(near, part.to, rising ? firstKey : endKey);
             read(part, rising ? near : near - 1, firstKey, endKey);
-            bucket = near == part.to ? Integer.MAX_VALUE : Math.max(bucket + 1, SortKey.bucketOf(edges.sortKey(near)));
+            bucket = near == part.to ? Integer.MAX_VALUE : Math.max(bucket + 1, edges.bucket(near));
         }
     }
 

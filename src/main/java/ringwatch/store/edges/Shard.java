@@ -37,7 +37,7 @@ record Shard(int epoch, Run[] runs, Recent[] recent) {
             Source source = i < runs.length ? runs[i] : recent[i - runs.length];
             // No filter is asked, since a prefetch has loaded the directories.
             if (source.reaches(band, maxRef)) {
-                source.find(band.account(), band.direction(), parts);
+                source.find(band, parts);
             }
         }
     }

@@ -145,7 +145,7 @@ final class Slicer implements Source.Parts {
             int start = near;
             near = edges.seek(start, to, nearKey(band, bucket));
             add(edges, bucket, earliestFirst ? near : start, earliestFirst ? to : near);
-            bucket = near == to ? Integer.MAX_VALUE : Math.max(bucket + 1, SortKey.bucketOf(edges.sortKey(near)));
+            bucket = near == to ? Integer.MAX_VALUE : Math.max(bucket + 1, edges.bucket(near));
         }
     }
 

@@ -14,8 +14,17 @@ final class SortKey {
 
     /** Never falls as the amount rises, and stays below 512. */
     static int bucket(long amount) {
-        int shift = Math.max(0, Long.SIZE - 1 - STEP_BITS - Long.numberOfLeadingZeros(amount));
+        int shift = bitsBelowBucket(amount);
         return (shift << STEP_BITS) + (int) (amount >>> shift);
+    }
+
+    /** So many of an amount's next bits. Within a bucket it never falls as the amount rises. */
+    static int partOfBucket(long amount, int bits) {
+        return (int) (amount >>> Math.max(0, bitsBelowBucket(amount) - bits)) & ((1 << bits) - 1);
+    }
+
+    private static int bitsBelowBucket(long amount) {
+        return Math.max(0, Long.SIZE - 1 - STEP_BITS - Long.numberOfLeadingZeros(amount));
     }
 
     /** One past {@link #MAX_TIME} gives the first key of the next bucket. */

@@ -1,7 +1,7 @@
 package ringwatch.store.edges;
 
 /** Numbered edges that never change. Those of one list stand together, in the order of their {@link SortKey}. */
-abstract sealed class SortedEdges permits Run, EdgeBlock, SortedPile {
+abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
     /** Each group of this many edges has its lowest and highest amount noted, so that a slice can step over it. */
     static final int ZONE_EDGES = 64;
 
@@ -21,6 +21,10 @@ abstract sealed class SortedEdges permits Run, EdgeBlock, SortedPile {
     abstract long ref(int index);
 
     abstract long sortKey(int index);
+
+    int bucket(int index) {
+        return SortKey.bucketOf(sortKey(index));
+    }
 
     /** The sort key of a zone's first edge. A run keeps these together, so that a long search touches few pages. */
     abstract long firstKeyOf(int zone);

@@ -25,6 +25,11 @@ sealed interface Source permits Run, Recent {
     /** Gives the parts of one list. None is empty. */
     void find(long account, Direction direction, Parts parts);
 
+    /** The same, but it may leave out edges that are not in the band. */
+    default void find(Band band, Parts parts) {
+        find(band.account(), band.direction(), parts);
+    }
+
     Accounts accountsFrom(long account);
 
     EdgeBounds bounds();

@@ -47,6 +47,15 @@ final class StoreHistory {
         store = RunEdgeStore.open(disk, keys, durable.manifest());
     }
 
+    /** Leaves the store this part of what its runs take now. */
+    void limitMemory(double share) {
+        disk.setMemoryBytes((long) (share * store.runBytes()));
+    }
+
+    long diskReads() {
+        return store.memory().diskReads();
+    }
+
     void step() {
         switch (random.nextInt(20)) {
             case 0, 1, 2, 3, 4, 5 -> add();

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import ringwatch.store.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -29,6 +30,22 @@ record MappedDisk(Path path, Disk folder) implements Disk {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    @Override
+    public FileBytes open(String name) {
+        return folder.open(name);
+    }
+
+    /** With less than the graph needs, the folder should be on a disk. */
+    @Override
+    public long memoryBytes() {
+        return Long.getLong("edgeBytes", Long.MAX_VALUE);
+    }
+
+    @Override
+    public Memory memory() {
+        return folder.memory();
     }
 
     @Override

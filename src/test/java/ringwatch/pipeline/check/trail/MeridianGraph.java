@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import ringwatch.store.EdgeMemory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +62,9 @@ final class MeridianGraph implements Edges, Facts, LargeLists {
         if (stores.getFirst().size() == 0) {
             loadHistory();
         }
-        touchAllBlocks();
+        if (memory().getFirst().coldBytes() == 0) {
+            touchAllBlocks();
+        }
     }
 
     /** Saves and announces the next live transfers, without the resends. */
@@ -86,6 +89,14 @@ final class MeridianGraph implements Edges, Facts, LargeLists {
     boolean paysIntoHighRisk(Saved live) {
         return meridian.isHighRisk(
                 meridian.liveLeg(live.position() - history - 1).payee());
+    }
+
+    List<EdgeMemory> memory() {
+        return stores.stream().map(EdgeStore::memory).toList();
+    }
+
+    long diskReads() {
+        return memory().stream().mapToLong(EdgeMemory::diskReads).sum();
     }
 
     long announced() {

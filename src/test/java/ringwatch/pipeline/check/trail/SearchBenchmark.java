@@ -108,7 +108,10 @@ public final class SearchBenchmark {
         try (var facts = new MeridianFacts(graph, factFolder)) {
             var benchmark = new SearchBenchmark(graph, facts, own.resolve("mules"));
             for (int stage = 3; stage < args.length; stage++) {
-                benchmark.run(Integer.parseInt(args[stage])).print();
+                long readsBefore = graph.diskReads();
+                var report = benchmark.run(Integer.parseInt(args[stage]));
+                report.print();
+                System.out.printf("disk reads for each: %.3f; the first store has %s%n", (double) (graph.diskReads() - readsBefore) / report.size(), graph.memory().getFirst());
             }
         }
     }
