@@ -31,10 +31,13 @@ final class Drive {
     boolean hangs;
 
     /** No run finds the memory to be whole. */
-    boolean keepsRunsCold = Boolean.getBoolean("coldRuns");
+    boolean keepsRunsCold;
 
     /** What it costs to read a part of a run that is not in memory. */
     long readNanos = Nanos.micros(100);
+
+    /** How many of those reads were made for checks. */
+    long readsForChecks;
 
     /** Files that were set aside leave no room for a fetch. */
     boolean awaitsRoom;

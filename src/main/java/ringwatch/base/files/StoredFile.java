@@ -60,7 +60,7 @@ public final class StoredFile implements AutoCloseable {
     public void read(long offset, int length, ByteBuffer into) throws IOException {
         try {
             while (into.position() < length) {
-                boolean isShort = offset + length > size && offset + length > channel.size();
+                boolean isShort = (offset + length > size || into.position() > 0) && offset + length > channel.size();
                 if (isShort || channel.read(into, offset + into.position()) < 0) {
                     throw new EOFException("it is cut short");
                 }

@@ -1,5 +1,6 @@
 package ringwatch.cluster.reads;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,6 +13,7 @@ final class DiskReads {
 
     private final List<Loop> loops;
     private final AtomicIntegerArray tasks;
+    private final AtomicInteger longTasks = new AtomicInteger();
     private final LongAdder count = new LongAdder();
 
     DiskReads(List<Loop> loops) {
@@ -21,19 +23,34 @@ final class DiskReads {
 
     /** Runs it on the first loop that is idle, or else on the least busy. Returns false if all have too much to do. */
     boolean offer(Runnable reading) {
+        int usable = longTasks.get() > 0 ? loops.size() - 1 : loops.size();
         int least = 0;
-        for (int i = 1; i < loops.size() && tasks.get(least) > 0; i++) {
+        for (int i = 1; i < usable && tasks.get(least) > 0; i++) {
             least = tasks.get(i) < tasks.get(least) ? i : least;
         }
-        if (tasks.get(least) >= MOST_ON_A_LOOP) {
+        return offer(least, reading);
+    }
+
+    /** The same for work that may take long. That has only the last loop, which the rest then avoids. */
+    boolean offerLong(Runnable reading) {
+        longTasks.incrementAndGet();
+        boolean isTaken = offer(loops.size() - 1, () -> {
+            reading.run();
+            longTasks.decrementAndGet();
+        });
+        longTasks.addAndGet(isTaken ? 0 : -1);
+        return isTaken;
+    }
+
+    private boolean offer(int loop, Runnable reading) {
+        if (tasks.get(loop) >= MOST_ON_A_LOOP) {
             return false;
         }
-        int chosen = least;
         count.increment();
-        tasks.incrementAndGet(chosen);
-        loops.get(chosen).execute(() -> {
+        tasks.incrementAndGet(loop);
+        loops.get(loop).execute(() -> {
             reading.run();
-            tasks.decrementAndGet(chosen);
+            tasks.decrementAndGet(loop);
         });
         return true;
     }

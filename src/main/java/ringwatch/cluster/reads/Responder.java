@@ -24,9 +24,13 @@ final class Responder {
     /** A message that has waited this long for the writer or the disk is handed back, so that its asker can turn to another copy. */
     private static final long PARK_NANOS = Nanos.millis(40);
 
-    private record Visit(int from, Asks asks, BooleanSupplier isLastDesk, long sinceNanos) {}
+    private record Visit(int from, Asks asks, BooleanSupplier isLastDesk, long sinceNanos) {
+        boolean isIn(Question.Lane lane) {
+            return asks.label().lane() == lane;
+        }
+    }
 
-    /** A message that waits for the disk. Its reply comes from the loop that reads, or from this one if that takes too long. */
+    /** A message that waits for the disk. Its reply comes from the loop that reads, or from this one if a quick one takes too long. */
     private final class Errand {
         final Visit visit;
         final AtomicBoolean isTaken = new AtomicBoolean();
@@ -116,7 +120,7 @@ final class Responder {
         long written = copies.writtenIndex();
         long now = loop.nowNanos();
         errands.stream()
-                .filter(errand -> now - errand.visit.sinceNanos >= PARK_NANOS)
+                .filter(errand -> errand.visit.isIn(Question.Lane.QUICK) && now - errand.visit.sinceNanos >= PARK_NANOS)
                 .forEach(Errand::handBack);
         errands.removeIf(errand -> errand.hasReplied);
         for (int left = parked.size(); left > 0; left--) {
@@ -151,12 +155,14 @@ final class Responder {
     /** Empty if a check's question needs the disk. Then another loop goes on with it, and replies. */
     private Optional<Slots> answerAtOnce(Visit visit) {
         var answering = new Answering(visit.asks, copies, failureLog);
-        boolean mayWait = visit.asks.label().lane() != Question.Lane.QUICK;
+        boolean isSlow = visit.isIn(Question.Lane.SLOW);
+        boolean mayWait = !isSlow && !visit.isIn(Question.Lane.QUICK);
         if (mayWait ? answering.answerTheRest() : answering.answerFromMemory()) {
             return Optional.of(answering.answers());
         }
         var errand = new Errand(visit);
-        if (disk.offer(() -> errand.run(answering))) {
+        Runnable reading = () -> errand.run(answering);
+        if (isSlow ? disk.offerLong(reading) : disk.offer(reading)) {
             errands.removeIf(earlier -> earlier.hasReplied);
             errands.add(errand);
             expiring.request();

@@ -4,12 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import ringwatch.store.Edges;
 
-/** Takes the parts of some lists, which never change, and then goes through them in steps. */
+/** Takes the parts of some lists, which never change, and then goes through them in steps. A step that throws is taken again from its start. */
 final class ListPass implements Source.Parts, Edges.Pass {
     private record Part(SortedEdges edges, int from, int to) {}
 
     private final long maxRef;
-    private final Deque<Part> unread = new ArrayDeque<>();
+    private Deque<Part> unread = new ArrayDeque<>();
 
     ListPass(long maxRef) {
         this.maxRef = maxRef;
@@ -22,8 +22,9 @@ final class ListPass implements Source.Parts, Edges.Pass {
 
     @Override
     public boolean advance(int most, Edges.Visitor visitor) {
-        for (int left = most; left > 0 && !unread.isEmpty(); ) {
-            var part = unread.remove();
+        var rest = new ArrayDeque<>(unread);
+        for (int left = most; left > 0 && !rest.isEmpty(); ) {
+            var part = rest.remove();
             var edges = part.edges;
             int end = part.from + Math.min(left, part.to - part.from);
             for (int i = part.from; i < end; i++) {
@@ -33,9 +34,10 @@ final class ListPass implements Source.Parts, Edges.Pass {
             }
             left -= end - part.from;
             if (end < part.to) {
-                unread.addFirst(new Part(edges, end, part.to));
+                rest.addFirst(new Part(edges, end, part.to));
             }
         }
+        unread = rest;
         return !unread.isEmpty();
     }
 }

@@ -89,6 +89,27 @@ class DiskReadsTest {
         assertThat(answered).isEmpty();
     }
 
+    @Test
+    void aHardSearchMayWaitLongForTheDiskAndHoldsUpNobody() {
+        var slow = fleet.nodes.get(3).shards.slow().reads(new Job(0));
+        holdDisk(home, true);
+        slow.ask(0, new Fetch(1, Lane.SLOW), answered::add);
+        fleet.run(200);
+        slow.ask(0, new Knock(2, Lane.SLOW), answered::add);
+        for (int number = 3; number <= 5; number++) {
+            ask(3, new Fetch(number));
+            fleet.run(2);
+        }
+        home.disk.getFirst().hold(false);
+        fleet.run(2);
+        assertThat(answered).containsExactly(2, 3, 4, 5);
+
+        holdDisk(home, false);
+        fleet.run(2);
+        assertThat(answered).endsWith(1);
+        assertThat(home.worked).containsExactly(2, 3, 4, 5, 1);
+    }
+
     private void ask(int asker, Question<Integer> question) {
         fleet.nodes.get(asker).shards.quick().getFirst().reads(new Job(0)).ask(0, question, answered::add);
     }

@@ -45,7 +45,11 @@ final class Fleet {
 
     /** Its answer is on the disk. */
     @WireId(909)
-    record Fetch(int number) implements Question<Integer> {}
+    record Fetch(int number, Question.Lane lane) implements Question<Integer> {
+        Fetch(int number) {
+            this(number, Lane.QUICK);
+        }
+    }
 
     private record Task(Runnable work, long queuedNanos) {}
 

@@ -1,5 +1,9 @@
 package ringwatch.store.disk;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import ringwatch.store.Fetch;
+import java.util.SplittableRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,6 +47,29 @@ class DiskContractTest {
                 .isEqualTo("one two");
         assertThat(disk.list()).isEmpty();
         assertThatThrownBy(() -> disk.load("a")).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    void manyReadsOfAnySizeCanBeBegunTogetherEvenAfterTheFileIsDeleted() {
+        var random = new SplittableRandom(1);
+        var bytes = new byte[1_000_003];
+        random.nextBytes(bytes);
+        disk.replace("a", bytes);
+        var file = disk.open("a");
+        disk.delete("a");
+        var fetches = new ArrayList<Fetch>();
+
+        for (int i = 0; i < 500; i++) {
+            int length = 1 + random.nextInt(i % 100 == 99 ? bytes.length : 5_000);
+            int offset = i % 7 == 0 ? bytes.length - length : random.nextInt(bytes.length - length + 1);
+            fetches.add(() -> {
+                var begun = file.begin(offset, length);
+                return () -> assertThat(begun.get().toArray(ValueLayout.JAVA_BYTE)).isEqualTo(Arrays.copyOfRange(bytes, offset, offset + length));
+            });
+        }
+
+        Fetch.all(fetches);
+        assertThatThrownBy(() -> file.begin(bytes.length - 1, 2).get()).isInstanceOf(Damaged.class);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package ringwatch.store.edges;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -33,10 +35,11 @@ class RacingReadersTest {
     private volatile long announced;
     private volatile boolean writing = true;
 
-    @Test
-    void readersSeeEveryAnnouncedEdgeOnceAndNoOther(@TempDir Path folder) {
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 5 * EDGES})
+    void readersSeeEveryAnnouncedEdgeOnceAndNoOther(long memoryBytes, @TempDir Path folder) {
         makeEdges();
-        var store = RunEdgeStore.open(new FolderDisk(folder), KEYS, new byte[0]);
+        var store = RunEdgeStore.open(new FolderDisk(folder, memoryBytes), KEYS, new byte[0]);
         byte[] manifest;
         try (var threads = Executors.newFixedThreadPool(3)) {
             var readers = LongStream.range(0, 2)
