@@ -2,6 +2,7 @@ package ringwatch.store;
 
 import java.util.Arrays;
 import java.util.List;
+
 /** A read from the disk into memory. Those that are made together take little longer than one. */
 public interface Fetch {
     /** Begins the read. The result, which the same thread must run, waits for it. */

@@ -1,7 +1,7 @@
 package ringwatch.store;
 
-import java.util.function.Supplier;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Supplier;
 
 /** A finished file's bytes, for any thread. They stay readable after it is deleted, for as long as this is reachable. */
 public interface FileBytes {

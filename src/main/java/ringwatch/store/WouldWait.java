@@ -1,6 +1,7 @@
 package ringwatch.store;
 
 import java.util.List;
+
 /** A read needs the disk where {@link DiskWaits} are refused. It is to be made again on a thread that may wait. */
 public final class WouldWait extends RuntimeException {
     private final transient List<Fetch> fetches;

@@ -1,19 +1,20 @@
 package ringwatch.sim;
 
-import ringwatch.pipeline.check.lists.CachingNode;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import ringwatch.store.MemoryDisk;
-import ringwatch.base.loop.Nanos;
-import ringwatch.base.model.Reason;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Reason;
+import ringwatch.pipeline.check.lists.CachingNode;
+import ringwatch.store.MemoryDisk;
 
 /** No run is in memory. Besides every checker, the machine sees to it that no loop which transfers wait for reads one from the disk. */
 class ColdEdgesTest {
@@ -24,7 +25,8 @@ class ColdEdgesTest {
 
     @Test
     void everyPromiseHoldsUnderFaults() {
-        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS, seed -> run(seed, Shape::draw, Mischief::play))).isEmpty();
+        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS, seed -> run(seed, Shape::draw, Mischief::play)))
+                .isEmpty();
         assertThat(reads.sum()).isGreaterThan(10 * SEEDS);
     }
 
@@ -33,7 +35,8 @@ class ColdEdgesTest {
         Consumer<Mischief> story = mischief -> mischief.changeRetentionDuring(Mischief::playResizing);
         Function<Scheduler, Shape> shape = scheduler -> Shape.draw(scheduler).withLatecomers(1);
 
-        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS / 4, seed -> run(seed, shape, story))).isEmpty();
+        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS / 4, seed -> run(seed, shape, story)))
+                .isEmpty();
         assertThat(reads.sum()).isPositive();
     }
 
@@ -41,7 +44,8 @@ class ColdEdgesTest {
     void everyPromiseHoldsWhereTheSocketsAnswerAndListsAreCached() {
         var nine = new Shape(9, 0, 12, ofMillis(300), ofMinutes(10));
 
-        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS / 4, seed -> run(seed, _ -> nine, Mischief::play))).isEmpty();
+        assertThat(Seeds.failuresAmong(FIRST_SEED, SEEDS / 4, seed -> run(seed, _ -> nine, Mischief::play)))
+                .isEmpty();
         assertThat(reads.sum()).isPositive();
     }
 

@@ -196,7 +196,11 @@ final class SimulatedMachine implements Machine, Transport {
 
     void awaitDisk(long nanos) {
         var loop = running == null ? "" : running.name;
-        Checker.require(!loop.matches("check-.*|front|write"), "No loop that transfers wait for reads edges from the disk", host.id, loop);
+        Checker.require(
+                !loop.matches("check-.*|front|write"),
+                "No loop that transfers wait for reads edges from the disk",
+                host.id,
+                loop);
         host.drive.readsForChecks += loop.startsWith("disk-") ? 1 : 0;
         spend(nanos);
     }

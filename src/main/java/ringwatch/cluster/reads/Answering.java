@@ -1,13 +1,13 @@
 package ringwatch.cluster.reads;
 
 import java.util.ArrayList;
-import ringwatch.store.Fetch;
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Slots;
 import ringwatch.store.DiskWaits;
 import ringwatch.store.Erased;
+import ringwatch.store.Fetch;
 import ringwatch.store.WouldWait;
 
 /** Works out the answers to one message, on one thread at a time. */

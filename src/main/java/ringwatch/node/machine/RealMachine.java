@@ -56,8 +56,9 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final boolean IS_CROWDED = Boolean.getBoolean("ringwatch.crowded");
 
     /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
-    private static final long EDGE_BYTES =
-            Long.getLong("ringwatch.edge.bytes", Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES));
+    private static final long EDGE_BYTES = Long.getLong(
+            "ringwatch.edge.bytes",
+            Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES));
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();

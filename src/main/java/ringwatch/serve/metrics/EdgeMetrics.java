@@ -1,10 +1,11 @@
 package ringwatch.serve.metrics;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
-import ringwatch.store.EdgeMemory;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.function.Supplier;
+import ringwatch.store.EdgeMemory;
+
 /** Shows how much of the edges is in memory, and how often the rest is read. */
 public final class EdgeMetrics {
     private EdgeMetrics() {}

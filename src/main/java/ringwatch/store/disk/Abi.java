@@ -1,6 +1,7 @@
 package ringwatch.store.disk;
 
 import java.util.Optional;
+
 /** The numbers of Linux that differ between processors, and for which the C library has no function. */
 record Abi(int directFlag, long ioSetup, long ioDestroy, long ioSubmit, long ioGetEvents) {
     static final Optional<Abi> OF_MACHINE = switch (System.getProperty("os.arch")) {

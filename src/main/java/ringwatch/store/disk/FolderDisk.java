@@ -1,6 +1,5 @@
 package ringwatch.store.disk;
 
-import ringwatch.store.Memory;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -26,6 +25,7 @@ import ringwatch.base.files.Volume;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FileBytes;
+import ringwatch.store.Memory;
 
 /** A real folder. Safe to share between threads. Failures other than {@link Damaged} are {@link UncheckedIOException}s. */
 public final class FolderDisk implements Disk {
@@ -50,6 +50,7 @@ public final class FolderDisk implements Disk {
 
     /** Only a collection gives back the memory of a loaded file, or the room on the disk of an open one. */
     private final Map<String, Long> loadedBytes = new ConcurrentHashMap<>();
+
     private final FileMemory memory;
     private final long memoryBytes;
 

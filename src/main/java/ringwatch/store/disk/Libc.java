@@ -1,14 +1,15 @@
 package ringwatch.store.disk;
 
-import java.lang.foreign.Arena;
-import java.nio.file.Path;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import java.lang.ref.Cleaner;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Cleaner;
+import java.nio.file.Path;
 
 /** Calls of the C library. */
 @SuppressWarnings("restricted") // Its callers say what Java lacks.

@@ -1,13 +1,14 @@
 package ringwatch.store.disk;
 
-import java.nio.ByteBuffer;
-import ringwatch.store.FileBytes;
-import java.util.function.Function;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.StoredFile;
-import java.util.function.Supplier;
+import ringwatch.store.FileBytes;
+
 /**
  * A file that does not fit in memory. It is not mapped: a page fault would block whichever thread met it, and a bad sector
  * would raise an error some time later that names no file.

@@ -1,20 +1,23 @@
 package ringwatch.store.disk;
 
-import java.lang.foreign.Arena;
-import java.util.ArrayList;
-import java.util.List;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One thread's small reads past the page cache. It hands the kernel many in one call and sleeps once for all, by Linux's own
  * asynchronous I/O, which containers allow where they forbid io_uring. Without that, every read fails.
  */
 final class ReadQueue {
-    private static final MethodHandle SYSCALL = Libc.function("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle SYSCALL =
+            Libc.function("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
 
     private static final int MOST_READS = 64;
     private static final int PAGE_BYTES = 4096;
@@ -25,7 +28,8 @@ final class ReadQueue {
     private static final int EVENT_WORDS = 4;
     private static final int RESULT_WORD = 2;
 
-    private static final ThreadLocal<Optional<ReadQueue>> OF_THREAD = ThreadLocal.withInitial(() -> Abi.OF_MACHINE.flatMap(ReadQueue::open));
+    private static final ThreadLocal<Optional<ReadQueue>> OF_THREAD =
+            ThreadLocal.withInitial(() -> Abi.OF_MACHINE.flatMap(ReadQueue::open));
 
     /** One read, for the thread that began it. */
     static final class Read {
@@ -87,7 +91,9 @@ final class ReadQueue {
             var result = arena.allocate(JAVA_LONG);
             boolean isSetUp = call(abi.ioSetup(), MOST_READS, result.address(), 0, 0) == 0;
             long context = result.get(JAVA_LONG, 0);
-            return isSetUp && call(abi.ioGetEvents(), context, 0, 0, 0) == 0 ? Optional.of(new ReadQueue(abi, context)) : Optional.empty();
+            return isSetUp && call(abi.ioGetEvents(), context, 0, 0, 0) == 0
+                    ? Optional.of(new ReadQueue(abi, context))
+                    : Optional.empty();
         }
     }
 
@@ -108,7 +114,9 @@ final class ReadQueue {
             drain();
         }
         int number = requests.size();
-        long[] words = {number, 0, (long) read.file.descriptor << Integer.SIZE, buffer.address() + usedBytes, bytes, start, 0, 0};
+        long[] words = {
+            number, 0, (long) read.file.descriptor << Integer.SIZE, buffer.address() + usedBytes, bytes, start, 0, 0
+        };
         long at = (long) number * REQUEST_WORDS * Long.BYTES;
         MemorySegment.copy(words, 0, blocks, JAVA_LONG, at, REQUEST_WORDS);
         pointers.setAtIndex(JAVA_LONG, number, blocks.address() + at);

@@ -1,18 +1,20 @@
 package ringwatch.store.edges;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import ringwatch.store.Memory;
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Stream;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import org.jspecify.annotations.Nullable;
+import ringwatch.store.Memory;
+
 /**
  * Verified blocks of the runs that are not in memory. Any thread may read and add, and a read never waits. Only the slow
  * thread resizes it, by whole chunks, which moves no other chunk's blocks.
@@ -21,13 +23,14 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
  * each other. Each addition also takes one use from a slot in turn, so that old fame fades.
  */
 final class BlockCache {
-    static final int BLOCK_BYTES = Integer.getInteger("blockBytes", 512);
+    static final int BLOCK_BYTES = 1024;
     static final int MOST_CHUNKS = 128;
 
     private static final int SLOTS = 7;
-    private static final int MOST_USES = Integer.getInteger("mostUses", 7);
+    private static final int MOST_USES = 7;
 
-    // A set begins with one line of the processor's cache: each slot's key, each slot's uses, and whose turn it is to lose one.
+    // A set begins with one line of the processor's cache: each slot's key, each slot's uses, and whose turn it is to
+    // lose one.
     private static final int USES = SLOTS * Long.BYTES;
     private static final int TURN = USES + SLOTS;
     private static final int HEAD_BYTES = TURN + 1;

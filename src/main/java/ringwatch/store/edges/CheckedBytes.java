@@ -1,14 +1,15 @@
 package ringwatch.store.edges;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import ringwatch.store.Damaged;
 import ringwatch.store.DiskWaits;
 import ringwatch.store.FileBytes;
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.lang.foreign.ValueLayout;
 import ringwatch.store.WouldWait;
+
 /**
  * Bytes that are read only from a verified copy in the process's own memory, which the disk can no longer change. Either that
  * is made once, or each stretch is copied and verified as it is needed. For any thread.
@@ -101,7 +102,9 @@ final class CheckedBytes implements Words {
 
     /** Of use only to bring it into the processor's cache. An offset past the end counts as the last. */
     byte peek(long offset) {
-        return copies == null ? bytes.get(ValueLayout.JAVA_BYTE, Math.max(0, Math.min(offset - start, bytes.byteSize() - 1))) : 0;
+        return copies == null
+                ? bytes.get(ValueLayout.JAVA_BYTE, Math.max(0, Math.min(offset - start, bytes.byteSize() - 1)))
+                : 0;
     }
 
     /** Fills the room from the file. */

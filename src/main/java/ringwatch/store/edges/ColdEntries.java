@@ -1,10 +1,13 @@
 package ringwatch.store.edges;
 
-import java.nio.ByteBuffer;
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import ringwatch.store.Fetch;
+
 /**
  * The entries of a run that stay in its file, and come in small blocks through the cache. The file's own checksums cover far more
  * than a list needs. So each small block gets one in memory, made like the {@link Summary} from bytes that the file's have
@@ -22,7 +25,8 @@ final class ColdEntries {
     private final long firstKey;
 
     /** Reads all entries. The room has the size that {@link #memoryBytes} gives, and the times are a sample of the run's. */
-    ColdEntries(CheckedBytes stream, EntryLayout layout, int edges, long[] times, MemorySegment room, BlockCache cache) {
+    ColdEntries(
+            CheckedBytes stream, EntryLayout layout, int edges, long[] times, MemorySegment room, BlockCache cache) {
         this.layout = layout;
         this.edges = edges;
         this.cache = cache;
@@ -69,8 +73,11 @@ final class ColdEntries {
         return window;
     }
 
-    /** Begins a read, as a {@link Fetch} does. */
-    Supplier<Window> fromDisk(int first, int last, boolean isWorthCaching) {
+    Fetch fromDisk(int first, int last, boolean isWorthCaching, Consumer<Window> then) {
+        return () -> begin(first, last, isWorthCaching, then);
+    }
+
+    private Runnable begin(int first, int last, boolean isWorthCaching, Consumer<Window> then) {
         var window = windowFor(first, last);
         var begun = origin.file().begin(window.start(), placeIn(window, last + 1));
         cache.onDiskRead();
@@ -83,7 +90,7 @@ final class ColdEntries {
                     cache.put(firstKey + block, window.bytes(), placeIn(window, block), bytesOf(block));
                 }
             }
-            return window;
+            then.accept(window);
         };
     }
 

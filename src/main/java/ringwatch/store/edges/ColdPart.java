@@ -1,16 +1,17 @@
 package ringwatch.store.edges;
 
 import java.util.ArrayList;
+import java.util.List;
 import ringwatch.store.DiskWaits;
 import ringwatch.store.Fetch;
-import java.util.List;
+
 /**
  * One reader's view of a part of a list whose entries are on disk. It holds the few blocks that it last needed. A read of any
  * other may wait for the disk, or throw {@link ringwatch.store.WouldWait}. For one thread at a time.
  */
 final class ColdPart extends SortedEdges {
     /** A part up to this size is read at once, and a longer one by zones. */
-    static final int AT_ONCE = 2 * ZONE_EDGES;
+    private static final int AT_ONCE = 2 * ZONE_EDGES;
 
     /** Each miss reads this many times as far ahead as the last. */
     private static final int GROWTH = 4;
@@ -20,29 +21,27 @@ final class ColdPart extends SortedEdges {
 
     private static final int MOST_AHEAD = 128 * ZONE_EDGES;
 
-    /** The amounts that can follow a leg span so many more buckets. */
+    /** So many other parts of a band are fetched along. The amounts that can follow a leg span no more. */
     private static final int MOST_FELLOWS = 3;
 
+    private final ColdAccount account;
     private final Run run;
     private final ColdEntries entries;
     private final EntryLayout layout;
     private final int from;
     private final int to;
 
-    /** The parts of the same band, which its reader is about to need too. */
-    private final List<ColdPart> fellows;
-
     private Window window = Window.EMPTY;
     private int windowFrom;
     private int windowTo;
     private int ahead = ZONE_EDGES;
 
-    ColdPart(Run run, ColdEntries entries, int from, int to, List<ColdPart> fellows) {
-        this.run = run;
-        this.entries = entries;
+    ColdPart(ColdAccount account, int from, int to) {
+        this.account = account;
         this.from = from;
         this.to = to;
-        this.fellows = fellows;
+        run = account.run;
+        entries = account.entries;
         layout = run.layout();
     }
 
@@ -56,7 +55,7 @@ final class ColdPart extends SortedEdges {
         int first = firstBlock(index, lowEnd ? ZONE_EDGES : AT_ONCE);
         int last = lastBlock(index, lowEnd ? AT_ONCE : ZONE_EDGES);
         if (!entries.areCached(first, last)) {
-            fetches.add(() -> entries.fromDisk(first, last, true)::get);
+            fetches.add(entries.fromDisk(account.firstToRead(first), account.lastToRead(last), true, _ -> {}));
         }
     }
 
@@ -145,13 +144,12 @@ final class ColdPart extends SortedEdges {
         }
     }
 
-    private void read(int index, int first, int last) {
-        boolean isWorthCaching = ahead <= MOST_CACHED;
+    private void read(int index, int firstNeeded, int lastNeeded) {
+        int first = account.firstToRead(firstNeeded);
+        int last = account.lastToRead(lastNeeded);
         var fetches = new ArrayList<Fetch>();
-        fetches.add(() -> {
-            var begun = entries.fromDisk(first, last, isWorthCaching);
-            return () -> hold(begun.get(), first, last);
-        });
+        fetches.add(entries.fromDisk(first, last, ahead <= MOST_CACHED, blocks -> hold(blocks, first, last)));
+        var fellows = account.parts();
         int own = fellows.indexOf(this);
         for (int step = 1; step < fellows.size() && step <= MOST_FELLOWS; step++) {
             var fellow = fellows.get((own + step) % fellows.size());

@@ -13,21 +13,29 @@ import ringwatch.store.edges.Run.Form;
  * @param bareFromBytes nor cold
  */
 record MemoryPlan(long coldFromBytes, long bareFromBytes) {
-    /** The cache is owed this part of what the cold runs leave on disk, up to half of all that their summaries could leave. */
-    private static final int CACHE_DIVISOR = 4;
+    /** The cache wants this part of what the cold runs leave on disk. */
+    private static final int CACHE_DIVISOR = 3;
+
+    /** Runs this much smaller are the shards' newer ones. They give way only until the cache has half of what summaries leave. */
+    private static final int NEWER_DIVISOR = 4;
 
     /** With less than this part of the summaries for a cache, even the hubs would be read from disk. */
     private static final int LEAST_CACHE_DIVISOR = 4;
 
     static MemoryPlan of(List<Footer> runs, long memoryBytes) {
-        var largestFirst = runs.stream().sorted(Comparator.comparingLong(Footer::offset).reversed()).toList();
+        var largestFirst = runs.stream()
+                .sorted(Comparator.comparingLong(Footer::offset).reversed())
+                .toList();
         long allCold = bytesOf(runs, Form.COLD);
         if (allCold > memoryBytes) {
             return new MemoryPlan(0, sizeThatSaves(largestFirst, allCold - memoryBytes, Form.COLD, Form.BARE));
         }
         long excess = Math.max(0, bytesOf(runs, Form.WHOLE) - memoryBytes);
-        long cache = Math.min(excess / (CACHE_DIVISOR - 1), (memoryBytes - allCold) / 2);
-        return new MemoryPlan(sizeThatSaves(largestFirst, excess + cache, Form.WHOLE, Form.COLD), Long.MAX_VALUE);
+        long wanted = excess / (CACHE_DIVISOR - 1);
+        long owed = Math.min(wanted, (memoryBytes - allCold) / 2);
+        long forWanted = sizeThatSaves(largestFirst, excess + wanted, Form.WHOLE, Form.COLD);
+        long forOwed = sizeThatSaves(largestFirst, excess + owed, Form.WHOLE, Form.COLD);
+        return new MemoryPlan(Math.max(forWanted, forOwed / NEWER_DIVISOR), Long.MAX_VALUE);
     }
 
     static long leastBytes(List<Footer> runs) {

@@ -1,14 +1,14 @@
 package ringwatch.store.edges;
 
-import ringwatch.store.Direction;
-import ringwatch.store.DiskWaits;
-import ringwatch.store.Fetch;
 import static ringwatch.store.edges.SortedEdges.ZONE_EDGES;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import ringwatch.store.Direction;
+import ringwatch.store.DiskWaits;
 import ringwatch.store.Edges.Band;
+import ringwatch.store.Fetch;
 
 /**
  * Brings into the processor's cache what the slices of some bands will read. A slice waits for one cache miss after

@@ -1,13 +1,13 @@
 package ringwatch.store.edges;
 
 import java.util.Comparator;
-import ringwatch.store.Disk;
-import ringwatch.store.EdgeMemory;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.function.LongSupplier;
-import ringwatch.store.Memory;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import ringwatch.store.Disk;
+import ringwatch.store.EdgeMemory;
+import ringwatch.store.Memory;
 import ringwatch.store.edges.Run.Footer;
 import ringwatch.store.edges.Run.Form;
 
@@ -46,7 +46,10 @@ final class Residence {
     /** Opens a run that is to take the place of some sources. */
     Run openNew(String name, Footer footer, List<? extends Source> replaced) {
         var others = shards.runs().filter(run -> !replaced.contains(run)).map(Run::footer);
-        return open(name, MemoryPlan.of(Stream.concat(others, Stream.of(footer)).toList(), roomBytes()).formOf(footer));
+        return open(
+                name,
+                MemoryPlan.of(Stream.concat(others, Stream.of(footer)).toList(), roomBytes())
+                        .formOf(footer));
     }
 
     /** After the runs have changed. */
@@ -89,7 +92,10 @@ final class Residence {
 
     /** From any thread. */
     EdgeMemory use() {
-        long coldBytes = shards.runs().filter(run -> run.form() != Form.WHOLE).mapToLong(Run::byteSize).sum();
+        long coldBytes = shards.runs()
+                .filter(run -> run.form() != Form.WHOLE)
+                .mapToLong(Run::byteSize)
+                .sum();
         return new EdgeMemory(heldBytes(Form.WHOLE), heldBytes(Form.COLD), cache.bytes(), coldBytes, cache.diskReads());
     }
 
@@ -112,7 +118,11 @@ final class Residence {
     private void replace(Run run, Run replacement) {
         for (int shard = 0; shard < shards.all().size(); shard++) {
             if (List.of(shards.get(shard).runs()).contains(run)) {
-                shards.update(shard, state -> state.withRuns(Stream.of(state.runs()).map(one -> one.equals(run) ? replacement : one).toList()));
+                shards.update(
+                        shard,
+                        state -> state.withRuns(Stream.of(state.runs())
+                                .map(one -> one.equals(run) ? replacement : one)
+                                .toList()));
             }
         }
         if (run.form() == Form.WHOLE) {
@@ -131,7 +141,9 @@ final class Residence {
             }
         }
         long chunkBytes = disk.memoryBytes() / BlockCache.MOST_CHUNKS;
-        long usefulBytes = cold.isEmpty() ? 0 : 2 * (chunkBytes + cold.stream().mapToLong(Run::byteSize).sum());
+        long usefulBytes = cold.isEmpty()
+                ? 0
+                : 2 * (chunkBytes + cold.stream().mapToLong(Run::byteSize).sum());
         var plan = planWithSlack();
         long takenBytes = shards.runs()
                 .mapToLong(run -> Math.max(run.memoryBytes(), run.footer().memoryBytes(plan.formOf(run.footer()))))
@@ -144,7 +156,10 @@ final class Residence {
     }
 
     private long heldBytes(Form form) {
-        return shards.runs().filter(run -> run.form() == form).mapToLong(Run::memoryBytes).sum();
+        return shards.runs()
+                .filter(run -> run.form() == form)
+                .mapToLong(Run::memoryBytes)
+                .sum();
     }
 
     private List<Footer> footers() {

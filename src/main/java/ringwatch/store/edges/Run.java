@@ -1,6 +1,5 @@
 package ringwatch.store.edges;
 
-import ringwatch.store.Memory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import ringwatch.store.Damaged;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges.Band;
 import ringwatch.store.FileBytes;
+import ringwatch.store.Memory;
 
 /**
  * Reads one immutable file of edges, sorted by account, direction and {@link SortKey}. In order it holds: the entries,
@@ -102,7 +102,8 @@ final class Run extends SortedEdges implements Source {
         long zones = Math.ceilDiv(size(), ZONE_EDGES);
         var times = new long[(int) Math.min(zones, SAMPLED_TIMES)];
         Arrays.setAll(times, i -> SortKey.timeOf(index.word(firstKeyOffset((int) (i * zones / times.length)))));
-        return new Run(footer, bytes, index, new ColdEntries(stream, layout, size(), times, room.asSlice(indexSize), cache));
+        return new Run(
+                footer, bytes, index, new ColdEntries(stream, layout, size(), times, room.asSlice(indexSize), cache));
     }
 
     /** Verifies all that follows the blocks. */
@@ -226,7 +227,7 @@ final class Run extends SortedEdges implements Source {
         if (cold == null || slot == directory.slots() || directory.key(slot) != band.account()) {
             return List.of();
         }
-        return Candidates.of(this, cold, band, directory.start(slot, band.direction()), directory.end(slot, band.direction()));
+        return new ColdAccount(this, cold, directory, slot).take(band).parts();
     }
 
     /** What is not in memory is read in long stretches, past the cache. */
@@ -301,17 +302,11 @@ final class Run extends SortedEdges implements Source {
     private void partAt(int slot, Direction direction, Parts parts) {
         int from = directory.start(slot, direction);
         int to = directory.end(slot, direction);
-        if (from < to) {
-            parts.accept(cold == null ? this : coldPart(cold, slot, from, to), from, to);
+        if (cold != null) {
+            new ColdAccount(this, cold, directory, slot).take(direction).parts().forEach(part -> part.giveTo(parts));
+        } else if (from < to) {
+            parts.accept(this, from, to);
         }
-    }
-
-    /** Whoever reads one whole list mostly reads the account's other one next, so short ones come together. */
-    private ColdPart coldPart(ColdEntries entries, int slot, int from, int to) {
-        int first = directory.start(slot, Direction.OUT);
-        int end = directory.end(slot, Direction.IN);
-        boolean areShort = end - first <= ColdPart.AT_ONCE;
-        return new ColdPart(this, entries, areShort ? first : from, areShort ? end : to, List.of());
     }
 
     private final class Slots implements Accounts {

@@ -1,15 +1,15 @@
 package ringwatch.store.edges;
 
-import ringwatch.store.EdgeMemory;
-import java.util.function.LongSupplier;
 import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 import ringwatch.store.Direction;
 import ringwatch.store.Disk;
 import ringwatch.store.Edge;
+import ringwatch.store.EdgeMemory;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.Scrub;
 import ringwatch.store.Selection;

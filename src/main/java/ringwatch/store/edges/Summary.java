@@ -1,9 +1,11 @@
 package ringwatch.store.edges;
 
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import ringwatch.store.Edges.Band;
-import java.lang.foreign.MemorySegment;
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+
 /**
  * Two bytes for each entry of a run: its amount's bucket, the <i>period</i> of its time, and which part of the bucket the amount is in.
  * Periods hold about equal shares of the run, so a stray date spoils none. In a list, buckets and periods together never fall.
@@ -12,8 +14,8 @@ import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 final class Summary {
     static final int ENTRY_BYTES = Character.BYTES;
 
-    private static final int PERIOD_BITS = Integer.getInteger("periodBits", 5);
-    private static final int PART_BITS = Integer.getInteger("partBits", 2);
+    private static final int PERIOD_BITS = 5;
+    private static final int PART_BITS = 2;
     private static final int PERIODS = 1 << PERIOD_BITS;
     private static final int PART_MASK = (1 << PART_BITS) - 1;
 
@@ -34,18 +36,26 @@ final class Summary {
 
     void put(int index, long amount, long time) {
         int rough = rough(amount);
-        codes.setAtIndex(JAVA_CHAR_UNALIGNED, index, (char) (firstCode(rough >>> PART_BITS, period(time)) | (rough & PART_MASK)));
+        codes.setAtIndex(JAVA_CHAR_UNALIGNED, index, (char)
+                (firstCode(rough >>> PART_BITS, period(time)) | (rough & PART_MASK)));
     }
 
     Sieve sieve(Band band) {
-        return new Sieve(rough(Math.max(0, band.minAmount())), rough(Math.max(0, band.maxAmount())), period(band.minTime()), period(band.maxTime()));
+        return new Sieve(
+                rough(Math.max(0, band.minAmount())),
+                rough(Math.max(0, band.maxAmount())),
+                period(band.minTime()),
+                period(band.maxTime()));
     }
 
     boolean passes(Sieve sieve, int index) {
         int code = code(index);
         int amount = (code >>> PERIOD_BITS & ~PART_MASK) | (code & PART_MASK);
         int period = code >>> PART_BITS & (PERIODS - 1);
-        return amount >= sieve.minAmount && amount <= sieve.maxAmount && period >= sieve.firstPeriod && period <= sieve.lastPeriod;
+        return amount >= sieve.minAmount
+                && amount <= sieve.maxAmount
+                && period >= sieve.firstPeriod
+                && period <= sieve.lastPeriod;
     }
 
     int bucket(int index) {

@@ -1,9 +1,10 @@
 package ringwatch.store.edges;
 
-import java.nio.ByteOrder;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** Some entries of a run, on the heap. A word of padding follows them. */
 record Window(long start, byte[] bytes) implements Words {
     static final Window EMPTY = new Window(0, new byte[0]);

@@ -1,9 +1,5 @@
 package ringwatch.store.disk;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import ringwatch.store.Fetch;
-import java.util.SplittableRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
+import ringwatch.store.Fetch;
 import ringwatch.store.MemoryDisk;
 
 /** What holds for the real disk holds for the simulator's. */
@@ -64,7 +64,8 @@ class DiskContractTest {
             int offset = i % 7 == 0 ? bytes.length - length : random.nextInt(bytes.length - length + 1);
             fetches.add(() -> {
                 var begun = file.begin(offset, length);
-                return () -> assertThat(begun.get().toArray(ValueLayout.JAVA_BYTE)).isEqualTo(Arrays.copyOfRange(bytes, offset, offset + length));
+                return () -> assertThat(begun.get().toArray(ValueLayout.JAVA_BYTE))
+                        .isEqualTo(Arrays.copyOfRange(bytes, offset, offset + length));
             });
         }
 

@@ -1,11 +1,13 @@
 package ringwatch.store.edges;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
-import ringwatch.store.Memory;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.store.Memory;
+
 class BlockCacheTest {
     private static final int BYTES = BlockCache.BLOCK_BYTES;
     private static final long CHUNK_BYTES = 1000L * BYTES;
@@ -17,7 +19,9 @@ class BlockCacheTest {
     void racingReadersGetTheirOwnBlockWholeOrNone() {
         cache.resize(20L * BYTES, 1);
 
-        long hits = LongStream.range(0, 4).parallel().map(seed -> new SplittableRandom(seed)
+        long hits = LongStream.range(0, 4)
+                .parallel()
+                .map(seed -> new SplittableRandom(seed)
                         .longs(200_000, first, first + 40)
                         .filter(this::getOrPut)
                         .count())
@@ -33,7 +37,8 @@ class BlockCacheTest {
 
         cache.resize(cache.bytes() - 1, CHUNK_BYTES);
 
-        assertThat(LongStream.range(first, first + 1000).filter(cache::has).count()).isBetween(860L, 940L);
+        assertThat(LongStream.range(first, first + 1000).filter(cache::has).count())
+                .isBetween(860L, 940L);
     }
 
     @Test
@@ -44,7 +49,8 @@ class BlockCacheTest {
 
         cache.forget(first);
 
-        assertThat(LongStream.of(first, first + Integer.MAX_VALUE, other).filter(cache::has)).containsExactly(other);
+        assertThat(LongStream.of(first, first + Integer.MAX_VALUE, other).filter(cache::has))
+                .containsExactly(other);
     }
 
     private boolean getOrPut(long key) {

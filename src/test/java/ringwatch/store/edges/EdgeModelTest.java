@@ -1,9 +1,9 @@
 package ringwatch.store.edges;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class EdgeModelTest {

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.store.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import ringwatch.store.Disk;
 import ringwatch.store.FileBytes;
+import ringwatch.store.Memory;
 import ringwatch.store.disk.FolderDisk;
 
 /** A folder in memory, whose files pass for private copies. Real copies would hold a large graph twice. */

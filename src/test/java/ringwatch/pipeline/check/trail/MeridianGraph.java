@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.store.EdgeMemory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +13,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.store.Direction;
 import ringwatch.store.Disk;
 import ringwatch.store.Edge;
+import ringwatch.store.EdgeMemory;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.Edges;
 import ringwatch.store.FactKey;

@@ -111,7 +111,10 @@ public final class SearchBenchmark {
                 long readsBefore = graph.diskReads();
                 var report = benchmark.run(Integer.parseInt(args[stage]));
                 report.print();
-                System.out.printf("disk reads for each: %.3f; the first store has %s%n", (double) (graph.diskReads() - readsBefore) / report.size(), graph.memory().getFirst());
+                System.out.printf(
+                        "disk reads for each: %.3f; the first store has %s%n",
+                        (double) (graph.diskReads() - readsBefore) / report.size(),
+                        graph.memory().getFirst());
             }
         }
     }
