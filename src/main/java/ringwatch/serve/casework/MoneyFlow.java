@@ -1,20 +1,19 @@
 package ringwatch.serve.casework;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
-import java.util.stream.Stream;
-import ringwatch.base.model.Name;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Transfer;
+import ringwatch.serve.casework.Payments.Account;
 import ringwatch.serve.casework.Payments.Next;
-import ringwatch.serve.casework.Payments.Payment;
 import ringwatch.serve.casework.Payments.Place;
 import ringwatch.store.Ref;
 
@@ -25,88 +24,131 @@ import ringwatch.store.Ref;
 final class MoneyFlow {
     static final int MAX_LEGS = 10_000;
 
+    /** An account in this play. */
+    private static final class Holder {
+        final Account account;
+
+        /** How much came by each number of hops. */
+        final long[] money;
+
+        long movableMinor;
+        boolean hasPaymentDue;
+        boolean isUnread;
+        Trace.@Nullable End end;
+
+        Holder(Account account, int hops) {
+            this.account = account;
+            this.money = new long[hops + 1];
+        }
+
+        void add(int hop, long minor) {
+            money[hop] += minor;
+            movableMinor += hop < money.length - 1 ? minor : 0;
+        }
+
+        Trace.Rest rest() {
+            return new Trace.Rest(
+                    account.name, Arrays.stream(money).sum(), hasPaymentDue || isUnread ? Trace.End.LIMIT : end);
+        }
+    }
+
     private final Payments payments;
     private final int hops;
-
-    /** For each account, how much came by each number of hops. */
-    private final Map<Name, long[]> money = new LinkedHashMap<>();
-
-    private final PriorityQueue<Payment> due = new PriorityQueue<>(Comparator.comparing(Payment::place));
-    private final Set<Name> withPaymentDue = new HashSet<>();
-    private final Map<Name, Next.Unread> unread = new LinkedHashMap<>();
-    private final Map<Name, Trace.End> ends = new HashMap<>();
+    private final Int2ObjectMap<Holder> holders = new Int2ObjectLinkedOpenHashMap<>();
+    private final PriorityQueue<Next.Paid> due = new PriorityQueue<>(Comparator.comparing(Next.Paid::place));
+    private final List<Next.Unread> unread = new ArrayList<>();
+    private final LongSet withoutDetails = new LongLinkedOpenHashSet();
     private final List<Trace.Leg> legs = new ArrayList<>();
 
-    /** If it {@code guesses}, it goes on past what is unread, as if nothing were there. That finds more to read at once, but no answer. */
-    MoneyFlow(Payment origin, int hops, Payments payments, boolean guesses) {
+    /** If it {@code guesses}, it goes on past what it lacks, as if that led nowhere. That finds more to read at once, but no answer. */
+    MoneyFlow(Transfer origin, Place place, int hops, Payments payments, boolean guesses) {
         this.payments = payments;
         this.hops = hops;
-        moneyOf(origin.transfer().payee())[0] = origin.transfer().amountMinor();
-        lookAhead(origin.transfer().payee(), origin.place());
-        while (!due.isEmpty() && legs.size() < MAX_LEGS && (guesses || unread.isEmpty())) {
+        var first = holder(payments.account(origin.payee()));
+        first.add(0, origin.amountMinor());
+        lookAhead(first, place);
+        for (int carried = 0; carried < MAX_LEGS && !due.isEmpty() && (guesses || isNextSure()); carried++) {
             carry(due.remove());
         }
     }
 
-    /** The earliest first. With none, the trace is right. */
-    Collection<Next.Unread> unread() {
-        return unread.values();
+    /** The earliest first, as are the {@link #refsWithoutDetails}. With neither, the trace is right. */
+    List<Next.Unread> unread() {
+        return unread;
+    }
+
+    LongStream refsWithoutDetails() {
+        return withoutDetails.longStream();
     }
 
     Trace trace() {
-        Stream.concat(withPaymentDue.stream(), unread.keySet().stream())
-                .forEach(account -> ends.put(account, Trace.End.LIMIT));
-        var resting = money.entrySet().stream()
-                .map(each -> new Trace.Rest(
-                        each.getKey(), Arrays.stream(each.getValue()).sum(), ends.get(each.getKey())))
+        var all = holders.values().stream().map(Holder::rest).toList();
+        var resting = all.stream()
                 .filter(rest -> rest.amountMinor() > 0)
                 .sorted(Comparator.comparingLong(Trace.Rest::amountMinor).reversed())
                 .toList();
-        return new Trace(legs, resting, ends.values().stream().allMatch(Trace.End.EXEMPT::equals));
+        return new Trace(
+                legs, resting, all.stream().allMatch(rest -> rest.end() == null || rest.end() == Trace.End.EXEMPT));
     }
 
-    private void carry(Payment payment) {
-        var transfer = payment.transfer();
-        long[] from = moneyOf(transfer.payer());
-        long[] to = moneyOf(transfer.payee());
+    private boolean isNextSure() {
+        return unread.isEmpty() && due.element().details() != null;
+    }
+
+    private void carry(Next.Paid payment) {
+        var details = payment.details();
+        var from = holder(payment.payer());
+        var to = details == null ? new Holder(payment.payer(), hops) : holder(details.payee());
         long traced = 0;
         int fewest = hops;
         for (int hop = 0; hop < hops; hop++) {
-            long part = Math.min(from[hop], transfer.amountMinor() - traced);
-            from[hop] -= part;
-            to[hop + 1] += part;
+            long part = Math.min(from.money[hop], payment.amountMinor() - traced);
+            from.add(hop, -part);
+            to.add(hop + 1, part);
             traced += part;
             fewest = part > 0 ? Math.min(fewest, hop + 1) : fewest;
         }
-        if (traced < transfer.amountMinor() && from[hops] > 0) {
-            ends.put(transfer.payer(), Trace.End.HOPS);
+        if (traced < payment.amountMinor() && from.money[hops] > 0) {
+            from.end = Trace.End.HOPS;
         }
-        legs.add(new Trace.Leg(transfer, Ref.position(payment.place().ref()), traced, fewest));
-        withPaymentDue.remove(transfer.payer());
-        lookAhead(transfer.payer(), payment.place());
-        lookAhead(transfer.payee(), payment.place());
+        from.hasPaymentDue = false;
+        lookAhead(from, payment.place());
+        if (details == null) {
+            withoutDetails.add(payment.place().ref());
+        } else {
+            legs.add(new Trace.Leg(
+                    details.transfer(), Ref.position(payment.place().ref()), traced, fewest));
+            lookAhead(to, payment.place());
+        }
     }
 
-    private void lookAhead(Name account, Place after) {
-        long[] held = moneyOf(account);
-        boolean canMove = Arrays.stream(held, 0, hops).anyMatch(part -> part > 0);
-        if (withPaymentDue.contains(account) || (!canMove && held[hops] == 0)) {
+    private void lookAhead(Holder holder, Place after) {
+        if (holder.hasPaymentDue || (holder.movableMinor == 0 && holder.money[hops] == 0)) {
             return;
         }
-        switch (payments.next(account, after)) {
-            case Next.Paid(var payment)
-            when canMove -> {
-                withPaymentDue.add(account);
+        switch (payments.next(holder.account, after)) {
+            case Next.Paid payment
+            when holder.movableMinor > 0 -> {
+                holder.hasPaymentDue = true;
                 due.add(payment);
             }
-            case Next.Paid _ -> ends.put(account, Trace.End.HOPS);
-            case Next.Exempt _ -> ends.put(account, Trace.End.EXEMPT);
-            case Next.Unread more -> unread.putIfAbsent(account, more);
-            case Next.Nothing _ -> {}
+            case Next.Paid payment
+            when payment.details() == null -> {
+                holder.end = Trace.End.LIMIT;
+                withoutDetails.add(payment.place().ref());
+            }
+            case Next.Paid _ -> holder.end = Trace.End.HOPS;
+            case Next.Exempt _ -> holder.end = Trace.End.EXEMPT;
+            case Next.Unread more
+            when !holder.isUnread -> {
+                holder.isUnread = true;
+                unread.add(more);
+            }
+            case Next.Unread _, Next.Nothing _ -> {}
         }
     }
 
-    private long[] moneyOf(Name account) {
-        return money.computeIfAbsent(account, _ -> new long[hops + 1]);
+    private Holder holder(Account account) {
+        return holders.computeIfAbsent(account.number, (int _) -> new Holder(account, hops));
     }
 }

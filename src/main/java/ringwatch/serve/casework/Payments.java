@@ -1,18 +1,18 @@
 package ringwatch.serve.casework;
 
-import java.util.Collections;
+import static ringwatch.store.Edges.Slice.STRIDE;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 
-/** The stretches of accounts' outgoing payments that a trace has read so far. */
+/** What a trace has read so far: stretches of accounts' outgoing edges, and the transfers of those that carry its money. */
 final class Payments {
     /** A place in the order of payments: by time, and then by position. */
     record Place(long timeMicros, long ref) implements Comparable<Place> {
@@ -24,62 +24,118 @@ final class Payments {
         }
     }
 
-    record Payment(Place place, Transfer transfer) {}
+    /**
+     * Edges as a slice has them.
+     *
+     * @param through where it ends, or null if no payment follows
+     */
+    record Stretch(boolean isExempt, long[] edges, @Nullable Place through) {
+        int size() {
+            return edges.length / STRIDE;
+        }
+
+        private Place place(int index) {
+            return new Place(edges[index * STRIDE + 2], edges[index * STRIDE + 3]);
+        }
+
+        private int firstAfter(Place place) {
+            int low = 0;
+            for (int high = size(); low < high; ) {
+                int middle = (low + high) >>> 1;
+                if (place(middle).compareTo(place) > 0) {
+                    high = middle;
+                } else {
+                    low = middle + 1;
+                }
+            }
+            return low;
+        }
+    }
+
+    /** One that the trace has met. They are numbered from 0. */
+    static final class Account {
+        final Name name;
+        final int number;
+        private final NavigableMap<Place, Stretch> stretches = new TreeMap<>();
+
+        private Account(Name name, int number) {
+            this.name = name;
+            this.number = number;
+        }
+
+        void add(Place after, Stretch stretch) {
+            stretches.put(after, stretch);
+        }
+
+        int stretchesRead() {
+            return stretches.size();
+        }
+    }
+
+    /** What an edge's transfer adds to it. */
+    record Details(Transfer transfer, Account payee, boolean isUndone) {}
 
     /** What an account paid next. */
     sealed interface Next {
-        record Paid(Payment payment) implements Next {}
+        /** Until its details are read, it may yet turn out to be undone or another account's. */
+        record Paid(
+                Account payer,
+                Place place,
+                long amountMinor,
+                @Nullable Details details) implements Next {}
 
         record Nothing() implements Next {}
 
         record Exempt() implements Next {}
 
         /** Its payments after this place have not been read. */
-        record Unread(Name account, Place after) implements Next {}
+        record Unread(Account account, Place after) implements Next {}
     }
 
-    /** @param through where it ends, or null if no payment follows */
-    private record Stretch(
-            NavigableMap<Place, Payment> payments, @Nullable Place through) {}
+    private final Map<Name, Account> accounts = new HashMap<>();
+    private final Long2ObjectMap<Details> byRef = new Long2ObjectOpenHashMap<>();
 
-    private final Map<Name, NavigableMap<Place, Stretch>> byAccount = new HashMap<>();
-    private final Set<Name> exempt = new HashSet<>();
-
-    /** Takes all that moved money in a stretch. */
-    void add(Name account, Place after, List<Payment> payments, @Nullable Place through) {
-        var sorted = new TreeMap<Place, Payment>();
-        payments.forEach(payment -> sorted.put(payment.place, payment));
-        byAccount.computeIfAbsent(account, _ -> new TreeMap<>()).put(after, new Stretch(sorted, through));
+    Account account(Name name) {
+        return accounts.computeIfAbsent(name, _ -> new Account(name, accounts.size()));
     }
 
-    void addExempt(Name account) {
-        exempt.add(account);
+    void add(long ref, Transfer transfer, boolean isUndone) {
+        byRef.put(ref, new Details(transfer, account(transfer.payee()), isUndone));
     }
 
-    int stretchesOf(Name account) {
-        return byAccount.getOrDefault(account, Collections.emptyNavigableMap()).size();
+    int transfersRead() {
+        return byRef.size();
     }
 
-    Next next(Name account, Place after) {
-        if (exempt.contains(account)) {
-            return new Next.Exempt();
-        }
-        var stretches = byAccount.getOrDefault(account, Collections.emptyNavigableMap());
+    Next next(Account account, Place after) {
         for (var from = after; ; ) {
-            var known = stretches.floorEntry(from);
+            var known = account.stretches.floorEntry(from);
             if (known == null) {
                 return new Next.Unread(account, from);
             }
-            var next = known.getValue().payments.higherEntry(from);
-            var through = known.getValue().through;
-            if (next != null) {
-                return new Next.Paid(next.getValue());
-            } else if (through == null) {
-                return new Next.Nothing();
-            } else if (through.compareTo(from) <= 0) {
+            var stretch = known.getValue();
+            var paid = firstIn(stretch, account, from);
+            if (paid != null) {
+                return paid;
+            } else if (stretch.through == null) {
+                return stretch.isExempt ? new Next.Exempt() : new Next.Nothing();
+            } else if (stretch.through.compareTo(from) <= 0) {
                 return new Next.Unread(account, from);
             }
-            from = through;
+            from = stretch.through;
         }
+    }
+
+    /** Edges are found by key, so their transfers confirm that they are this account's. */
+    private Next.@Nullable Paid firstIn(Stretch stretch, Account account, Place after) {
+        for (int i = stretch.firstAfter(after); i < stretch.size(); i++) {
+            var place = stretch.place(i);
+            var details = byRef.get(place.ref);
+            if (details == null
+                    || (!details.isUndone && details.transfer.payer().equals(account.name))) {
+                return new Next.Paid(account, place, stretch.edges[i * STRIDE + 1], details);
+            }
+        }
+        return null;
     }
 }

@@ -1,11 +1,9 @@
 package ringwatch.serve.casework;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
@@ -13,8 +11,8 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.Undoings;
-import ringwatch.serve.casework.Payments.Payment;
 import ringwatch.serve.casework.Payments.Place;
+import ringwatch.serve.casework.Payments.Stretch;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
@@ -24,26 +22,25 @@ import ringwatch.store.Transfers;
 /**
  * Reads what a {@link MoneyFlow} needs. It plays the flow on what it has, reads all that this lacked in one round, and plays it again.
  * So the rounds follow the trace's depth and not its width, and of a hub's list it reads only the stretches in which the hub had the money.
+ * A transfer costs far more to read than an edge, so it is read only once its edge has carried some.
  */
 final class Tracer {
     private static final int FIRST_STRETCH = 8;
-    private static final int LONGEST_STRETCH = 1024;
-    private static final int MAX_ROUNDS = 60;
+    private static final int MOST_GROWTHS = 3;
+    private static final int MAX_ROUNDS = 120;
 
     /** What one round asks for at most, so that it keeps no query lane for long. */
-    private static final int MAX_PER_ROUND = 8000;
+    private static final int TRANSFERS_PER_ROUND = 4000;
 
-    private static final int MAX_READ = 50_000;
+    private static final int EDGES_PER_ROUND = 48_000;
+    private static final int MAX_TRANSFERS = 50_000;
+    private static final int MAX_EDGES = 500_000;
 
     record Bounds(int hops, long withinMicros) {}
 
     @WireId(744)
     record PaidAfter(Name account, Place after, long untilMicros, int most, long announcedThrough, long position)
             implements Question.Query<Stretch> {}
-
-    /** @param through null if no payment follows */
-    record Stretch(
-            boolean isExempt, List<Place> places, @Nullable Place through) {}
 
     @WireId(745)
     record LegAt(long savedAt, long position) implements Question.Query<Leg> {}
@@ -76,15 +73,15 @@ final class Tracer {
                 done.accept(new Trace(
                         List.of(), List.of(new Trace.Rest(transfer.payer(), transfer.amountMinor(), null)), true));
             } else {
-                var first = new Payment(new Place(transfer.timeMicros(), Ref.of(origin.position(), shard)), transfer);
-                new Search(reads, first, bounds, moment, done).goOn();
+                var start = new Place(transfer.timeMicros(), Ref.of(origin.position(), shard));
+                new Search(reads, transfer, start, bounds, moment, done).goOn();
             }
         });
     }
 
     private Stretch stretch(PaidAfter ask) {
         if (archive.reference.isExempt(ask.account, ask.position)) {
-            return new Stretch(true, List.of(), null);
+            return new Stretch(true, new long[0], null);
         }
         var band = new Edges.Band(
                 archive.keys.key(ask.account),
@@ -95,31 +92,36 @@ final class Tracer {
                 ask.untilMicros,
                 ask.after.ref());
         var slice = edges.slice(band, ask.most, ask.announcedThrough);
-        var places = new ArrayList<Place>();
-        for (int at = 0; at < slice.edges().length; at += Edges.Slice.STRIDE) {
-            places.add(new Place(slice.edges()[at + 2], slice.edges()[at + 3]));
-        }
         var cut = new Place(
                 slice.cut().time(),
                 slice.cut().ref() == Edges.Cut.ALL
                         ? Long.MAX_VALUE
                         : slice.cut().ref());
-        return new Stretch(false, places, slice.remaining() == 0 ? null : cut);
+        return new Stretch(false, slice.edges(), slice.remaining() == 0 ? null : cut);
     }
 
     private final class Search {
         private final Reads reads;
-        private final Payment origin;
+        private final Transfer origin;
+        private final Place start;
         private final Bounds bounds;
         private final Inquiries.Moment moment;
         private final Consumer<Trace> done;
         private final Payments payments = new Payments();
         private int rounds;
-        private int read;
+        private int edgesRead;
+        private int awaited;
 
-        Search(Reads reads, Payment origin, Bounds bounds, Inquiries.Moment moment, Consumer<Trace> done) {
+        Search(
+                Reads reads,
+                Transfer origin,
+                Place start,
+                Bounds bounds,
+                Inquiries.Moment moment,
+                Consumer<Trace> done) {
             this.reads = reads;
             this.origin = origin;
+            this.start = start;
             this.bounds = bounds;
             this.moment = moment;
             this.done = done;
@@ -127,60 +129,57 @@ final class Tracer {
 
         /** At a bound it answers with what is sure, which is all up to the first payment that may be missing. */
         void goOn() {
-            boolean mayRead = rounds++ < MAX_ROUNDS && read < MAX_READ;
-            var flow = new MoneyFlow(origin, bounds.hops, payments, mayRead);
-            if (!mayRead || flow.unread().isEmpty()) {
+            boolean mayRead =
+                    rounds++ < MAX_ROUNDS && edgesRead < MAX_EDGES && payments.transfersRead() < MAX_TRANSFERS;
+            var flow = new MoneyFlow(origin, start, bounds.hops, payments, mayRead);
+            var refs =
+                    flow.refsWithoutDetails().limit(TRANSFERS_PER_ROUND).boxed().toList();
+            if (!mayRead || (flow.unread().isEmpty() && refs.isEmpty())) {
                 done.accept(flow.trace());
                 return;
             }
-            var asks = new ArrayList<PaidAfter>();
-            int wanted = 0;
-            for (var each = flow.unread().iterator();
-                    each.hasNext() && wanted < MAX_PER_ROUND;
-                    wanted += asks.getLast().most) {
-                asks.add(question(each.next()));
-            }
-            reads.<PaidAfter, Stretch>askAll(
-                    asks, ask -> archive.keys.shard(ask.account), ask -> ask, stretches -> readLegs(asks, stretches));
-        }
-
-        /** Each stretch of an account is four times as long as its last. */
-        private PaidAfter question(Payments.Next.Unread unread) {
-            int most = Math.min(
-                    LONGEST_STRETCH, FIRST_STRETCH << (2 * Math.min(payments.stretchesOf(unread.account()), 4)));
-            long until = Math.min(Transfer.MAX_TIME_MICROS, origin.place().timeMicros() + bounds.withinMicros);
-            return new PaidAfter(
-                    unread.account(), unread.after(), until, most, moment.announcedThrough(), moment.lastPosition());
-        }
-
-        private void readLegs(List<PaidAfter> asks, List<Stretch> stretches) {
-            var places = stretches.stream()
-                    .flatMap(stretch -> stretch.places.stream())
-                    .toList();
-            read += places.size();
-            reads.<Place, Leg>askAll(
-                    places,
-                    place -> Ref.idShard(place.ref()),
-                    place -> new LegAt(Ref.position(place.ref()), moment.lastPosition()),
-                    legs -> {
-                        var each = legs.iterator();
-                        IntStream.range(0, asks.size()).forEach(i -> add(asks.get(i), stretches.get(i), each));
-                        goOn();
+            awaited = 2;
+            readStretches(flow.unread());
+            reads.<Long, Leg>askAll(
+                    refs, Ref::idShard, ref -> new LegAt(Ref.position(ref), moment.lastPosition()), legs -> {
+                        IntStream.range(0, refs.size())
+                                .forEach(i -> payments.add(refs.get(i), legs.get(i).transfer, legs.get(i).isUndone));
+                        onRead();
                     });
         }
 
-        /** Edges are found by key, so their transfers confirm that they are this account's. */
-        private void add(PaidAfter ask, Stretch stretch, Iterator<Leg> legs) {
-            var moved = new ArrayList<Payment>();
-            for (var place : stretch.places) {
-                var leg = legs.next();
-                if (!leg.isUndone && leg.transfer.payer().equals(ask.account)) {
-                    moved.add(new Payment(place, leg.transfer));
-                }
+        private void readStretches(List<Payments.Next.Unread> unread) {
+            var asks = new ArrayList<PaidAfter>();
+            for (int wanted = 0;
+                    asks.size() < unread.size() && wanted < EDGES_PER_ROUND;
+                    wanted += asks.getLast().most) {
+                asks.add(question(unread.get(asks.size())));
             }
-            payments.add(ask.account, ask.after, moved, stretch.through);
-            if (stretch.isExempt) {
-                payments.addExempt(ask.account);
+            reads.<PaidAfter, Stretch>askAll(asks, ask -> archive.keys.shard(ask.account), ask -> ask, stretches -> {
+                for (int i = 0; i < asks.size(); i++) {
+                    unread.get(i).account().add(asks.get(i).after, stretches.get(i));
+                    edgesRead += stretches.get(i).size();
+                }
+                onRead();
+            });
+        }
+
+        /** Each stretch of an account is eight times as long as its last. */
+        private PaidAfter question(Payments.Next.Unread unread) {
+            int most = FIRST_STRETCH << (3 * Math.min(unread.account().stretchesRead(), MOST_GROWTHS));
+            long until = Math.min(Transfer.MAX_TIME_MICROS, start.timeMicros() + bounds.withinMicros);
+            return new PaidAfter(
+                    unread.account().name,
+                    unread.after(),
+                    until,
+                    most,
+                    moment.announcedThrough(),
+                    moment.lastPosition());
+        }
+
+        private void onRead() {
+            if (--awaited == 0) {
+                goOn();
             }
         }
     }
