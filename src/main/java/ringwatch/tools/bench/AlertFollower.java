@@ -95,7 +95,7 @@ final class AlertFollower {
         var index = answers.meridian.liveIndexOf(
                 Banks.idAsSent(item.required("transfer").asString()));
         int turn = index.isPresent() ? answers.schedule.turn(index.getAsLong()) : -1;
-        if (turn >= 0) {
+        if (turn >= 0 && ShownAlert.of(item).kind() != Reason.REPORT) {
             var alert = ShownAlert.of(item);
             wrong.unless(
                     answers.onAlert(turn, alert.kind(), alert.weak()),
