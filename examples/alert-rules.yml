@@ -90,6 +90,10 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} is full within three days"}
+      - alert: RingwatchForgetsEdgesEarly
+        expr: max(delta(ringwatch_edges_forgotten_early_position[6h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "For want of room, old edges were forgotten. Rings through them raise no alert"}
       - alert: RingwatchMemoryFilling
         expr: ringwatch_memory_hours_left < 72
         for: 30m

@@ -36,7 +36,7 @@ public record Call(
     private static final int SMALL_BYTES = 512;
     private static final String TRANSFERS = "/v1/transfers";
     private static final Pattern OVERWRITING = Pattern.compile(
-            "/v1/(accounts|identifiers|flags|numberings|high-risk|rules|retention|(accounts|cases)/[^/]+/actions)(\\?.*)?");
+            "/v1/(accounts|identifiers|flags|numberings|high-risk|rules|retention|provider|(accounts|cases)/[^/]+/actions)(\\?.*)?");
 
     /** A node takes 16 KiB of headers, and the client adds some of its own. */
     private static final int MAX_HEADER_CHARS = 15_000;

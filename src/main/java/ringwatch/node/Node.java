@@ -12,6 +12,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.SignIns;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.reads.FailureLog;
@@ -138,10 +139,21 @@ public final class Node implements Service {
     }
 
     @Override
+    public Optional<String> fullness() {
+        return parts.headroom.fullness();
+    }
+
+    @Override
     public List<String> notes() {
         var sites = parts.placementController.siteReport().summary(outlook().hoursToFullDisk());
         var unstamped = parts.ledger.stamps().refusal();
+        var early = Optional.of(parts.ledger.aging().earlyThrough())
+                .filter(through ->
+                        through > 0 && through == parts.ledger.policy().cutoff().edges());
         return Stream.of(
+                        fullness().map(cause -> cause + ", so transfers are refused. See `retention`."),
+                        early.map(through ->
+                                "For want of room, edges were forgotten early through position " + through + "."),
                         Optional.of(sites),
                         Optional.ofNullable(unstamped).map(refusal -> refusal.cause() + ". See `clock`."),
                         parts.archiveBound.summary(parts.gauges.archives()))
@@ -185,5 +197,10 @@ public final class Node implements Service {
     @Override
     public Read<Grant> grant(String tokenHash) {
         return parts.keyring.grant(tokenHash);
+    }
+
+    @Override
+    public Optional<SignIns.Setting> provider() {
+        return parts.ledger.provider();
     }
 }

@@ -59,6 +59,7 @@ import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.order.Sequencer;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.pipeline.retention.Kept;
+import ringwatch.pipeline.retention.RoomMaker;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.TransferLookup;
@@ -118,6 +119,7 @@ final class Parts {
     final HeadStarts headStarts;
     final Recorder recorder;
     final Takeover takeover;
+    final Headroom headroom;
     final Ingest ingest;
     final Queries queries;
     final Casework casework;
@@ -132,6 +134,7 @@ final class Parts {
     final Gauges gauges;
     final Intake intake;
     final Controls controls;
+    final RoomMaker roomMaker;
     final Readiness readiness;
 
     Parts(ClusterConfig config, int id, Machine machine, UnaryOperator<Check> fitting, Follower.Listener feed) {
@@ -268,12 +271,13 @@ final class Parts {
         comingFlags =
                 new ComingFlags(front, mesh, mules, () -> ledger.placement().holders(), presence::canCheck);
         var lookup = new TransferLookup(keys, ledger, shards.front());
+        headroom = new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull);
         ingest = new Ingest(
                 front,
                 ledger,
                 outbox,
                 new Amendments(front, ledger, outbox, comingFlags, parcels.packer(), keyring::adminTokenHash),
-                new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull),
+                headroom,
                 new Admission(front, mesh, broadcast, ledger, hardSearches),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
@@ -300,6 +304,7 @@ final class Parts {
         var proposer = new Proposer(uplink);
         var archiveDesk = new ArchiveDesk(new ArchiveDesk.Node(
                 config.id().toString(), front, keepLoop, ledger, machine.log(), machine.disk(), inquiries, proposer));
+        roomMaker = new RoomMaker(id, ledger, presence, checkpointer.eraser(), proposer);
         controls = new NodeControls(
                 config,
                 keyring,

@@ -75,7 +75,10 @@ final class Relay implements Follower.Listener {
             new Scrubber(parts.storage.upkeepLoop, parts.storage.stores).start();
 
             parts.front.every(TICK_NANOS, this::tick);
-            parts.front.every(GAUGES_NANOS, () -> parts.gauges.tick(parts.front.nowNanos()));
+            parts.front.every(GAUGES_NANOS, () -> {
+                parts.gauges.tick(parts.front.nowNanos());
+                parts.roomMaker.tick(parts.front.nowNanos());
+            });
         });
     }
 

@@ -77,7 +77,8 @@ public record ApprovalAnswer(
                         .map(flag -> judgeFlag(request, flag, triesLeft))
                         .orElseGet(() -> judgeRelease(request, action, triesLeft));
             case Event.Flagged flag -> judgeFlag(request, flag, triesLeft);
-            case Event.RulesChanged rules -> judgeChange(request, List.of(rules), List.of(), triesLeft);
+            case Event.RulesChanged _, Event.ProviderChanged _ ->
+                judgeChange(request, List.of(request.change().event()), List.of(), triesLeft);
             case Event.TokenGranted _, Event.TokenEnabled _ -> offer(request, Precondition.NONE, triesLeft);
         };
     }

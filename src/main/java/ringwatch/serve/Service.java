@@ -1,9 +1,11 @@
 package ringwatch.serve;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.SignIns;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.sink.StoredTransfer;
@@ -43,6 +45,11 @@ public interface Service {
 
     Outlook outlook();
 
+    /** The want of disk or memory for which this node refuses all transfers, if any. It still answers reads. */
+    default Optional<String> fullness() {
+        return Optional.empty();
+    }
+
     /** What an operator should know of the whole cluster, in sentences. */
     default List<String> notes() {
         return List.of();
@@ -62,4 +69,7 @@ public interface Service {
 
     /** The token with this hash, as of a moment ago, or unavailable if this node may be further behind. Does not wait. */
     Read<Grant> grant(String tokenHash);
+
+    /** As far as this node has followed the log. Does not wait. */
+    Optional<SignIns.Setting> provider();
 }

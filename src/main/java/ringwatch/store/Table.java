@@ -61,5 +61,8 @@ public enum Table {
     CHANGES,
     /** A transfer's position and a later one, to an outcome of that transfer. */
     @Since(4)
-    OUTCOMES
+    OUTCOMES,
+    /** A position, to the outcome that was saved there. On the shard of its transfer's id. */
+    @Since(4)
+    OUTCOME_FEED
 }

@@ -34,15 +34,17 @@ export class Problem extends Error {
  * @param {string} path
  * @param {object} [body] makes it a POST
  * @param {object} [how]
+ * @param {string} [how.method]
+ * @param {string} [how.bearer] in place of the tab's token
  * @param {number} [how.patienceMillis]
  * @param {string} [how.position] the header of the answer that a change rests on. It names the cluster too
  * @param {Record<string, string>} [how.fields] what the page calls the body's fields
  */
-export async function call(path, body, { patienceMillis = PATIENCE_MILLIS, position, fields } = {}) {
+export async function call(path, body, { method, bearer, patienceMillis = PATIENCE_MILLIS, position, fields } = {}) {
   const response = await fetch(`v1/${path}`, {
-    method: body ? "POST" : "GET",
+    method: method ?? (body ? "POST" : "GET"),
     headers: {
-      authorization: `Bearer ${token()}`,
+      authorization: `Bearer ${bearer ?? token()}`,
       "content-type": "application/json",
       ...(position && { [POSITION_HEADER]: position }),
     },

@@ -6,6 +6,7 @@ import { button, byId, card, el } from "./dom.js";
 import { lookPage, searchPage } from "./look.js";
 import { approvalsPage, changesPage } from "./oversight.js";
 import { overviewPage, watchCluster } from "./overview.js";
+import { closeSession, goToProvider, hasProvider, returnFromProvider } from "./provider.js";
 import { queuePage, timeoutsPage } from "./queues.js";
 import { rulesPage } from "./rules.js";
 import { setToken, shareToken, signOutEverywhere, token } from "./token.js";
@@ -139,6 +140,7 @@ async function signIn() {
     search,
     el("span", "said", me.name),
     button("Sign out", () => {
+      closeSession(token()).catch(() => signOut("The cluster was not reached, so the session lasts until it expires."));
       signOutEverywhere();
       signOut();
     }),
@@ -167,15 +169,24 @@ function signOut(problem = "") {
   latest.abort();
   latest = new AbortController();
   const field = el("input", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*", autocomplete: "off" });
+  const title = el("h1", {}, "Sign in");
+  const error = el("p", { className: "error", role: "alert" }, problem);
+  const submit = el("button", "primary", "Sign in");
   const form = el(
     "form",
     "card login",
-    el("h1", {}, "Sign in"),
+    title,
     el("p", "soft", "An admin makes a token with “ringwatch token create --role analyst”."),
     el("label", {}, "Token", field),
-    el("p", { className: "error", role: "alert" }, problem),
-    el("button", "primary", "Sign in"),
+    error,
+    submit,
   );
+  hasProvider().then((has) => {
+    if (!has) return;
+    const go = () => goToProvider().catch((failure) => error.replaceChildren(messageOf(failure)));
+    title.after(el("p", {}, button("Use single sign-on", go, "primary")));
+    submit.className = "";
+  });
   form.onsubmit = (event) => {
     event.preventDefault();
     setToken(field.value.trim());
@@ -189,5 +200,12 @@ addEventListener("hashchange", () => {
   closeDialogs();
   draw().then(() => scrollTo(0, 0));
 });
-draw();
-shareToken(draw);
+returnFromProvider()
+  .then(
+    (session) => {
+      if (session) setToken(session);
+      draw();
+    },
+    (failure) => (token() === null ? signOut(messageOf(failure)) : void draw()),
+  )
+  .then(() => shareToken(draw));

@@ -44,12 +44,15 @@ export async function approvalsPage(visit) {
   ];
 }
 
+/** @param {string} name a namesake's ends in a colon and a number */
+const personOf = (name) => name.toLowerCase().replace(/:.*/, "");
+
 /**
  * @param {Approval} request
  * @param {Visit} visit
  */
 function answers(request, visit) {
-  if (request.who.toLowerCase() === visit.me.name.toLowerCase()) return el("span", "soft", "Needs a colleague");
+  if (personOf(request.who) === personOf(visit.me.name)) return el("span", "soft", "Needs a colleague");
   if (request.role === "admin" && visit.me.role !== "admin") return el("span", "soft", "Needs an admin");
   return el(
     "div",

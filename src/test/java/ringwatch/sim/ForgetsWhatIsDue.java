@@ -81,7 +81,10 @@ final class ForgetsWhatIsDue implements Checker {
         if (saved.event() instanceof Event.RetentionChanged(var next)) {
             retention = next;
         } else if (saved.event() instanceof Event.Forgot(var next)) {
-            requireOldEnough(witness.cutoff.edges(), next.edges(), retention.edgesMicros());
+            requireOldEnough(
+                    witness.cutoff.edges(),
+                    next.edges(),
+                    Math.min(retention.edgesMicros(), retention.shortestEdgesMicros()));
             requireOldEnough(witness.cutoff.records(), next.records(), retention.recordsMicros());
             require(next.records() <= next.edges(), "A leg has its record", next);
         }

@@ -241,6 +241,14 @@ final class Host {
         return machine.isRunning() && service != null && service.status().ready();
     }
 
+    boolean isFull() {
+        return service != null && service.fullness().isPresent();
+    }
+
+    long edgeMemoryUsed() {
+        return edgeMemoryBytes - service.outlook().freeMemoryBytes();
+    }
+
     boolean isRefusing() {
         return service != null && service.isRefusing();
     }

@@ -4,8 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,9 +21,11 @@ import ringwatch.base.model.PaymentOutcome.Kind;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.OutcomeRequest.Fate;
 import ringwatch.serve.casework.OutcomeRules.Wish;
+import ringwatch.serve.query.Results;
 
 /** Banks contradict and repeat each other through different nodes, while nodes and disks fail. The oracle judges every later decision. */
 class OutcomesUnderFaultsTest {
@@ -118,6 +122,33 @@ class OutcomesUnderFaultsTest {
         assertThat(outcomesOf(cluster, transfer))
                 .extracting(PaymentOutcome::kind)
                 .containsExactly(Kind.REJECTED, Kind.SETTLED);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void theFeedOfOutcomesTellsOnlyAReaderWhoHasMissedOneThatItIsForgotten() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        LongFunction<Results.Page<OutcomeSink.Told>> after =
+                cursor -> staff.read(node -> node.casework().outcomes(cursor, 100));
+        Runnable settleOne = () -> {
+            var transfer = cluster.world.harmless();
+            cluster.decide(cluster.leader(), transfer);
+            tell(staff, transfer, List.of(Wish.of(Kind.SETTLED)), _ -> {});
+            cluster.runUntil("it is answered", staff::isIdle);
+        };
+        Collections.nCopies(30, settleOne).forEach(Runnable::run);
+        var old = after.apply(0).items();
+        cluster.retain(new Retention(5_000_000, 5_000_000));
+        cluster.runFor(ofSeconds(15));
+        settleOne.run();
+
+        assertThat(old).hasSize(30).map(OutcomeSink.Told::position).isSorted();
+        assertThat(after.apply(old.get(28).position()).missed()).isTrue();
+        assertThat(after.apply(Results.BEFORE_FIRST).missed()).isTrue();
+        assertThat(after.apply(old.get(29).position()).items())
+                .hasSize(1)
+                .isEqualTo(after.apply(0).items());
         cluster.healAndCheck();
     }
 

@@ -56,7 +56,7 @@ final class RefusedIsNotSaved implements Checker {
             require(
                     isTheLedgersOwn(saved.event())
                             || isApproved(saved)
-                            || left.merge(withoutReading(asSent(saved.event())), -1, Integer::sum) >= 0,
+                            || left.merge(asCounted(asSent(saved.event())), -1, Integer::sum) >= 0,
                     "Nothing is saved that was refused, or twice for one request",
                     saved);
         }
@@ -92,14 +92,18 @@ final class RefusedIsNotSaved implements Checker {
 
     private void allow(List<Event> events, int times) {
         for (var event : events) {
-            allowed.merge(withoutReading(event), times, Integer::sum);
+            allowed.merge(asCounted(event), times, Integer::sum);
             if (event instanceof Event.Live(var transfer)) {
                 numberings.addAll(transfer.asRead().numberings());
             }
         }
     }
 
-    private static Event withoutReading(Event event) {
+    /** Without a transfer's reading, which is not saved, and a session's name, which the ledger gives. */
+    private static Event asCounted(Event event) {
+        if (event instanceof Event.SignedIn(var session, var subject, long providerPosition)) {
+            return new Event.SignedIn(session.named(""), subject, providerPosition);
+        }
         return event instanceof Event.Live(var it) && it.reading() != null
                 ? new Event.Live(new Transfer(
                         it.id(),

@@ -15,9 +15,22 @@ public final class Tokens {
     private Tokens() {}
 
     public static String create() {
+        return "rw_" + random();
+    }
+
+    public static String createForSession() {
+        return "rws_" + random();
+    }
+
+    /** A client brings such a token itself, so it must never be able to pass for one that an admin made. */
+    public static boolean isForSession(String token) {
+        return token.matches("rws_[\\w-]{43}");
+    }
+
+    private static String random() {
         var bytes = new byte[RANDOM_BYTES];
         RANDOM.nextBytes(bytes);
-        return "rw_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     }
 
     public static String hash(String token) {

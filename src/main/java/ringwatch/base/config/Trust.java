@@ -1,9 +1,13 @@
 package ringwatch.base.config;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
@@ -13,6 +17,12 @@ import javax.net.ssl.X509TrustManager;
 public record Trust(List<X509Certificate> authorities) {
     public static Trust in(Path file) {
         return new Trust(Pem.read(file).certificates());
+    }
+
+    public static Trust of(String pem) throws CertificateException {
+        var all = CertificateFactory.getInstance("X.509")
+                .generateCertificates(new ByteArrayInputStream(pem.getBytes(StandardCharsets.UTF_8)));
+        return new Trust(all.stream().map(X509Certificate.class::cast).toList());
     }
 
     public X509TrustManager manager() {

@@ -116,6 +116,18 @@ public sealed interface Event {
     @Since(4)
     record OutcomeTold(PaymentOutcome outcome) implements Event {}
 
+    /** It ends every session. */
+    @Since(4)
+    record ProviderChanged(Provider provider) implements Event, Guarded {}
+
+    /** The provider that was set at a position vouches for a subject. It comes alone, and the ledger settles the session's name. */
+    @Since(4)
+    record SignedIn(Grant session, String subject, long providerPosition) implements Event {}
+
+    /** Unlike a revocation, it leaves the session's requests for a second approval waiting. */
+    @Since(4)
+    record SignedOut(String tokenHash) implements Event {}
+
     default boolean isReferenceData() {
         return this instanceof Account
                 || this instanceof Identifier

@@ -5,13 +5,15 @@ package ringwatch.base.model;
  *
  * @param disabled it came with a backup, and may have been revoked since. It gives no rights until an admin enables it
  * @param expiresMicros the ledger revokes it at this time of the log. 0 is never
+ * @param isSession it came of a sign-in through the {@link Provider}
  */
 public record Grant(
         String tokenHash,
         String name,
         Role role,
         @Since(4) boolean disabled,
-        @Since(4) long expiresMicros) {
+        @Since(4) long expiresMicros,
+        @Since(4) boolean isSession) {
     private static final int ID_CHARS = 16;
 
     /** What a token may do. */
@@ -22,15 +24,19 @@ public record Grant(
     }
 
     public Grant(String tokenHash, String name, Role role) {
-        this(tokenHash, name, role, false, 0);
+        this(tokenHash, name, role, false, 0, false);
     }
 
     public Grant withDisabled(boolean value) {
-        return new Grant(tokenHash, name, role, value, expiresMicros);
+        return new Grant(tokenHash, name, role, value, expiresMicros, isSession);
     }
 
     public Grant expiringAt(long micros) {
-        return new Grant(tokenHash, name, role, disabled, micros);
+        return new Grant(tokenHash, name, role, disabled, micros, isSession);
+    }
+
+    public Grant named(String other) {
+        return new Grant(tokenHash, other, role, disabled, expiresMicros, isSession);
     }
 
     /** What an operator lists and revokes it by. */

@@ -1,24 +1,54 @@
 package ringwatch.base.model;
 
+import java.util.stream.LongStream;
+
 /**
  * How long after it was saved a transfer stays in the graph, and how long its id, its row and its alerts are kept. Time
  * counts only while the cluster runs.
  *
  * @param wantedEdgesMicros as the operator gave it, so that it holds again once the records are kept for long enough
+ * @param floorMicros see {@link #shortestEdgesMicros}, but 0 for none
  */
-public record Retention(long wantedEdgesMicros, long recordsMicros) {
+public record Retention(
+        long wantedEdgesMicros,
+        long recordsMicros,
+        @Since(4) long floorMicros) {
     public static final long FOREVER = Long.MAX_VALUE;
     public static final Retention KEEP_ALL = new Retention(FOREVER, FOREVER);
 
     public Retention {
-        if (wantedEdgesMicros <= 0 || recordsMicros <= 0) {
+        if (wantedEdgesMicros <= 0 || recordsMicros <= 0 || floorMicros < 0) {
             throw new IllegalArgumentException("A retention is a positive time");
         }
     }
 
+    public Retention(long wantedEdgesMicros, long recordsMicros) {
+        this(wantedEdgesMicros, recordsMicros, 0);
+    }
+
+    /**
+     * A cluster that is nearly full forgets edges down to this age, and so refuses later or never. It is {@link #FOREVER} by
+     * default, since a ring with a forgotten leg raises no alert. Set it where refusing payments is worse than that. See
+     * {@code journal/a-full-cluster.md}.
+     */
+    public long shortestEdgesMicros() {
+        return floorMicros == 0 ? FOREVER : floorMicros;
+    }
+
+    public Retention withShortestEdges(long micros) {
+        return new Retention(wantedEdgesMicros, recordsMicros, micros == FOREVER ? 0 : micros);
+    }
+
+    /** What tells it from another. Without a floor, that is what earlier formats compared. */
+    public LongStream values() {
+        return LongStream.of(wantedEdgesMicros, recordsMicros, floorMicros).filter(micros -> micros != 0);
+    }
+
     /** Whether it keeps anything for less time, now or once the records are kept for longer. */
     public boolean isShorterThan(Retention other) {
-        return wantedEdgesMicros < other.wantedEdgesMicros || recordsMicros < other.recordsMicros;
+        return wantedEdgesMicros < other.wantedEdgesMicros
+                || recordsMicros < other.recordsMicros
+                || shortestEdgesMicros() < other.shortestEdgesMicros();
     }
 
     /** An edge cannot outlast its transfer's record. */

@@ -12,19 +12,30 @@ public record Signature(
         String who,
         @Nullable String tokenId,
         long atMicros,
-        @Nullable String approvedBy) {
+        @Nullable String approvedBy,
+        boolean bySession) {
     /** The name of the token in the cluster's folder. */
     public static final String FOLDER = "admin";
 
     /** The name under which holds and tokens end. */
     public static final String EXPIRY = "expiry";
 
+    /** The name of someone whose own was taken. No token that an admin made has a colon in its name. */
+    public static String namesake(String name, int number) {
+        return name + ":" + number;
+    }
+
     public boolean isOfFolder() {
         return tokenId == null && who.equals(FOLDER);
     }
 
-    /** Letter case makes no second person. */
+    /** Letter case makes no second person, and nor does a second account under the same name. */
     public boolean isBy(String name) {
-        return who.equalsIgnoreCase(name);
+        return withoutNumber(who).equalsIgnoreCase(withoutNumber(name));
+    }
+
+    private static String withoutNumber(String name) {
+        int colon = name.indexOf(':');
+        return colon < 0 ? name : name.substring(0, colon);
     }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Retention;
+import ringwatch.base.model.Since;
 
 /**
  * Turns a retention, which is a time, into a cutoff, which is a position. It keeps a clock of the cluster's running time,
@@ -36,19 +37,26 @@ public final class Aging {
      *
      * @param leaderMicros the leader's own clock at the last entry
      */
-    public record State(Retention retention, long clockMicros, long leaderMicros, List<Mark> marks) {
-        static final State FIRST = new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)));
+    public record State(
+            Retention retention,
+            long clockMicros,
+            long leaderMicros,
+            List<Mark> marks,
+            @Since(4) long earlyThrough) {
+        static final State FIRST = new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)), 0);
     }
 
     private final List<Mark> marks;
     private Retention retention;
     private long clockMicros;
     private long leaderMicros;
+    private volatile long earlyThrough;
 
     Aging(State state) {
         retention = state.retention;
         clockMicros = state.clockMicros;
         leaderMicros = state.leaderMicros;
+        earlyThrough = state.earlyThrough;
         marks = new ArrayList<>(state.marks);
     }
 
@@ -81,6 +89,33 @@ public final class Aging {
                 turns ? position : inForce.generationSince()));
     }
 
+    /** Where the last cutoff ended that came early, for want of room, or 0. Any thread may ask. */
+    public long earlyThrough() {
+        return earlyThrough;
+    }
+
+    /** The cutoff to save at {@code position}, if the wish counts. */
+    Optional<Cutoff> makeRoom(Cutoff inForce, Proposal.MakeRoom wish, long position) {
+        long edges = Math.min(wish.through(), mostToForget());
+        if (wish.after() != earlyThrough || edges <= inForce.edges()) {
+            return Optional.empty();
+        }
+        earlyThrough = edges;
+        return Optional.of(new Cutoff(
+                position,
+                edges,
+                inForce.records(),
+                inForce.rows(),
+                inForce.alerts(),
+                inForce.generation(),
+                inForce.generationSince()));
+    }
+
+    /** The position through which edges may be forgotten early. */
+    public long mostToForget() {
+        return progressAtAge(retention.shortestEdgesMicros()).position;
+    }
+
     long leaderMicros() {
         return leaderMicros;
     }
@@ -108,7 +143,7 @@ public final class Aging {
     }
 
     State state() {
-        return new State(retention, clockMicros, leaderMicros, List.copyOf(marks));
+        return new State(retention, clockMicros, leaderMicros, List.copyOf(marks), earlyThrough);
     }
 
     private void thinOut() {

@@ -51,8 +51,8 @@ public final class Approvals {
             if (!asker.isOfFolder()) {
                 return this;
             }
-            var signature =
-                    new Signature(asker.who(), Grant.idOf(formerFolderToken.tokenHash()), asker.atMicros(), null);
+            var signature = new Signature(
+                    asker.who(), Grant.idOf(formerFolderToken.tokenHash()), asker.atMicros(), null, false);
             return new Entry(
                     new ApprovalRequest(
                             request.id(), request.position(), request.alertsThrough(), signature, request.change()),
@@ -113,7 +113,9 @@ public final class Approvals {
 
     /** What a batch saves from a position on: a request in the place of each change that needs a second name. */
     List<Event> holdBack(List<Event> events, Signature signature, Rules rules, long firstPosition, long alerts) {
-        if (!rules.hasSecondApprovals() || answerIn(events) != null) {
+        if (events.size() == 1 && events.getFirst() instanceof Event.SignedIn signIn) {
+            return List.of(grants.named(signIn));
+        } else if (!rules.hasSecondApprovals() || answerIn(events) != null) {
             return events;
         }
         var saved = new ArrayList<Event>(events.size());
@@ -131,11 +133,14 @@ public final class Approvals {
         return saved;
     }
 
-    /** An approved change is that of the name which asked for it. */
+    /** An approved change is that of the name which asked for it, and a sign-in that of its session. */
     List<SignedChange> sign(List<Saved> batch, Signature sender) {
-        var ofChanges = batch.getLast().event() instanceof Event.Answered answer
-                ? approved(find(answer.requestId()).orElseThrow().request.signature(), sender)
-                : sender;
+        var ofChanges = switch (batch.getLast().event()) {
+            case Event.Answered answer ->
+                approved(find(answer.requestId()).orElseThrow().request.signature(), sender);
+            case Event.SignedIn signIn -> grants.sign(signIn.session().tokenHash(), sender.atMicros());
+            default -> sender;
+        };
         return batch.stream()
                 .map(saved -> new SignedChange(
                         saved.position(), saved.event() instanceof Event.Answered ? sender : ofChanges, saved.event()))
@@ -173,7 +178,7 @@ public final class Approvals {
                 && event instanceof Guarded change
                 && switch (change) {
                     case Event.Flagged flagged -> flagged.loosens();
-                    case Event.RulesChanged _ -> true;
+                    case Event.RulesChanged _, Event.ProviderChanged _ -> true;
                     case Event.Acted(var action) ->
                         action.verb() == Action.Verb.RELEASE
                                 ? rules.needsApprovalToRelease(action.amountMinor())
@@ -189,6 +194,11 @@ public final class Approvals {
     }
 
     private Optional<String> flawOf(Event event, Rules rules) {
+        if (event instanceof Event.SignedIn signIn) {
+            return grants.byHash().containsKey(signIn.session().tokenHash())
+                    ? Optional.of("this token has a session already")
+                    : grants.signIns.objectionTo(signIn);
+        }
         if (!(event instanceof Event.RulesChanged change)) {
             return Optional.empty();
         }
@@ -209,7 +219,11 @@ public final class Approvals {
             return Optional.of("the token that asked for it has not been enabled since the restore");
         }
         return batch.equals(entry.request.answeredBy(sender.name(), answer.approves(), answer.atMicros()))
-                ? entry.request.barTo(sender.name(), sender.role())
+                ? entry.request
+                        .barTo(sender.name(), sender.role())
+                        .or(() -> grants.signIns
+                                .barToPairing(entry.request.signature(), sender)
+                                .filter(_ -> answer.approves()))
                 : Optional.of("it is not the change that was asked for");
     }
 
@@ -234,7 +248,7 @@ public final class Approvals {
         return switch (change) {
             case Event.Acted _ -> false;
             case Event.Flagged flagged -> flagged.flag() != Flag.EXEMPT_ACCOUNT;
-            case Event.RulesChanged _, Event.TokenGranted _, Event.TokenEnabled _ -> true;
+            case Event.RulesChanged _, Event.TokenGranted _, Event.TokenEnabled _, Event.ProviderChanged _ -> true;
         };
     }
 
@@ -245,7 +259,7 @@ public final class Approvals {
     }
 
     private static Signature approved(Signature asker, Signature approver) {
-        return new Signature(asker.who(), asker.tokenId(), approver.atMicros(), approver.who());
+        return new Signature(asker.who(), asker.tokenId(), approver.atMicros(), approver.who(), asker.bySession());
     }
 
     private static Event.@Nullable Answered answerIn(List<Event> batch) {

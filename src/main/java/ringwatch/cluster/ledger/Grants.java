@@ -9,14 +9,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
 
 /** The tokens that the log has granted. Changed by the front loop, and read anywhere. */
 final class Grants {
+    /** It decides which tokens are in force, so it is part of the format. */
+    private static final int MAX_SESSIONS_OF_ONE_NAME = 8;
+
+    final SignIns signIns;
+
     private volatile Map<String, Grant> byHash = Map.of();
     private long firstExpiryMicros;
 
-    Grants(List<Grant> state) {
+    Grants(List<Grant> state, SignIns.@Nullable State ofSignIns) {
+        signIns = new SignIns(ofSignIns);
         set(state.stream());
     }
 
@@ -47,7 +54,14 @@ final class Grants {
     }
 
     Signature sign(@Nullable String tokenHash, long atMicros) {
-        return new Signature(of(tokenHash).name(), tokenHash == null ? null : Grant.idOf(tokenHash), atMicros, null);
+        var grant = of(tokenHash);
+        return new Signature(grant.name(), tokenHash == null ? null : grant.id(), atMicros, null, grant.isSession());
+    }
+
+    /** A sign-in as it is saved, under its person's lasting name. */
+    Event named(Event.SignedIn signIn) {
+        var session = signIn.session().named(signIns.nameFor(signIn, this::isNoPersons));
+        return new Event.SignedIn(session, signIn.subject(), signIn.providerPosition());
     }
 
     /** The token of the cluster's folder has one of the names. */
@@ -64,15 +78,43 @@ final class Grants {
                 : all().stream().filter(grant -> expiryOf(grant) <= micros).toList();
     }
 
-    void note(Event event) {
-        switch (event) {
+    void note(Saved saved) {
+        signIns.note(saved);
+        switch (saved.event()) {
             case Event.TokenGranted(var grant) -> set(Stream.concat(all().stream(), Stream.of(grant)));
             case Event.TokenEnabled(var hash) ->
                 set(all().stream().map(grant -> grant.tokenHash().equals(hash) ? grant.withDisabled(false) : grant));
-            case Event.TokenRevoked(var hash) ->
-                set(all().stream().filter(grant -> !grant.tokenHash().equals(hash)));
+            case Event.TokenRevoked(var hash) -> remove(hash);
+            case Event.SignedIn signIn -> open(signIn.session());
+            case Event.SignedOut(var hash) -> remove(hash);
+            case Event.ProviderChanged _ -> set(all().stream().filter(grant -> !grant.isSession()));
             default -> {}
         }
+    }
+
+    private boolean isNoPersons(String name) {
+        var banks = byHash.values().stream()
+                .filter(grant -> grant.role() == Grant.Role.BANK)
+                .map(Grant::name);
+        return Stream.concat(Stream.of(Signature.FOLDER, Signature.EXPIRY), banks)
+                .anyMatch(name::equalsIgnoreCase);
+    }
+
+    /** It ends her oldest session if she has too many, and those of a role that is no longer hers. */
+    private void open(Grant session) {
+        var hers = all().stream()
+                .filter(grant -> grant.isSession() && grant.name().equals(session.name()))
+                .toList();
+        var kept = hers.reversed().stream()
+                .filter(grant -> grant.role() == session.role())
+                .limit(MAX_SESSIONS_OF_ONE_NAME - 1)
+                .toList();
+        set(Stream.concat(
+                all().stream().filter(grant -> !hers.contains(grant) || kept.contains(grant)), Stream.of(session)));
+    }
+
+    private void remove(String tokenHash) {
+        set(all().stream().filter(grant -> !grant.tokenHash().equals(tokenHash)));
     }
 
     private void set(Stream<Grant> grants) {

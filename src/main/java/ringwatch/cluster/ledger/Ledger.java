@@ -83,7 +83,7 @@ public final class Ledger {
         policy = state.policy();
         aging = new Aging(state.aging());
         announcedCutoff = state.announcedCutoff();
-        grants = new Grants(state.grants());
+        grants = new Grants(state.grants(), state.signIns());
         approvals = new Approvals(state.approvals(), grants);
         backups = state.backups();
         archives = new Archives(state.archives());
@@ -109,6 +109,7 @@ public final class Ledger {
                 formats.state(),
                 preconditions.state(),
                 approvals.state(),
+                grants.signIns.state(),
                 backups,
                 parcels.state(unannounced.all().handles()),
                 archives.state());
@@ -164,6 +165,9 @@ public final class Ledger {
                 case Proposal.Expired(var batches) -> owed.onExpired(Set.copyOf(batches), moment);
                 case Proposal.Place(var next) -> place(next, changes);
                 case Proposal.Ordered order -> obey(order, wallMicros, changes);
+                case Proposal.MakeRoom wish ->
+                    aging.makeRoom(policy.cutoff(), wish, lastPosition + 1)
+                            .ifPresent(cutoff -> saveOwn(new Event.Forgot(cutoff), changes));
                 case Proposal.ResetStamps(long seenMicros) -> stamps.reset(seenMicros);
                 case Proposal.Uptime _ -> {} // It has aged the ledger already.
                 case Proposal.Archival(var note) -> archives.note(note);
@@ -260,6 +264,11 @@ public final class Ledger {
 
     public Optional<Grant> grant(String tokenHash) {
         return grants.inForce(tokenHash);
+    }
+
+    /** Any thread may ask. */
+    public Optional<SignIns.Setting> provider() {
+        return grants.signIns.setting();
     }
 
     public Approvals approvals() {
@@ -364,8 +373,10 @@ public final class Ledger {
     private void endTokens(long wallMicros, List<Change> changes) {
         for (var grant : grants.expiredAt(wallMicros)) {
             saveOwn(
-                    new Event.TokenRevoked(grant.tokenHash()),
-                    new Signature(Signature.EXPIRY, null, wallMicros, null),
+                    grant.isSession()
+                            ? new Event.SignedOut(grant.tokenHash())
+                            : new Event.TokenRevoked(grant.tokenHash()),
+                    new Signature(Signature.EXPIRY, null, wallMicros, null, false),
                     changes);
         }
     }
@@ -498,7 +509,7 @@ public final class Ledger {
     }
 
     private void takeEffect(Saved saved, BatchId batch) {
-        grants.note(saved.event());
+        grants.note(saved);
         approvals.note(saved);
         switch (saved.event()) {
             case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);

@@ -26,6 +26,7 @@ import ringwatch.cluster.log.RestoredLog;
  * @param savedBeforeFormats see {@link FormatHistory}
  * @param preconditions null before format 4, and before the first entry
  * @param parcels null where the preconditions are. Their unannounced rows are not among {@code kept}
+ * @param signIns null until a provider is set
  * @param backups the ids of the last few that were begun
  * @param archives null before format 4, and before the first entry of a cluster
  */
@@ -47,6 +48,7 @@ public record LedgerState(
         @Since(4) long[] savedBeforeFormats,
         @Since(4) Preconditions.@Nullable State preconditions,
         @Since(4) List<Approvals.Entry> approvals,
+        @Since(4) SignIns.@Nullable State signIns,
         @Since(4) List<String> backups,
         @Since(4) Parcels.@Nullable State parcels,
         @Since(4) Archives.@Nullable State archives) {
@@ -107,6 +109,7 @@ public record LedgerState(
                 FormatHistory.beginningIn(config.firstFormat()),
                 null,
                 List.of(),
+                null,
                 List.of(),
                 null,
                 null);
@@ -166,6 +169,7 @@ public record LedgerState(
                 savedBeforeFormats,
                 newPreconditions,
                 approvals,
+                signIns,
                 backups,
                 parcels,
                 archives);
@@ -187,6 +191,7 @@ public record LedgerState(
                 new Seen(List.of(), seen.files, seen.trails),
                 policy,
                 Stream.concat(grants.stream(), Stream.of(furtherGrant))
+                        .filter(grant -> !grant.isSession())
                         .map(grant -> grant.withDisabled(true))
                         .toList(),
                 Placement.first(config),
@@ -198,6 +203,7 @@ public record LedgerState(
                 approvals.stream()
                         .map(entry -> entry.restoredWith(furtherGrant))
                         .toList(),
+                signIns == null ? null : signIns.restored(),
                 backups,
                 parcels == null ? null : parcels.restoredOnto(Placement.first(config)),
                 null);

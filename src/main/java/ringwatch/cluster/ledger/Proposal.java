@@ -98,4 +98,8 @@ public sealed interface Proposal {
     /** News of an archive or a backup. */
     @Since(4)
     record Archival(Archives.Note note) implements Proposal {}
+
+    /** A nearly full cluster forgets the edges through a position, as far as its retention allows. It counts only if the last such step ended at {@code after}. */
+    @Since(4)
+    record MakeRoom(long after, long through) implements Proposal {}
 }

@@ -71,8 +71,11 @@ public final class SettingHistory {
         return switch (event) {
             case Event.RulesChanged(var rules, var fields) ->
                 fields.stream().map(field -> new Setting(field.label(), List.of(rules.get(field))));
-            case Event.RetentionChanged(Retention(long edgesMicros, long recordsMicros)) ->
-                Stream.of(new Setting("the retention", List.of(edgesMicros, recordsMicros)));
+            case Event.RetentionChanged(var retention) ->
+                Stream.of(
+                        new Setting("the retention", retention.values().boxed().toList()));
+            case Event.ProviderChanged(var provider) ->
+                Stream.of(new Setting("the provider", List.of(SignIns.digestOf(provider))));
             default -> Stream.empty();
         };
     }

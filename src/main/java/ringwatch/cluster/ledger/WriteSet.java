@@ -47,7 +47,8 @@ final class WriteSet {
         ANY_CASE,
         ANY_CONFIRMATION,
         NUMBERING,
-        OUTCOMES
+        OUTCOMES,
+        PROVIDER
     }
 
     /** Of accounts, identifiers and outcomes, which come by the million. */
@@ -201,7 +202,11 @@ final class WriteSet {
             case Event.RetentionChanged(var retention) ->
                 put(
                         thing(Kind.RETENTION).getAsLong(),
-                        HASHER.hashLongLongToLong(retention.wantedEdgesMicros(), retention.recordsMicros()));
+                        HASHER.hashStream()
+                                .putLongs(retention.values().toArray())
+                                .getAsLong());
+            case Event.ProviderChanged(var provider) ->
+                put(thing(Kind.PROVIDER).getAsLong(), SignIns.digestOf(provider));
             case Event.Acted(var action) -> add(action);
             case Event.OutcomeTold(var outcome) -> put(new Thing.Outcomes(outcome.transferPosition()));
             // None of these can be undone.
@@ -209,6 +214,8 @@ final class WriteSet {
                     Event.TokenGranted _,
                     Event.TokenRevoked _,
                     Event.TokenEnabled _,
+                    Event.SignedIn _,
+                    Event.SignedOut _,
                     Event.Requested _,
                     Event.Answered _,
                     Event.FileImported _,

@@ -165,7 +165,8 @@ public final class Amendments {
             dueNanos = lastOfferNanos;
             long now = nowNanos();
             var tokenHash = amendment.author().tokenHash();
-            var loggedToken = tokenHash.equals(folderTokenHash.get()) ? null : tokenHash;
+            var loggedToken =
+                    tokenHash.equals(folderTokenHash.get()) || tokenHash.equals(Author.NODE) ? null : tokenHash;
             obstacle(loggedToken, now).ifPresentOrElse(this::fail, () -> send(loggedToken, now));
         }
 

@@ -54,6 +54,7 @@ public final class Headroom {
     private final RecentPast saved = new RecentPast();
     private final RecentPast live = new RecentPast();
     private volatile @Nullable String refusal = "This node is starting";
+    private volatile Optional<String> fullness = Optional.empty();
     private volatile Backlogs backlogs = Backlogs.NONE;
     private long backlogsNanos;
     private boolean hasLiveTraffic;
@@ -94,6 +95,11 @@ public final class Headroom {
         return cause != null ? cause : backlogs.cause(sender, transfers);
     }
 
+    /** From any thread: the want of disk or memory for which all transfers are refused here, if any. */
+    public Optional<String> fullness() {
+        return fullness;
+    }
+
     /** From any thread: whether every sender is refused. */
     boolean isClosed() {
         return refusal != null;
@@ -110,14 +116,15 @@ public final class Headroom {
     }
 
     /**
-     * Only lack of nodes or of disk stops an operator, and a change of the retention, which frees disks, only the first. Rows of
+     * Only lack of nodes or of disk stops an operator, and a change of the retention, which frees disks, or the sign-in before it, only the first. Rows of
      * accounts and identifiers come in bulk, so they need memory too.
      */
     Optional<String> refusalOfEvents(List<Event> events) {
         var own = presence.lastStatus(self).orElseThrow();
         if (!own.ready()) {
             return Optional.of(own.problem());
-        } else if (events.stream().allMatch(Event.RetentionChanged.class::isInstance)) {
+        } else if (events.stream()
+                .allMatch(event -> event instanceof Event.RetentionChanged || event instanceof Event.SignedIn)) {
             return Optional.empty();
         } else if (events.stream()
                 .anyMatch(event -> event instanceof Event.Account || event instanceof Event.Identifier)) {
@@ -155,6 +162,7 @@ public final class Headroom {
 
     private @Nullable String findRefusal(long nowNanos) {
         var own = presence.lastStatus(self).orElseThrow();
+        fullness = shortage(own, cause -> !cause.isEmpty());
         if (nowNanos - heapRoomNanos > RECENT_NANOS) {
             // A heap is often nearly full just before a collection, so it counts only if it stays so.
             return HEAP_FULL;
@@ -164,7 +172,7 @@ public final class Headroom {
             return Presence.AWAITS_SHARDS;
         }
         boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Overload.STALL_NANOS);
-        return shortage(own, cause -> !cause.isEmpty()).orElse(isBehind ? BEHIND : null);
+        return fullness.orElse(isBehind ? BEHIND : null);
     }
 
     /**

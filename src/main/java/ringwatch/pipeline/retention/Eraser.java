@@ -25,6 +25,9 @@ public final class Eraser {
     private final Cutoffs cutoffs;
     private Cutoff swept = Cutoff.NONE;
     private boolean sweeping;
+    private long erasingThrough;
+    private long mergedThrough;
+    private volatile long freedThrough;
     private volatile boolean copied;
     private volatile long heldUntilNanos;
 
@@ -47,13 +50,25 @@ public final class Eraser {
         copied = true;
     }
 
+    /** From any thread: the edges through this position take no memory and no disk here. */
+    long freedThrough() {
+        return freedThrough;
+    }
+
+    /** No run needs a merge. Those that were replaced are deleted with the next checkpoint. */
+    public void onMerged() {
+        mergedThrough = erasingThrough;
+    }
+
     /** The edges go in the merges that follow the checkpoint. */
     public void onCheckpointed(Cutoff erasable) {
+        freedThrough = mergedThrough;
         if (erasable.since() == 0 || loop.nowNanos() - heldUntilNanos < 0) {
             return;
         }
         cutoffs.onErased(erasable.since());
-        edges.eraseThrough(erasable.edges());
+        erasingThrough = erasable.edges();
+        edges.eraseThrough(erasingThrough);
         if (!sweeping && (copied || !erasable.equals(swept))) {
             var before = copied ? Cutoff.NONE : swept;
             copied = false;

@@ -43,6 +43,7 @@ public final class Kept implements Facts {
                     OPENED_ALERTS,
                     CHANGES,
                     OUTCOMES,
+                    OUTCOME_FEED,
                     RULES,
                     NUMBERINGS -> 0;
         };

@@ -54,6 +54,7 @@ final class Sweep {
             case TRANSFERS, ROWS, CASE_FEED -> eraseBelow(shard, table, FactKey.of(forgotten + 1));
             case TRANSFER_ALERTS, TRANSFER_WEAK_ALERTS, OUTCOMES ->
                 eraseBelow(shard, table, FactKey.of(cutoff.records() + 1));
+            case OUTCOME_FEED -> eraseAllButLast(shard, table, cutoff.records());
             case TIMEOUTS -> eraseResults(shard, table, FactKey::number);
             case ROW_FEED ->
                 eraseResults(shard, table, row -> RowSink.rowIn(row).position());
@@ -91,6 +92,16 @@ final class Sweep {
             return ++passed[0] < FACTS_PER_STEP;
         });
         return passed[0] < FACTS_PER_STEP && eraseBelow(shard, table, from);
+    }
+
+    /** Positions have gaps, so only the last one that is forgotten can tell a reader that it has missed any. */
+    private boolean eraseAllButLast(int shard, Table table, long through) {
+        var forgotten = page(shard, table, from, FACTS_PER_STEP).stream()
+                .map(FactStore.Fact::key)
+                .takeWhile(key -> FactKey.number(key) <= through)
+                .toList();
+        from = forgotten.isEmpty() ? from : forgotten.getLast();
+        return forgotten.size() < FACTS_PER_STEP && eraseBelow(shard, table, from);
     }
 
     /** The alerts themselves have been erased by now: tables are swept in their stored order, which cannot change. */

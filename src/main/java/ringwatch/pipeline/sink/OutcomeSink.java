@@ -19,9 +19,18 @@ public final class OutcomeSink {
 
     private OutcomeSink() {}
 
-    public static FactStore.Fact factOf(Keys keys, long position, PaymentOutcome outcome) {
+    public static List<FactStore.Fact> factsOf(Keys keys, long position, PaymentOutcome outcome) {
         var key = FactKey.of(FactKey.of(outcome.transferPosition()), position);
-        return new FactStore.Fact(keys.shard(outcome.transfer()), Table.OUTCOMES, key, OUTCOME.encode(outcome));
+        int shard = keys.shard(outcome.transfer());
+        var value = OUTCOME.encode(outcome);
+        return List.of(
+                new FactStore.Fact(shard, Table.OUTCOMES, key, value),
+                new FactStore.Fact(shard, Table.OUTCOME_FEED, FactKey.of(position), value));
+    }
+
+    /** Of either table. */
+    public static Told toldIn(byte[] key, byte[] value) {
+        return new Told(FactKey.number(key), OUTCOME.decode(value));
     }
 
     /** Those of the transfer at one position, through another, oldest first. */
@@ -33,7 +42,7 @@ public final class OutcomeSink {
                 FactKey.of(transferPosition),
                 transferPosition,
                 through,
-                (key, value) -> found.add(new Told(FactKey.number(key), OUTCOME.decode(value))));
+                (key, value) -> found.add(toldIn(key, value)));
         return found;
     }
 }

@@ -307,8 +307,11 @@ public final class Checkpointer {
             mergeWaits = true;
         } else if (stores.edges().compact()) {
             merging.request();
-        } else if (lastFoundNothing || !quiet) {
-            owesMerges = false;
+        } else {
+            eraser.onMerged();
+            if (lastFoundNothing || !quiet) {
+                owesMerges = false;
+            }
         }
     }
 }

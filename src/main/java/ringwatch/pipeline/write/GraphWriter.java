@@ -217,7 +217,7 @@ public final class GraphWriter {
         } else if (saved.event() instanceof Event.Acted(var action)) {
             save(saved.position(), action);
         } else if (saved.event() instanceof Event.OutcomeTold(var outcome)) {
-            addIfHeld(OutcomeSink.factOf(keys, saved.position(), outcome));
+            OutcomeSink.factsOf(keys, saved.position(), outcome).forEach(this::addIfHeld);
         } else {
             ReferenceData.addFacts(keys, saved, holdings::holds, batch);
         }

@@ -24,6 +24,7 @@ import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Member;
 import ringwatch.base.net.Doorway;
 import ringwatch.serve.Service;
+import ringwatch.serve.signin.RelyingParty;
 
 /** Serves a node's API over HTTP/1.1 and HTTP/2. */
 public final class ApiServer implements AutoCloseable {
@@ -112,6 +113,9 @@ public final class ApiServer implements AutoCloseable {
         new RetentionRoutes(service, config.currency()).addTo(routes);
         new BacktestRoutes(service, config.currency()).addTo(routes);
         new TokenRoutes(service, config.currency()).addTo(routes);
+        var party = new RelyingParty();
+        new ProviderRoutes(service, party, config.currency()).addTo(routes);
+        new SignInRoutes(service, party).addTo(routes);
         new ImportRoutes(service, names).addTo(routes);
         new CaseRoutes(service, config.currency(), config.lineage()).addTo(routes);
         var sameHistory = new SameHistory(service, config.id());

@@ -28,9 +28,13 @@ final class Authenticator {
     }
 
     static Optional<String> anyTokenHash(@Nullable String authorization) {
+        return anyToken(authorization).map(Tokens::hash);
+    }
+
+    static Optional<String> anyToken(@Nullable String authorization) {
         return Optional.ofNullable(authorization)
                 .filter(header -> header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
-                .map(header -> Tokens.hash(header.substring(SCHEME.length()).strip()));
+                .map(header -> header.substring(SCHEME.length()).strip());
     }
 
     static Problem unknownToken() {
@@ -61,7 +65,7 @@ final class Authenticator {
         });
     }
 
-    private static Problem unauthorized(String cause) {
+    static Problem unauthorized(String cause) {
         return new Problem(401, "Authorization: " + cause, Map.of("www-authenticate", "Bearer"));
     }
 }

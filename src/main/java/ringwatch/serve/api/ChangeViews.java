@@ -71,6 +71,9 @@ record ChangeViews(Currency currency) {
             if (grant.expiresMicros() != 0) {
                 json.writeStringProperty("expires_at", Times.format(grant.expiresMicros()));
             }
+            if (grant.isSession()) {
+                json.writeBooleanProperty("session", true);
+            }
         };
     }
 
@@ -113,11 +116,19 @@ record ChangeViews(Currency currency) {
                                 "edges",
                                 RuleValues.window(kept.edgesMicros()),
                                 "records",
-                                RuleValues.window(kept.recordsMicros())));
+                                RuleValues.window(kept.recordsMicros()),
+                                "shortest_edges",
+                                RuleValues.window(kept.shortestEdgesMicros())));
             case Event.Acted(var action) -> new What("action", action(action));
             case Event.TokenGranted(var grant) -> new What("token", both(texts("action", "create"), grant(grant)));
             case Event.TokenEnabled(var hash) -> new What("token", texts("action", "enable", "id", Grant.idOf(hash)));
             case Event.TokenRevoked(var hash) -> new What("token", texts("action", "revoke", "id", Grant.idOf(hash)));
+            case Event.ProviderChanged(var provider) -> new What("provider", ProviderRoutes.view(provider));
+            case Event.SignedIn signIn ->
+                new What(
+                        "session",
+                        both(texts("action", "begin", "subject", signIn.subject()), grant(signIn.session())));
+            case Event.SignedOut(var hash) -> new What("session", texts("action", "end", "id", Grant.idOf(hash)));
             case Event.MemberChanged(var member, var verb) -> new What("member", member(member, verb));
             case Event.FileImported(var digest, var name) ->
                 new What("import", texts("file", name.isEmpty() ? null : name, "digest", digest));

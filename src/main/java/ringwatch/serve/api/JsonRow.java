@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +21,19 @@ import tools.jackson.core.exc.StreamConstraintsException;
 final class JsonRow implements Fields {
     static final int MAX_BYTES = 1 << 20;
 
+    private static final int MAX_STRINGS = 100;
+
     /** Beyond this no exponent gives a valid amount, and writing its zeros out could take gigabytes. */
     private static final int MAX_SCALE = 1000;
 
-    /** It {@code isHollow} if it is an array or object with nothing in it. */
-    private record Value(JsonToken token, String text, boolean isHollow) {}
+    /** It {@code isHollow} if it is an array or object with nothing in it. Only a short array of strings has {@code strings}. */
+    private record Value(
+            JsonToken token,
+            String text,
+            boolean isHollow,
+            @Nullable List<String> strings) {}
 
-    private static final Value REPEATED = new Value(JsonToken.NOT_AVAILABLE, "", false);
+    private static final Value REPEATED = new Value(JsonToken.NOT_AVAILABLE, "", false, null);
 
     private final Map<String, Value> values = new HashMap<>();
 
@@ -116,31 +123,45 @@ final class JsonRow implements Fields {
         return text == null ? null : EventParser.bool(name, text);
     }
 
+    /** Empty if the field is absent or null. */
+    List<String> strings(String name) {
+        var value = values.get(name);
+        if (value == null || value.token() == JsonToken.VALUE_NULL) {
+            return List.of();
+        } else if (value.strings() == null) {
+            throw new BadInput(name + ": expected one array of up to " + MAX_STRINGS + " strings");
+        }
+        return List.copyOf(value.strings());
+    }
+
     private void readObject(JsonParser json) {
         if (json.nextToken() != JsonToken.START_OBJECT) {
             throw new BadInput("JSON: expected an object. Send many as " + Reply.NDJSON + ", one on each line");
         }
         for (var name = json.nextName(); name != null; name = json.nextName()) {
             var token = json.nextToken();
-            var text = token == JsonToken.START_ARRAY
-                    ? "an array"
-                    : token == JsonToken.START_OBJECT ? "an object" : json.getString();
-            values.merge(
-                    name, new Value(token, text, token.isStructStart() && skipContent(json) == 0), (_, _) -> REPEATED);
+            var value =
+                    token.isStructStart() ? readContent(json, token) : new Value(token, json.getString(), false, null);
+            values.merge(name, value, (_, _) -> REPEATED);
         }
         if (json.nextToken() != null) {
             throw new BadInput("JSON: got more after the object. Send many as " + Reply.NDJSON + ", one on each line");
         }
     }
 
-    /** Reads to the end of an array or object, and counts the names and values directly in it. */
-    private static int skipContent(JsonParser json) {
-        int skipped = 0;
-        while (!json.nextToken().isStructEnd()) {
+    /** Reads to the end of an array or object. */
+    private static Value readContent(JsonParser json, JsonToken start) {
+        var strings = new ArrayList<String>();
+        int items = 0;
+        for (; !json.nextToken().isStructEnd(); items++) {
+            if (json.currentToken() == JsonToken.VALUE_STRING && items < MAX_STRINGS) {
+                strings.add(json.getString());
+            }
             json.skipChildren();
-            skipped++;
         }
-        return skipped;
+        return start == JsonToken.START_ARRAY
+                ? new Value(start, "an array", items == 0, strings.size() == items ? strings : null)
+                : new Value(start, "an object", items == 0, null);
     }
 
     private static String withoutExponent(String number) {

@@ -29,7 +29,7 @@ final class NodeRoutes {
         var alive = Reply.ok(json -> json.writeBooleanProperty("alive", true));
         var description = Reply.ok(Reply.JSON, resource("openapi.json"));
         routes.add("GET", "/healthz", Access.ANYONE, _ -> alive.now());
-        routes.add("GET", "/readyz", Access.ANYONE, _ -> readiness().now());
+        routes.add("GET", "/readyz", Access.ANYONE, call -> readiness(call).now());
         routes.add("GET", METRICS, Access.ANYONE, scrapes);
         routes.add("GET", "/openapi.json", Access.ANYONE, _ -> description.now());
         routes.add(
@@ -39,8 +39,13 @@ final class NodeRoutes {
                 call -> status(call.caller()).now());
     }
 
-    private Reply readiness() {
-        var status = service.statusForClients();
+    /** A full cluster serves no bank, but a load balancer must still lead people to it. */
+    private Reply readiness(Call call) {
+        var own = service.statusForClients();
+        var status = service.fullness()
+                .filter(_ -> own.ready() && !"reads".equals(call.query("for")))
+                .map(own::withProblem)
+                .orElse(own);
         return status.ready()
                 ? Reply.ok(json -> json.writeBooleanProperty("ready", true))
                 : Problem.unavailable(status.problem()).reply();

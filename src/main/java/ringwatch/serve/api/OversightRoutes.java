@@ -5,12 +5,13 @@ import java.util.concurrent.CompletionStage;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Conflict;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.ApprovalAnswer;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Oversight;
 import ringwatch.serve.casework.ReadMark;
 
-/** The feed of changes, and second approvals. */
+/** The feeds of changes and of outcomes, and second approvals. */
 final class OversightRoutes {
     private final Service service;
     private final ChangeViews views;
@@ -35,8 +36,22 @@ final class OversightRoutes {
                 "/v1/approvals",
                 Access.ANALYST,
                 positions.of((after, limit) -> oversight().requests(after, limit), views::request));
+        routes.add(
+                "GET",
+                "/v1/outcomes",
+                Access.ANALYST,
+                positions.of((after, limit) -> service.casework().outcomes(after, limit), this::outcome));
         routes.add("GET", "/v1/approvals/{id}", Access.ANALYST, this::show);
         routes.add("POST", "/v1/approvals/{id}", Access.ANALYST, sameHistory.guard(this::answer));
+    }
+
+    private Json.Members outcome(OutcomeSink.Told told) {
+        return json -> {
+            json.writeStringProperty("transfer", told.outcome().transfer().toString());
+            json.writeNumberProperty("transfer_position", told.outcome().transferPosition());
+            CaseViews.outcome(told, views.currency()).write(json);
+            json.writeStringProperty("by", told.outcome().by());
+        };
     }
 
     private Oversight oversight() {

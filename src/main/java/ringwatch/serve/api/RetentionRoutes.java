@@ -17,9 +17,11 @@ final class RetentionRoutes {
     private static final long SHORTEST_MICROS = 1_000_000;
 
     /** A time that is absent stays as it is. */
-    private record Wish(OptionalLong edges, OptionalLong records, boolean dryRun, boolean confirmed) {
+    private record Wish(
+            OptionalLong edges, OptionalLong records, OptionalLong shortestEdges, boolean dryRun, boolean confirmed) {
         Retention applyTo(Retention inForce) {
-            return new Retention(edges.orElse(inForce.wantedEdgesMicros()), records.orElse(inForce.recordsMicros()));
+            return new Retention(edges.orElse(inForce.wantedEdgesMicros()), records.orElse(inForce.recordsMicros()))
+                    .withShortestEdges(shortestEdges.orElse(inForce.shortestEdgesMicros()));
         }
     }
 
@@ -42,14 +44,15 @@ final class RetentionRoutes {
 
     private CompletionStage<Reply> change(Call call) {
         var row = call.json();
-        row.requireOnly(List.of("edges", "records", "dry_run", "confirm"));
+        row.requireOnly(List.of("edges", "records", "shortest_edges", "dry_run", "confirm"));
         var wish = new Wish(
                 micros(row, "edges"),
                 micros(row, "records"),
+                micros(row, "shortest_edges"),
                 Boolean.TRUE.equals(row.bool("dry_run")),
                 Boolean.TRUE.equals(row.bool("confirm")));
-        if (wish.edges.isEmpty() && wish.records.isEmpty()) {
-            throw new Problem(400, "edges, records: got neither, expected one or both");
+        if (wish.edges.isEmpty() && wish.records.isEmpty() && wish.shortestEdges.isEmpty()) {
+            throw new Problem(400, "edges, records, shortest_edges: got none, expected one or more");
         }
         // If the retention changes after this read, that change is one that the caller has not seen.
         return call.read(service.controls().retention(wish::applyTo), planned -> planned)
@@ -106,7 +109,10 @@ final class RetentionRoutes {
                     "edges", RuleValues.window(forgetting.retention().edgesMicros()));
             json.writeStringProperty(
                     "records", RuleValues.window(forgetting.retention().recordsMicros()));
+            json.writeStringProperty(
+                    "shortest_edges", RuleValues.window(forgetting.retention().shortestEdgesMicros()));
             json.writeNumberProperty("edges_forgotten_through", cutoff.edges());
+            json.writeNumberProperty("edges_forgotten_early_through", forgetting.earlyThrough());
             json.writeNumberProperty("records_forgotten_through", cutoff.records());
             json.writeNumberProperty("decisions_forgotten", cutoff.rows());
             json.writeNumberProperty("alerts_forgotten", cutoff.alerts());

@@ -43,6 +43,7 @@ final class TokenRoutes {
         routes.add("GET", "/v1/tokens", Access.ADMIN, this::list);
         routes.add("DELETE", "/v1/tokens/{id}", Access.ADMIN, this::revoke);
         routes.add("POST", "/v1/tokens/{id}/enable", Access.ADMIN, this::enable);
+        routes.add("DELETE", "/v1/session", Access.ANALYST, this::signOut);
     }
 
     private CompletionStage<Reply> create(Call call) {
@@ -107,6 +108,16 @@ final class TokenRoutes {
         return (grant.role() == Grant.Role.BANK ? save(call, revoked, note) : save(call, revoked))
                 .thenCompose(position -> peersPass(position, System.nanoTime(), call))
                 .thenApply(_ -> Reply.ok(view(grant)));
+    }
+
+    private CompletionStage<Reply> signOut(Call call) {
+        var session = call.caller();
+        if (!session.isSession()) {
+            throw new Problem(409, "Authorization: this token is no session. An admin can revoke it");
+        }
+        return save(call, new Event.SignedOut(session.tokenHash()))
+                .thenCompose(position -> peersPass(position, System.nanoTime(), call))
+                .thenApply(_ -> Reply.ok(ChangeViews.grant(session)));
     }
 
     /** An earlier try may have revoked it a moment ago, at a position that is not known. So this waits in full. */

@@ -29,7 +29,8 @@ public record Horizon(long lastPosition, long announcedThrough, long rows, long 
                     STRAY_IDS,
                     ALIASES,
                     CHANGES,
-                    OUTCOMES -> FactKey.number(fact.key()) <= lastPosition;
+                    OUTCOMES,
+                    OUTCOME_FEED -> FactKey.number(fact.key()) <= lastPosition;
             case SELF_PAYERS -> FactKey.number(fact.key()) <= announcedThrough;
             case ROWS -> FactKey.number(fact.value()) <= rows;
             case ROW_FEED, TIMEOUTS -> FactKey.number(fact.key()) <= rows;

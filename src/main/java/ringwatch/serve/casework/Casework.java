@@ -17,6 +17,7 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.Rules;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.serve.query.Read;
@@ -45,6 +46,10 @@ public final class Casework {
 
     public Oversight oversight() {
         return new Oversight(readers.archive.keys, inquiries);
+    }
+
+    public CompletableFuture<Read<Results.Page<OutcomeSink.Told>>> outcomes(long after, int limit) {
+        return inquiries.ofShards(OutcomeFeed.page(readers.archive.keys, after, limit));
     }
 
     public CompletableFuture<Overview> overview(long nowMicros) {

@@ -50,6 +50,7 @@ public final class Readers {
         accountAlerts.serve(answers);
         CaseStatus.serve(archive, answers);
         Oversight.serve(archive, answers);
+        OutcomeFeed.serve(archive, answers);
         DueTransfers.serve(archive, answers);
         CaseFile.serve(archive, answers);
         TrailCountries.serve(archive, answers);

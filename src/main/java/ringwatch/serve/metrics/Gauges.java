@@ -30,13 +30,13 @@ import ringwatch.pipeline.ingest.Ingest;
 public final class Gauges {
     private static final long ALERT_DUE_NANOS = Nanos.seconds(5);
 
-    private record Books(long index, long lastPosition, int owed, long late, Cutoff cutoff) {}
+    private record Books(long index, long lastPosition, int owed, long late, Cutoff cutoff, long earlyThrough) {}
 
     private final PrometheusRegistry registry;
     private final Ledger ledger;
     private final Presence presence;
     private final int self;
-    private volatile Books books = new Books(0, 0, 0, 0, Cutoff.NONE);
+    private volatile Books books = new Books(0, 0, 0, 0, Cutoff.NONE, 0);
     private volatile Archives.State archives;
     private final RecentPast saved = new RecentPast();
 
@@ -56,6 +56,10 @@ public final class Gauges {
                 "disk_free_bytes",
                 "Free on the fullest of the volumes of edges, facts and log",
                 () -> own().freeDiskBytes());
+        add(
+                "edges_forgotten_early_position",
+                "Edges through here were forgotten before their retention ended, for want of room",
+                () -> books.earlyThrough);
         add("memory_free_bytes", "Memory left for edges", () -> outlook.get().freeMemoryBytes());
         add(
                 "disk_hours_left",
@@ -140,7 +144,8 @@ public final class Gauges {
                 ledger.lastPosition(),
                 ledger.owed().size(),
                 late,
-                ledger.policy().cutoff());
+                ledger.policy().cutoff(),
+                ledger.aging().earlyThrough());
     }
 
     private void addRelease() {

@@ -74,7 +74,7 @@ public final class AuditCommand extends Printing implements Callable<Integer> {
 
     private static boolean isReady(ClientSettings node) {
         try (var client = new RingwatchClient(node.withRetryFor(Duration.ZERO))) {
-            return client.get("/readyz")
+            return client.get("/readyz?for=reads")
                     .orTimeout(READY_PATIENCE_SECONDS, TimeUnit.SECONDS)
                     .handle((reply, failure) -> failure == null && reply.status() == 200)
                     .join();

@@ -59,6 +59,7 @@ final class InitCommand extends Printing implements Callable<Integer> {
                 .warning()
                 .map(warning -> warning + " " + HOW_TO_NAME_SITES)
                 .orElse(ANY_SITE_MAY_BE_LOST));
+        out().println(Lifetime.planned(config.members(), folder.dir()));
         return 0;
     }
 }

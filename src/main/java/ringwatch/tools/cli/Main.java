@@ -45,6 +45,8 @@ import ringwatch.tools.generate.GenerateCommand;
             SubmitCommand.class,
             OutcomesCommand.class,
             TokenCommand.class,
+            ProviderCommand.class,
+            SignInCommand.class,
             ApprovalsCommand.class,
             ChangesCommand.class,
             NodesCommand.class,

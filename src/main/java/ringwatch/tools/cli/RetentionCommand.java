@@ -33,6 +33,12 @@ final class RetentionCommand extends Printing implements Runnable {
             description = "How long its id, row and alerts are kept. It also limits --edges.")
     private @Nullable String records;
 
+    @Option(
+            names = "--shortest-edges",
+            paramLabel = "TIME",
+            description = "Lets a nearly full cluster forget edges down to this age before it refuses. Default: off.")
+    private @Nullable String shortestEdges;
+
     @Option(names = "--confirm", description = "Needed for a change that forgets something at once.")
     private boolean confirm;
 
@@ -41,6 +47,7 @@ final class RetentionCommand extends Printing implements Runnable {
         var change = JsonMapper.shared().createObjectNode();
         put(change, "edges", edges);
         put(change, "records", records);
+        put(change, "shortest_edges", "off".equals(shortestEdges) ? FOREVER : shortestEdges);
         try (var client = dir.connect()) {
             var shown = client.get(PATH).join().orThrow();
             if (!change.isEmpty()) {
@@ -51,6 +58,18 @@ final class RetentionCommand extends Printing implements Runnable {
             }
             print(shown.json(), "edges");
             print(shown.json(), "records");
+            printFloor(shown.json());
+        }
+    }
+
+    private void printFloor(JsonNode shown) {
+        var floor = shown.path("shortest_edges").stringValue("");
+        long through = shown.path("edges_forgotten_early_through").asLong(0);
+        if (!floor.isEmpty()) {
+            out().println("When it is nearly full, the cluster forgets edges down to " + floor);
+        }
+        if (through > 0) {
+            out().println("For want of room, edges were forgotten early through position " + through);
         }
     }
 

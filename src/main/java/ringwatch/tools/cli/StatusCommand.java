@@ -33,6 +33,7 @@ final class StatusCommand extends Printing implements Runnable {
             out().println(JsonMapper.shared().writeValueAsString(overview));
         } else {
             print(overview.nodes(), out());
+            Lifetime.measured(overview.nodes()).ifPresent(out()::println);
             overview.notes().forEach(out()::println);
         }
     }

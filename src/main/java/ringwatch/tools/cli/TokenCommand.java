@@ -64,7 +64,8 @@ final class TokenCommand extends Printing {
                             token.required("role").asString(),
                             token.required("name").asString(),
                             token.has("expires_at")
-                                    ? "  (expires " + token.get("expires_at").asString() + ")"
+                                    ? (token.has("session") ? "  (signed in until " : "  (expires ")
+                                            + token.get("expires_at").asString() + ")"
                                     : "",
                             isDisabled(token) ? "  (disabled)" : "");
         }

@@ -350,6 +350,7 @@ class RespellingTest {
                 first.savedBeforeFormats(),
                 first.preconditions(),
                 List.of(),
+                null,
                 List.of(),
                 null,
                 null);

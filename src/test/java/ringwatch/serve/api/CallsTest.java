@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.input.ImportChunk;
@@ -55,6 +56,14 @@ class CallsTest {
                                 .map(role -> role.name().toLowerCase(Locale.ROOT))
                                 .toList());
         assertThat(described).containsExactlyInAnyOrderElementsOf(routed.toList());
+    }
+
+    @Test
+    void aFullNodeIsReadyOnlyForReads() {
+        node.fullness = Optional.of("Disks are nearly full");
+
+        admin.get("/readyz").isProblem(503, "Disks are nearly full");
+        admin.get("/readyz?for=reads").ok();
     }
 
     @Test

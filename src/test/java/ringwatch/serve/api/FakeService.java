@@ -27,6 +27,7 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.ledger.SignIns;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Amendment;
@@ -67,6 +68,8 @@ class FakeService implements Service, Intake, Results, Imports {
     volatile boolean inTouch = true;
     volatile List<Member> members = List.of();
     volatile Name askedFor;
+    volatile Optional<String> fullness = Optional.empty();
+    volatile Optional<SignIns.Setting> provider = Optional.empty();
 
     static Row approval(Name id) {
         return new Row(id, 812, List.of(), 1_799_143_200_004_211L, 0);
@@ -93,6 +96,13 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public synchronized CompletableFuture<Receipt> save(Amendment amendment) {
         saved.addAll(amendment.events());
+        for (var event : amendment.events()) {
+            if (event instanceof Event.ProviderChanged(var next)) {
+                provider = Optional.of(new SignIns.Setting(next, 7));
+            } else if (event instanceof Event.SignedIn signIn) {
+                inForce.add(signIn.session());
+            }
+        }
         return CompletableFuture.supplyAsync(receipt);
     }
 
@@ -148,6 +158,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public Optional<String> fullness() {
+        return fullness;
+    }
+
+    @Override
     public Outlook outlook() {
         return new Outlook(1, 2.5, Double.POSITIVE_INFINITY);
     }
@@ -188,6 +203,11 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public List<NodeStatus> peers() {
         return List.of(status(1));
+    }
+
+    @Override
+    public Optional<SignIns.Setting> provider() {
+        return provider;
     }
 
     @Override

@@ -110,6 +110,13 @@ public final class LocalCluster implements AutoCloseable {
         return spawn(line);
     }
 
+    /** Likewise for a command that takes no {@code --dir}. */
+    public Running spawnAlone(Object... words) throws IOException {
+        var line = java();
+        Arrays.stream(words).map(String::valueOf).forEach(line::add);
+        return spawn(line);
+    }
+
     /** The start of a command line that runs {@link Main}, on a small machine with the launcher's quick compiler. */
     public static List<String> java(String... flags) {
         var all = new ArrayList<>(List.of("-Xmx2g", "-XX:TieredStopAtLevel=" + (SMALL_MACHINE ? 1 : 4)));

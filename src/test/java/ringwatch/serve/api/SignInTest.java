@@ -1,0 +1,172 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.LocalProvider.beginAt;
+import static ringwatch.serve.api.LocalProvider.claims;
+
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.model.Event;
+
+class SignInTest {
+    private static final String ANA = claims("ana", "fraud");
+
+    @AutoClose
+    private final Served served = new Served();
+
+    private final Caller admin = served.admin;
+
+    @AutoClose
+    private LocalProvider provider;
+
+    @BeforeEach
+    void setTheProvider(@TempDir Path scratch) throws Exception {
+        provider = new LocalProvider(scratch);
+        admin.post("/v1/provider", provider.settings(",'client_secret':'hunter2'"))
+                .ok();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'preferred_username':'ana','groups':['fraud']}                | 200 | "name":"ana","role":"analyst"
+            {'email':'a:b@hub.example','groups':['fraud','ops']}           | 200 | "name":"a-b@hub.example","role":"admin"
+            {'email':'a@hub.example','email_verified':false,'groups':'ops'} | 200 | "name":"s1"
+            {'preferred_username':'ana','groups':['Fraud']}                | 403 | ana is in none of the groups
+            {'preferred_username':'ana'}                                   | 403 | no groups of yours in the claim groups
+            {'groups':['ops'],'aud':'another client'}                      | 401 | audience
+            {'groups':['ops'],'iss':'https://other.example'}               | 401 | issuer
+            {'groups':['ops'],'nonce':'of another sign-in'}                | 401 | nonce
+            {'groups':['ops'],'iat':4000000000}                            | 401 | issue time
+            """)
+    void theClaimsGiveNameAndRole(String claims, int status, String words) {
+        var got = beginAt(admin, "s1", claims).finishAt(admin);
+
+        assertThat(got.body()).contains(words);
+        assertThat(got.status()).isEqualTo(status);
+        assertThat(signIns()).hasSize(status == 200 ? 1 : 0);
+    }
+
+    @Test
+    void groupsMayLieInAnObjectAndTheNameInAnyClaim() {
+        admin.post("/v1/provider", provider.settings(",'groups_claim':'realm_access.roles','name_claim':'uid'"))
+                .ok();
+
+        var session = beginAt(admin, "s1", "{'uid':'u7','realm_access':{'roles':['ops']}}")
+                .finishAt(admin);
+
+        assertThat(session.body()).contains("u7", "admin");
+        beginAt(admin, "s1", "{'realm_access':{'roles':['ops']}}")
+                .finishAt(admin)
+                .isProblem(403, "no claim uid");
+    }
+
+    @Test
+    void aCodeOpensOneSessionAndOnlyForTheTokenThatItWasAskedWith() {
+        var hers = beginAt(admin, "s1", ANA);
+        var his = beginAt(admin, "s2", claims("ben", "ops"));
+
+        new LocalProvider.Answered(hers.token(), his.code()).finishAt(admin).isProblem(401, "refused the code");
+        new LocalProvider.Answered(admin.token(), hers.code()).finishAt(admin).isProblem(401, "POST /v1/sign-in");
+        assertThat(hers.finishAt(admin).ok()).isEqualTo(hers.finishAt(admin).ok());
+        assertThat(signIns()).hasSize(1);
+    }
+
+    @Test
+    void aNewKeyCountsAtOnceEvenUnderTheOldOnesId() throws Exception {
+        LocalProvider.signIn(admin, "s1", ANA);
+        provider.close();
+        provider.startWithANewKey();
+
+        LocalProvider.signIn(admin, "s1", ANA);
+
+        assertThat(signIns()).hasSize(2);
+    }
+
+    @Test
+    void aKeyThatTheIssuerDoesNotPublishDoesNotCount() throws Exception {
+        var front = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        var issuer = "http://127.0.0.1:" + front.getAddress().getPort();
+        var keys = new JWKSet(new RSAKeyGenerator(2048).keyID("hub").generate()).toString();
+        var description = Caller.quoted("""
+                {'issuer':'%1$s','jwks_uri':'%1$s/keys','authorization_endpoint':'%2$s/authorize',
+                 'token_endpoint':'%2$s/token','subject_types_supported':['public']}""".formatted(issuer, provider.issuer()));
+        front.createContext("/", exchange -> {
+            var body = (exchange.getRequestURI().getPath().equals("/keys") ? keys : description).getBytes(UTF_8);
+            try (exchange) {
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        front.start();
+        try {
+            admin.post("/v1/provider", provider.settings("").replace(provider.issuer(), issuer))
+                    .ok();
+
+            beginAt(admin, "s1", "{'groups':['ops'],'iss':'" + issuer + "'}")
+                    .finishAt(admin)
+                    .isProblem(401, "Invalid signature");
+        } finally {
+            front.stop(0);
+        }
+    }
+
+    @Test
+    void aProviderThatHangsHoldsUpNoOtherCallAndCanBeTurnedOff() throws Exception {
+        var answered = beginAt(admin, "s1", ANA);
+        provider.close();
+        try (var _ = new ServerSocket(provider.port(), 100, InetAddress.getLoopbackAddress())) {
+            var tries = Stream.generate(() ->
+                            CompletableFuture.supplyAsync(() -> answered.finishAt(admin), Thread::startVirtualThread))
+                    .limit(9)
+                    .toList();
+            var first = CompletableFuture.anyOf(tries.toArray(CompletableFuture<?>[]::new));
+            ((Caller.Got) first.join()).isProblem(503, "too many sign-ins");
+
+            admin.submit(Caller.transfer("T1")).ok();
+            admin.with("").get("/readyz").ok();
+            admin.post("/v1/provider", "{'enabled':false}").ok();
+
+            assertThat(tries).filteredOn(CompletableFuture::isDone).hasSize(1);
+            assertThat(tries)
+                    .filteredOn(each -> each.join().body().contains("has not answered in 8 s"))
+                    .hasSize(8);
+        }
+        admin.post("/v1/sign-in" + LocalProvider.REDIRECT, "").isProblem(404, "No provider");
+        admin.post("/v1/provider", "{'enabled':true}").isProblem(503, "cannot be used");
+    }
+
+    @Test
+    void settingsAreCheckedAndTheSecretIsNeverShown() {
+        var good = provider.settings("");
+
+        assertThat(admin.get("/v1/provider").body())
+                .contains("\"has_client_secret\":true")
+                .doesNotContain("hunter2");
+        admin.post("/v1/provider", good.replace("localhost", "login.example")).isProblem(400, "issuer");
+        admin.post("/v1/provider", good.replace("/hub", "/hub/")).isProblem(503, "gives its issuer as");
+        admin.post("/v1/provider", good.replace("['ops']", "'ops'")).isProblem(400, "admin_groups");
+        admin.post("/v1/provider", good.replaceAll("\\['\\w+']", "[]")).isProblem(400, "got neither");
+        admin.post("/v1/provider", provider.settings(",'session':'P8D'")).isProblem(400, "session");
+        admin.post("/v1/provider", provider.settings(",'authority':'none'")).isProblem(400, "authority");
+        admin.post("/v1/provider", provider.settings(",'secret':'x'")).isProblem(400, "unknown field");
+        assertThat(served.node.saved).hasSize(1);
+    }
+
+    private Stream<Event> signIns() {
+        return served.node.saved.stream().filter(Event.SignedIn.class::isInstance);
+    }
+}
