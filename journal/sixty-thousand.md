@@ -77,3 +77,17 @@ No answer was wrong. The new code took a quarter more processor time. Its turns 
 
 Those runs left three things that five nodes on one machine do not show, and we had kept too little of them: what an import waits for, why shedding goes on, and why the lead moves.
 This time every node's metrics are saved every two seconds, with its log. The same 38 machines are needed, since the starved ones matter, but a quarter of the data is enough. They stand in three sites, so that one can be cut off at the end.
+
+`a49c2dc2` held scale 0.25 from seed 5150, which took 245 s to load. Each run was made once, in this order, and no answer was wrong.
+
+| Rate | Seconds | p50; p99 ms | Timeouts | Refusals | Busy cores | Mean steal |
+| --- | ---: | --- | ---: | ---: | ---: | ---: |
+| 60,000 | 60 | 41; 88 | 0.037% | 0 | 65 | 0.30 |
+| 90,000 | 45 | 62; 24,600 | 0.59% | 1.3 million | 79 | 0.38 |
+| 30,000, with sites 7 ms apart, and the leader's cut off for 45 s | 150 | 81; 2,570 | 2.0% | 206,000 | 51 | 0.40 |
+
+- **Admission took a slow log for load.** With 7 ms between the sites it refused 3,000 a second of 20,000, on machines that had 1.4 of four cores busy. A leader that lost 1.6 cores for 4 s cost 86,000 refusals. Less load cures neither.
+- **The starved machines stay starved.** One lost over two cores for the whole quarter of an hour, and over one even while it was cut off and idle.
+- Half of the timeouts at 60,000 came from three moments in which a whole machine stood still.
+- The site's loss timed out 43,000 transfers in 15 s, and its return 32,000. A member that was 45 s behind asked for the lead.
+- Nothing moved the lead under live load, so the six moves before were not reproduced. It moved twice during the import.
