@@ -41,6 +41,8 @@ public final class Checkpointer {
     /** An import that has piled nothing for so long may have ended. */
     private static final long PILE_REST_NANOS = Nanos.seconds(1);
 
+private static final int MOST_RESTS = 4;
+
     /** A checkpoint is due after this time, or when the edges that are only on the heap take this much. Piles may take more from the account. */
     public record Pace(Duration every, long recentBytes, HeapAccount heap) {
         public Pace(Duration every, long recentBytes) {
@@ -206,7 +208,8 @@ public final class Checkpointer {
             wantedSoon = false;
             startedNanos += since;
             var state = ledger.state();
-            compaction = compactionTurns.next(turns, logMicros(now), state.lastPosition() - liveTransfers);
+            var turn = compactionTurns.next(turns, logMicros(now), state.lastPosition() - liveTransfers);
+compaction = turn == Compaction.WHEN_DUE && quiet ? Compaction.AFTERWARDS : turn;
             queue.add(() -> freeze(state));
         } else if (mergeWaits && (hasTurn || quiet)) {
             mergeWaits = false;
@@ -216,7 +219,12 @@ public final class Checkpointer {
 
     /** Only a checkpoint that finds nothing new lets all the merges go that an import has put off. */
     private boolean wantsEmptyOne(long now) {
-        return owesMerges && quiet && !lastFoundNothing && now - piledNanos >= PILE_REST_NANOS;
+        return owesMerges && quiet && !lastFoundNothing && now - piledNanos >= restNanos();
+}
+
+/** The larger the graph, the more it costs to take a pause for the end. */
+private long restNanos() {
+return PILE_REST_NANOS * Math.clamp(stores.edges().size() / LEAST_EDGES_TO_SETTLE, 1, MOST_RESTS);
     }
 
     private void notePiles(long now) {
@@ -307,11 +315,10 @@ public final class Checkpointer {
             mergeWaits = true;
         } else if (stores.edges().compact()) {
             merging.request();
+
         } else {
             eraser.onMerged();
-            if (lastFoundNothing || !quiet) {
-                owesMerges = false;
-            }
+            if (owesMerges && lastFoundNothing && quiet && stores.facts().isCompacting()) { mergeWaits = true; } else if (lastFoundNothing || !quiet) { owesMerges = false; }
         }
     }
 }

@@ -1,5 +1,12 @@
 package ringwatch.store.disk;
 
+import ringwatch.store.FactKey;
+import org.rocksdb.IngestExternalFileOptions;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.Locale;
+import java.util.EnumMap;
+import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -39,23 +46,27 @@ final class Database implements AutoCloseable {
     private static final Pattern MISSING_OR_UNREADABLE =
             Pattern.compile("No such file|does not exist|While (pread|reading|prefetching)");
 
-    final RocksDB db;
+    /** In the default family. See {@link #ingest}. */
+private static final byte[] INGESTED = "ingested".getBytes(StandardCharsets.UTF_8);
+
+final RocksDB db;
     final WriteOptions unlogged;
 
     private final ReadOptions inMemory;
     private final Path folder;
     private final RocksSettings settings;
-    private final FlushMark mark;
+    private final FolderDisk files;
+private final FlushMark mark;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
     private final ReadWriteLock open = new ReentrantReadWriteLock();
 
-    private Compaction compaction = Compaction.WHEN_DUE;
+    private final Map<Family, Compactions> compactions = new EnumMap<>(Family.class);
 
     Database(Path folder, long memoryBytes) {
         this.folder = folder;
-        mark = new FlushMark(new FolderDisk(folder));
+        files = new FolderDisk(folder); mark = new FlushMark(files);
         settings = new RocksSettings(memoryBytes);
         try {
             db = RocksDB.open(
@@ -68,9 +79,12 @@ final class Database implements AutoCloseable {
         inMemory = settings.own(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
         if (db.getLatestSequenceNumber() < mark.sequence()) {
             close();
-            throw new Damaged("The facts in " + folder + " lack writes that were flushed");
-        }
-    }
+            throw new Damaged("The facts in " + folder + " lack writes that were flushed"); }
+for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
+compactions.put(family, new Compactions(db, handle(family)));
+files.delete(draftOf(family));
+}
+}
 
     ColumnFamilyHandle handle(Family family) {
         return families.get(family.ordinal());
@@ -88,19 +102,37 @@ final class Database implements AutoCloseable {
         mark.raise(sequence);
     }
 
-    /** RocksDB writes a file of its options at each change. */
-    synchronized void compact(Compaction when) throws RocksDBException {
-        if (when != compaction) {
-            for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
-                db.setOptions(
-                        handle(family),
-                        MutableColumnFamilyOptions.builder()
-                                .setLevel0FileNumCompactionTrigger(RocksSettings.filesToMerge(when))
-                                .build());
-            }
-            compaction = when;
-        }
-    }
+    /** One at a time for each family. */
+KeyWriter newFile(Family family) throws RocksDBException {
+// A draft that is left over may be a second name of a file in use, and so must not be overwritten.
+files.delete(draftOf(family));
+return new TableFileWriter(this, family, folder.resolve(draftOf(family)), settings.fileWriter(family));
+}
+
+/**
+ * Moves a finished file in, which makes it durable at once. So all earlier writes are flushed first. A write follows it, so that
+ * the next flush raises the {@link FlushMark} above it.
+ */
+void ingest(Family family, Path file) throws RocksDBException {
+flush();
+try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+db.ingestExternalFile(handle(family), List.of(file.toString()), options);
+}
+db.put(unlogged, INGESTED, FactKey.NONE);
+compactions(family).onIngested();
+}
+
+private static String draftOf(Family family) { return family.name().toLowerCase(Locale.ROOT) + ".draft"; }
+
+Compactions compactions(Family family) { return Objects.requireNonNull(compactions.get(family)); }
+
+void compact(Compaction when) throws RocksDBException {
+for (var ofFamily : compactions.values()) { ofFamily.set(when); }
+}
+
+boolean isCompacting() throws RocksDBException {
+return compactions(Family.IDS).isDue() || compactions(Family.LOOKUPS).isDue() || db.getLongProperty("rocksdb.num-running-compactions") > 0;
+}
 
     long unflushedBytes() throws RocksDBException {
         return db.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");

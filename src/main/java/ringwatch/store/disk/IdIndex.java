@@ -1,5 +1,8 @@
 package ringwatch.store.disk;
 
+import java.util.BitSet;
+import java.util.List;
+import com.esotericsoftware.kryo.io.Output;
 import static ringwatch.store.Ids.DIGEST_BYTES;
 import static ringwatch.store.Ids.STEM_BYTES;
 import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
@@ -29,55 +32,12 @@ import ringwatch.store.Table;
  * to its value, so that finding them all is one {@code get}, which Bloom filters mostly answer. A stem that is certainly new is
  * put instead, since a compaction takes much longer over something to append.
  */
-final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
+final class IdIndex extends WriteBuffer<IdBuffer> {
     private static final Codec<Long> POSITION = Codec.of(Long.class);
-    private static final long NONE = 0;
+private static final int ID_BYTES = 2 * Long.BYTES;
 
-    /** An id that does not fit a buffer's main table takes this many times the memory. */
-    private static final int OTHER_WEIGHT = 16;
-
-    /** A place is a shard and a digest. */
-    private record Stem(int generation, long place) {}
-
-    static final class Buffer {
-        /** For the generation that came first, the first position of each place. Negated where the stem is certainly new. */
-        private final Long2LongOpenHashMap positions;
-
-        /** Stored after those, so that no put overwrites them. */
-        private final Map<Stem, LongSet> others = new HashMap<>();
-
-        private int generation;
-
-        Buffer(int capacity) {
-            positions = new Long2LongOpenHashMap(capacity);
-        }
-
-        /** Returns whether it went into the main table. */
-        boolean add(int ofGeneration, long place, long position, boolean isNew) {
-            generation = positions.isEmpty() ? ofGeneration : generation;
-            if (generation == ofGeneration) {
-                long other = positions.putIfAbsent(place, isNew ? -position : position);
-                if (other == NONE || Math.abs(other) == position) {
-                    return true;
-                }
-            }
-            others.computeIfAbsent(new Stem(ofGeneration, place), _ -> new LongArraySet())
-                    .add(position);
-            return false;
-        }
-
-        void find(int ofGeneration, long place, LongSet found) {
-            long position = generation == ofGeneration ? Math.abs(positions.get(place)) : NONE;
-            if (position != NONE) {
-                found.add(position);
-            }
-            if (!others.isEmpty()) {
-                found.addAll(others.getOrDefault(new Stem(ofGeneration, place), LongSets.EMPTY_SET));
-            }
-        }
-    }
-
-    private final Column column;
+    
+private final Column column;
 
     /** Guarded by the write buffer's lock. */
     private final @Nullable SeenIds seen;
@@ -85,11 +45,22 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     /** Likewise. */
     private final MissedIds missed = new MissedIds();
 
-    IdIndex(Column column, @Nullable SeenIds seen, int limit, Executor background) {
-        super(limit, background);
-        this.column = column;
-        this.seen = seen;
-    }
+    IdIndex(Database database, @Nullable SeenIds seen, Sizes sizes, Executor background) {
+super(database, Family.IDS, sizes, background);
+this.column = database.column(Family.IDS);
+this.seen = seen; }
+
+/** See {@link ringwatch.store.FactStore#certainlyNewIds}. */
+synchronized BitSet certainlyNew(int[] shards, byte[][] digests) {
+var places = new long[shards.length];
+Arrays.setAll(places, i -> placeOf(shards[i], digests[i], 0));
+return seen == null ? new BitSet() : seen.lacking(places);
+}
+
+/** Takes the ids among the facts. */
+synchronized void addAll(List<Fact> facts) {
+for (var fact : facts) { if (fact.table() == Table.IDS) { add(fact); } }
+}
 
     @Override
     synchronized void add(Fact fact) {
@@ -99,9 +70,7 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
         long position = FactKey.number(fact.key());
         boolean wasMissed = missed.onAdded(generation, place);
         boolean isNew = (seen != null && seen.add(place)) || wasMissed;
-        if (!fill(1).add(generation, place, position, isNew)) {
-            var _ = fill(OTHER_WEIGHT);
-        }
+        fill(ID_BYTES).add(generation, place, position, isNew);
     }
 
     /** Visits the facts of one stem, buffered or stored. */
@@ -141,37 +110,17 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
     }
 
     @Override
-    Buffer newBuffer() {
-        return new Buffer(limit + limit / 4);
-    }
+    IdBuffer newBuffer() { return new IdBuffer(); }
 
-    @Override
-    void store(Buffer buffer) throws RocksDBException {
-        var places = new long[buffer.positions.size()];
-        var positions = new long[places.length];
-        int count = 0;
-        for (var entries = buffer.positions.long2LongEntrySet().fastIterator(); entries.hasNext(); count++) {
-            var entry = entries.next();
-            places[count] = entry.getLongKey();
-            positions[count] = entry.getLongValue();
-        }
-        LongArrays.radixSort(places, positions);
-        var out = new SliceWriter(column);
-        for (int i = 0; i < count; i++) {
-            var key = storedKey(buffer.generation, places[i]);
-            if (positions[i] < 0) {
-                out.put(key, POSITION.encode(-positions[i]));
-            } else {
-                out.merge(key, POSITION.encode(positions[i]));
-            }
-        }
-        for (var other : buffer.others.entrySet()) {
-            for (long position : other.getValue().toLongArray()) {
-                out.merge(storedKey(other.getKey().generation, other.getKey().place), POSITION.encode(position));
-            }
-        }
-        out.flush();
-    }
+@Override
+void write(IdBuffer buffer, KeyWriter out) throws RocksDBException {
+var value = new Output(Long.BYTES, -1);
+buffer.forEachInOrder((generation, place, positions, isNew) -> {
+value.reset();
+for (int i = 0; i < positions.size(); i++) { POSITION.write(value, positions.getLong(i)); }
+if (isNew) { out.put(storedKey(generation, place), value.toBytes()); } else { out.merge(storedKey(generation, place), value.toBytes()); }
+});
+}
 
     /** A replay appends a position a second time. */
     private static boolean visit(byte[] stem, byte[] stored, LongSet positions, Visitor visitor) {
@@ -183,18 +132,19 @@ final class IdIndex extends WriteBuffer<IdIndex.Buffer> {
                 .allMatch(position -> visitor.visit(FactKey.of(stem, position), FactKey.NONE));
     }
 
-    private static void addBuffered(@Nullable Buffer buffer, int generation, long place, LongSet positions) {
+    private static void addBuffered(@Nullable IdBuffer buffer, int generation, long place, LongSet positions) {
         if (buffer != null) {
             buffer.find(generation, place, positions);
         }
     }
 
     private static long placeOf(int shard, byte[] key) {
-        long place = shard;
-        for (int i = Integer.BYTES; i < STEM_BYTES; i++) {
-            place = place << Byte.SIZE | Byte.toUnsignedInt(key[i]);
-        }
-        return place;
+        return placeOf(shard, key, Integer.BYTES); }
+
+private static long placeOf(int shard, byte[] bytes, int digestOffset) {
+long place = shard;
+for (int i = 0; i < DIGEST_BYTES; i++) { place = place << Byte.SIZE | Byte.toUnsignedInt(bytes[digestOffset + i]); }
+return place;
     }
 
     private static byte[] storedKey(int generation, long place) {

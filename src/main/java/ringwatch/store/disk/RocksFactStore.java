@@ -1,5 +1,6 @@
 package ringwatch.store.disk;
 
+import java.util.BitSet;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -163,8 +164,11 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
         database.step(() -> database.compact(when));
     }
 
-    @Override
-    public Scrub scrub() {
+    @Override public boolean isCompacting() { return database.call(database::isCompacting); }
+
+@Override public BitSet certainlyNewIds(int[] shards, byte[][] digests) { return tables.ids().certainlyNew(shards, digests); }
+
+@Override public Scrub scrub() {
         var tableFiles = new TableFiles(database.db);
         var files = new ArrayDeque<>(database.call(tableFiles::live));
         return () -> files.isEmpty()

@@ -1,5 +1,10 @@
 package ringwatch.store.disk;
 
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.Options;
+import org.rocksdb.EnvOptions;
+import java.util.EnumMap;
+import java.util.Map;
 import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
 
 import java.util.ArrayList;
@@ -41,6 +46,8 @@ final class RocksSettings implements AutoCloseable {
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final long memoryBytes;
     private final Cache cache;
+private final EnvOptions files;
+private final Map<Family, Options> ofFiles = new EnumMap<>(Family.class);
 
     RocksSettings(long memoryBytes) {
         RocksLibrary.load();
@@ -48,13 +55,14 @@ final class RocksSettings implements AutoCloseable {
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         this.memoryBytes = memoryBytes;
         cache = own(new LRUCache(memoryBytes));
+files = own(new EnvOptions()).setBytesPerSync(MIB).setAllowFallocate(false);
     }
 
     /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
     static int filesToMerge(Compaction when) {
         return switch (when) {
             case PUT_OFF -> 28;
-            case WHEN_DUE -> 16;
+            case WHEN_DUE, AFTERWARDS -> 16;
             case NOW -> 4;
         };
     }
@@ -74,6 +82,8 @@ final class RocksSettings implements AutoCloseable {
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
                 .setMaxBackgroundJobs(3)
+// An import ends with one large compaction, and waits for it.
+.setMaxSubcompactions(2)
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -92,13 +102,17 @@ final class RocksSettings implements AutoCloseable {
                 case LOOKUPS -> lookups();
             };
             families.add(new ColumnFamilyDescriptor(family.storedName(), options));
+ofFiles.put(family, own(new Options(own(new DBOptions()), options)));
+
         }
         families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, own(new ColumnFamilyOptions())));
         return families;
     }
 
-    @Override
-    public void close() {
+    /** After {@link #families}. Its file is compressed as the last level is, where it may land. */
+SstFileWriter fileWriter(Family family) { return new SstFileWriter(files, ofFiles.get(family)); }
+
+@Override public void close() {
         owned.reversed().forEach(AbstractNativeReference::close);
     }
 
@@ -139,8 +153,8 @@ final class RocksSettings implements AutoCloseable {
                 .setWriteBufferSize(memoryBytes / 4)
                 .setMaxWriteBufferNumber(6)
                 .setLevel0FileNumCompactionTrigger(filesToMerge(Compaction.WHEN_DUE))
-                .setLevel0SlowdownWritesTrigger(40)
-                .setLevel0StopWritesTrigger(80)
+                .setLevel0SlowdownWritesTrigger(Compactions.MOST_PILED_FILES + 32)
+                .setLevel0StopWritesTrigger(Compactions.MOST_PILED_FILES + 64)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
     }
 

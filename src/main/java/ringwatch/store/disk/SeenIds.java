@@ -1,5 +1,6 @@
 package ringwatch.store.disk;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -12,6 +13,8 @@ final class SeenIds {
     private static final int BIT_NUMBER_BITS = 6;
 
     private final long[] words;
+
+
 
     SeenIds(long bytes) {
         words = new long[Math.toIntExact(bytes / Long.BYTES)];
@@ -30,7 +33,16 @@ final class SeenIds {
         return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
     }
 
-    private int wordOf(long hash) {
+    /** The indexes of the places that are certainly new. Their words are fetched first, so that the cache misses overlap. */
+BitSet lacking(long[] places) {
+var fetched = new long[places.length];
+for (int i = 0; i < places.length; i++) { fetched[i] = words[wordOf(HashCommon.murmurHash3(places[i]))]; }
+var lacking = new BitSet(places.length);
+for (int i = 0; i < places.length; i++) { lacking.set(i, (~fetched[i] & bitsOf(HashCommon.murmurHash3(places[i]))) != 0); }
+return lacking;
+}
+
+private int wordOf(long hash) {
         return (int) Math.unsignedMultiplyHigh(hash, words.length);
     }
 

@@ -8,7 +8,7 @@ import org.rocksdb.WriteBatch;
  * Writes many keys to one column family, a slice at a time. It lays each slice out as RocksDB's {@code write_batch.cc}
  * describes, since handing over one key through JNI costs as much as inserting it. For one thread.
  */
-final class SliceWriter {
+final class SliceWriter implements KeyWriter {
     /** Others' writes wait for one slice at most. */
     private static final int SLICE_KEYS = 256;
 
@@ -32,16 +32,15 @@ final class SliceWriter {
         out.setPosition(HEADER_BYTES);
     }
 
-    void put(byte[] key, byte[] value) throws RocksDBException {
+    @Override public void put(byte[] key, byte[] value) throws RocksDBException {
         add(PUT, key, value);
     }
 
-    void merge(byte[] key, byte[] value) throws RocksDBException {
+    @Override public void merge(byte[] key, byte[] value) throws RocksDBException {
         add(MERGE, key, value);
     }
 
-    /** Writes what has been added. */
-    void flush() throws RocksDBException {
+    @Override public void finish() throws RocksDBException {
         if (keys > 0) {
             int end = out.position();
             out.setPosition(Long.BYTES);
@@ -64,7 +63,7 @@ final class SliceWriter {
         out.writeVarInt(value.length, true);
         out.writeBytes(value);
         if (++keys == SLICE_KEYS || out.position() >= SLICE_BYTES) {
-            flush();
+            finish();
         }
     }
 }

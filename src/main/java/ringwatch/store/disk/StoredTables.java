@@ -11,38 +11,44 @@ import ringwatch.store.Table;
 
 /** Lays each table out as its {@link Family} has it, behind a {@link WriteBuffer} of its own. */
 final class StoredTables {
-    /** How many random keys are gathered goes with the store's memory: one for each so many bytes. */
-    private static final int MEMORY_PER_ID = 1 << 10;
+    /** The ids gather in this part of the store's memory, on the heap, and so does reference data. */
+private static final int BULK_DIVISOR = 12;
 
-    private static final int MEMORY_PER_REFERENCE = 16 << 10;
+/** From this part of that on, they make a file of their own. */
+private static final int FILE_DIVISOR = 16;
 
-    /** Of any other look-up table. More would gain little, and lengthen the collector's pauses and the wait of a scan. */
-    private static final int MOST_FACTS = 2048;
+/** For any other look-up table. More would gain little, and lengthen the wait of a scan. */
+private static final WriteBuffer.Sizes SMALL = new WriteBuffer.Sizes(128 << 10, Long.MAX_VALUE);
 
     /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
     private static final int SEEN_IDS_DIVISOR = 4;
 
     private final Map<Table, StoredTable> tables = new EnumMap<>(Table.class);
 
-    StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
+    private final IdIndex ids;
+
+StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
         boolean hasNoIds =
                 database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0;
         var seen = hasNoIds ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
-        int references = (int) (memoryBytes / MEMORY_PER_REFERENCE);
-        for (var table : Table.values()) {
+        if (seen == null) { database.compactions(Family.IDS).neverPile(); }
+var bulk = new WriteBuffer.Sizes(memoryBytes / BULK_DIVISOR, memoryBytes / BULK_DIVISOR / FILE_DIVISOR);
+ids = new IdIndex(database, seen, bulk, background);
+for (var table : Table.values()) {
             var column = database.column(table == Table.IDS ? Family.IDS : Family.LOOKUPS);
             var stored = new SingleFacts(column, table, deletions);
             if (table == Table.IDS) {
-                var buffer = new IdIndex(column, seen, (int) (memoryBytes / MEMORY_PER_ID), background);
-                tables.put(table, new IdTable(buffer, stored));
-            } else {
-                int limit = table == Table.REFERENCE ? references : Math.min(references, MOST_FACTS);
-                tables.put(table, new LookupTable(new TableWriteBuffer(column, limit, background), stored));
+                tables.put(table, new IdTable(ids, stored));
+} else {
+var buffer = new TableWriteBuffer(database, table, table == Table.REFERENCE ? bulk : SMALL, background);
+tables.put(table, new LookupTable(buffer, stored));
             }
         }
     }
 
-    StoredTable of(Table table) {
+    IdIndex ids() { return ids; }
+
+StoredTable of(Table table) {
         return Objects.requireNonNull(tables.get(table));
     }
 
@@ -53,11 +59,7 @@ final class StoredTables {
                 of(fact.table()).buffer().add(fact);
             }
         }
-        for (var fact : batch) {
-            if (fact.table() == Table.IDS) {
-                of(Table.IDS).buffer().add(fact);
-            }
-        }
+        ids.addAll(batch);
         for (var table : tables.values()) {
             table.buffer().keepBounded();
         }
@@ -70,9 +72,9 @@ final class StoredTables {
                 .sum();
     }
 
-    void drainAll() throws RocksDBException {
-        for (var table : tables.values()) {
-            table.buffer().drain();
-        }
+    /** The ids come last, since a file of them is preceded by a flush. */
+void drainAll() throws RocksDBException {
+for (var table : tables.values()) { if (table instanceof LookupTable) { table.buffer().drain(); } }
+ids.drain();
     }
 }

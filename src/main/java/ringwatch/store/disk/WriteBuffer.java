@@ -1,5 +1,7 @@
 package ringwatch.store.disk;
 
+import ringwatch.store.WouldWait;
+import ringwatch.store.DiskWaits;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -8,30 +10,38 @@ import ringwatch.store.FactStore.Fact;
 
 /**
  * Gathers facts, so that they enter RocksDB sorted, many at once, and on another thread than the writer. One by one, each
- * would miss the processor's cache at most levels of the memtable's skip list. Any thread may call.
+ * would miss the processor's cache at most levels of the memtable's skip list. A large buffer passes the
+ * memtable by, as a file of its own. Any thread may call.
  *
  * @param <B> a buffer of facts. The buffers are guarded by this object's lock, but one that is draining never changes
  */
 abstract class WriteBuffer<B> {
     /** How much more may gather while the other thread is busy, if the limit itself is less. */
-    private static final int LEAST_SLACK = 32_768;
+    private static final long LEAST_SLACK_BYTES = 4 << 20;
 
-    final int limit;
+/**
+ * In bytes of a buffer's memory.
+ *
+ * @param limitBytes the other thread takes a buffer of this size
+ * @param fileBytes one of at least this size becomes a file
+ */
+record Sizes(long limitBytes, long fileBytes) {}
+
+private final Database database;
+private final Family family;
+private final Sizes sizes;
     private final Executor background;
     private final ReentrantLock drain = new ReentrantLock();
     private @Nullable B filling;
     private @Nullable B draining;
 
-    /** Made by whoever drained last, so that the writer need not. */
-    private @Nullable B spare;
-
-    private int count;
+    private long fillingBytes;
+private long drainingBytes;
     private volatile boolean holdsAny;
     private volatile boolean isLong;
 
     /** @param background runs a task that may use RocksDB, and may ignore its failure: the next drain meets it again */
-    WriteBuffer(int limit, Executor background) {
-        this.limit = limit;
+    WriteBuffer(Database database, Family family, Sizes sizes, Executor background) { this.database = database; this.family = family; this.sizes = sizes;
         this.background = background;
     }
 
@@ -39,19 +49,15 @@ abstract class WriteBuffer<B> {
 
     abstract B newBuffer();
 
-    abstract void store(B buffer) throws RocksDBException;
+    abstract void write(B buffer, KeyWriter out) throws RocksDBException;
 
-    /** Under the lock: the buffer to put one more fact in, which counts as so many. */
-    final B fill(int weight) {
-        if (filling == null) {
-            filling = spare == null ? newBuffer() : spare;
-            spare = null;
-            holdsAny = true;
-        }
-        var buffer = filling;
-        count += weight;
-        if (count >= limit && count - weight < limit) {
-            isLong = true;
+    /** Under the lock: the buffer to put one more fact in, which takes so much memory. */
+final B fill(int bytes) {
+if (filling == null) { filling = newBuffer(); holdsAny = true; }
+var buffer = filling;
+fillingBytes += bytes;
+if (!isLong && fillingBytes >= sizes.limitBytes) {
+isLong = true;
             background.execute(this::drainQuietly);
         }
         return buffer;
@@ -67,18 +73,14 @@ abstract class WriteBuffer<B> {
 
     /** Not under the lock. If the other thread cannot keep up, the writer waits for it. */
     final void keepBounded() throws RocksDBException {
-        if (isLong && isOverfull()) {
-            drain();
-        }
-    }
+        if (isLong && isOverfull()) { drainIfLong(); } }
 
     /** Not under the lock. Returns when all that was buffered before the call is in RocksDB. */
     final void drain() throws RocksDBException {
-        if (holdsAny) {
-            drain.lock();
+        if (holdsAny) { if (DiskWaits.areRefused() && holdsAFile()) { throw new WouldWait(); } drain.lock();
             try {
                 storeDraining();
-                swap(newBuffer());
+                swap();
                 storeDraining();
             } finally {
                 drain.unlock();
@@ -86,31 +88,35 @@ abstract class WriteBuffer<B> {
         }
     }
 
-    private void drainQuietly() {
-        try {
-            drain();
+    /** The long one may have been taken meanwhile, and its successor would make a small file. */
+private void drainIfLong() throws RocksDBException {
+drain.lock();
+try { if (isLong) { drain(); } } finally { drain.unlock(); }
+}
+
+private void drainQuietly() { try { drainIfLong();
         } catch (RocksDBException _) {
             // The facts stay here, and the next flush reports the failure.
         }
     }
 
     private synchronized boolean isOverfull() {
-        return count >= limit + Math.max(limit, LEAST_SLACK);
-    }
+        return fillingBytes >= sizes.limitBytes + Math.max(sizes.limitBytes / 2, LEAST_SLACK_BYTES); }
 
-    private synchronized void swap(B next) {
-        spare = next;
+private synchronized boolean holdsAFile() { return Math.max(fillingBytes, drainingBytes) >= sizes.fileBytes; }
+
+    private synchronized void swap() {
         draining = filling;
         filling = null;
-        count = 0;
+        drainingBytes = fillingBytes; fillingBytes = 0;
         isLong = false;
     }
 
     private void storeDraining() throws RocksDBException {
         if (draining != null) {
-            store(draining);
+            try (var out = drainingBytes >= sizes.fileBytes ? database.newFile(family) : new SliceWriter(database.column(family))) { write(draining, out); out.finish(); }
             synchronized (this) {
-                draining = null;
+                draining = null; drainingBytes = 0;
                 holdsAny = filling != null;
             }
         }

@@ -1,5 +1,6 @@
 package ringwatch.store.sequences;
 
+import java.util.BitSet;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -105,14 +106,15 @@ public class SplitFactStore implements FactStore {
     public void write(List<Fact> batch) {
         var others = new ArrayList<Fact>(batch.size());
         long bytes = 0;
-        for (var fact : batch) {
-            if (Sequences.TABLES.contains(fact.table())) {
-                shards.get(fact.shard()).contents.add(fact.table(), fact.key(), fact.value());
-                bytes += Block.FACT_BYTES + fact.value().length;
-            } else {
-                others.add(fact);
-            }
-        }
+        for (int from = 0, to = 1; from < batch.size(); from = to++) {
+var first = batch.get(from);
+while (to < batch.size() && batch.get(to).shard() == first.shard() && batch.get(to).table() == first.table()) { to++; }
+if (Sequences.TABLES.contains(first.table())) {
+bytes += shards.get(first.shard()).contents.addAll(batch, from, to);
+} else {
+for (int i = from; i < to; i++) { others.add(batch.get(i)); }
+}
+}
         keyed.write(others);
         appender.onAdded(bytes);
     }
@@ -164,8 +166,11 @@ public class SplitFactStore implements FactStore {
         keyed.compact(when);
     }
 
-    @Override
-    public Scrub scrub() {
+    @Override public boolean isCompacting() { return keyed.isCompacting(); }
+
+@Override public BitSet certainlyNewIds(int[] shards, byte[][] digests) { return keyed.certainlyNewIds(shards, digests); }
+
+@Override public Scrub scrub() {
         var files = new SegmentScrub(all().map(each -> each.contents).toList(), sizes.stepBytes);
         var others = keyed.scrub();
         return () -> {
