@@ -12,9 +12,12 @@ final class MergePolicy {
     /** It keeps a full-size shard within this. */
     static final int MOST_USUAL_RUNS = 7;
 
-    private record Rule(int growth, int minRuns) {}
+    private record Rule(double growth, int minRuns) {}
 
-    private static final Rule LAZY = new Rule(2, 3);
+    /** For piles, which nobody reads: about nine like runs at once. Each edge of a full-size shard is then rewritten twice. */
+private static final Rule TIERED = new Rule(0.14, 9);
+
+private static final Rule LAZY = new Rule(2, 3);
     private static final Rule EAGER = new Rule(8, 2);
 
     /** Every node makes these merges, and each reads the result less often than a shard's own node would. */
@@ -23,7 +26,10 @@ final class MergePolicy {
     /** Live traffic leaves less than this between two freezes, and an import more. */
     private static final long BUSY_RECENT_BYTES = 64 << 20;
 
-    /** Merging this many takes about a quarter of a second. */
+    /** Only piles grow so large. */
+private static final long PILED_RECENT_BYTES = 3 * BUSY_RECENT_BYTES;
+
+/** Merging this many takes about a quarter of a second. */
     private static final long LARGE_EDGES = 1_000_000;
 
     private static final int SEALS_PER_LARGE_MERGE = 6;
@@ -48,7 +54,7 @@ final class MergePolicy {
     int newestToMerge(long[] sizes) {
         int lazily = newestToMerge(sizes, LAZY, MAX_EDGES);
         if (recentBytes >= BUSY_RECENT_BYTES) {
-            return lazily;
+            return recentBytes >= PILED_RECENT_BYTES ? newestToMerge(sizes, TIERED, MAX_EDGES) : lazily;
         }
         boolean mayBeLarge = recentBytes == 0 || sealsSinceLargeMerge == SEALS_PER_LARGE_MERGE;
         int eagerly = newestToMerge(sizes, EAGER, mayBeLarge ? MAX_EDGES : LARGE_EDGES);

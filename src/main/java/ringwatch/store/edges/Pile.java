@@ -14,6 +14,7 @@ final class Pile implements Recent {
     private static final int BYTES_PER_EDGE = 56;
 
     private static final int CHUNK_EDGES = 512;
+private static final int FETCHED_EDGES = 128;
 
     private final int shard;
     private final NewEdges arrivals;
@@ -25,7 +26,10 @@ final class Pile implements Recent {
     /** For each edge its account, and then its number among the arrivals, negated if it comes in. */
     private volatile long[][] chunks = new long[1][];
 
-    Pile(int shard, NewEdges arrivals) {
+    @SuppressWarnings("unused") // Or the compiler would drop the loads.
+private long fetched;
+
+Pile(int shard, NewEdges arrivals) {
         this.shard = shard;
         this.arrivals = arrivals;
     }
@@ -114,7 +118,8 @@ final class Pile implements Recent {
             }
         }
         sorted.endCounting();
-        for (int i = 0; i < end && !found.isEmpty(); i++) {
+for (int i = 0; i < end && !found.isEmpty(); i++) {
+if (first != last && i % FETCHED_EDGES == 0) { fetch(all, i, Math.min(end, i + FETCHED_EDGES)); }
             if (isBetween(accountAt(all, i), first, last)) {
                 int number = numberAt(all, i);
                 sorted.place(accountAt(all, i), number > 0 ? Direction.OUT : Direction.IN, arrivals, Math.abs(number));
@@ -123,7 +128,14 @@ final class Pile implements Recent {
         return sorted.build(bounds.build());
     }
 
-    private void note(long account, int number) {
+    /** A shard's edges lie far apart among the arrivals. These loads overlap, where those of placing would follow each other. */
+private void fetch(long[][] all, int from, int to) {
+long sum = 0;
+for (int i = from; i < to; i++) { int edge = Math.abs(numberAt(all, i)); sum += arrivals.other(edge) + arrivals.ref(edge); }
+fetched = sum;
+}
+
+private void note(long account, int number) {
         int index = size.getPlain();
         int chunk = index / CHUNK_EDGES;
         if (chunk == chunks.length) {

@@ -50,7 +50,7 @@ public final class PileBenchmark {
             adding += time(() -> add(legs, first));
             if (store.recentBytes() >= sealBytes) {
                 var frozen = store.freeze();
-                standInForOtherShards(next + BATCH + 1);
+                standInForOtherShards(next + BATCH + 1, sealBytes * NODE_SHARDS / SHARDS);
                 sealing += time(() -> seal(frozen));
                 store.drop(2 * SHARDS - 1);
                 merging += time(this::merge);
@@ -87,8 +87,8 @@ public final class PileBenchmark {
     }
 
     /** The store tells an import by the size of all that is recent. */
-    private void standInForOtherShards(long position) {
-        while (store.recentBytes() < 64 << 20) {
+    private void standInForOtherShards(long position, long nodeBytes) {
+        while (store.recentBytes() < nodeBytes) {
             for (int i = 0; i < BATCH; i++) {
                 store.pile(-1, Direction.OUT, 0, 1, 0, Ref.of(position, 0));
             }
