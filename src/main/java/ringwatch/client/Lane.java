@@ -1,5 +1,7 @@
 package ringwatch.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.Arrays;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.VerticleBase;
@@ -60,11 +62,14 @@ final class Lane extends VerticleBase {
     /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
     private final double[] credit;
 
+/** A node whose writer lags asks for no chunks for a while. It gets them only if all have asked. */
+private final long[] restsUntilNanos;
+
     private int turn;
 
     private Lane(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
         this.shares = shares;
-        credit = new double[settings.nodes().size()];
+        credit = new double[settings.nodes().size()]; restsUntilNanos = new long[credit.length]; Arrays.fill(restsUntilNanos, System.nanoTime());
         this.version = version;
         this.stays = stays;
         this.settings = settings;
@@ -170,10 +175,10 @@ final class Lane extends VerticleBase {
     /** Chunks that simply took turns would all end up waiting at the slowest node. */
     private Link pickLeastBusy() {
         var best = pick();
-        int first = turn;
+        int first = turn; long now = System.nanoTime();
         for (int step = 1; step < links.size(); step++) {
             int node = (first + step) % links.size();
-            if (!links.get(node).shunned() && links.get(node).callsUnderWay() < best.callsUnderWay()) {
+            if (!links.get(node).shunned() && loadOf(node, now) < loadOf(turn, now)) {
                 best = links.get(node);
                 turn = node;
             }
@@ -181,7 +186,11 @@ final class Lane extends VerticleBase {
         return best;
     }
 
-    private boolean anyTrusted() {
+    private long loadOf(int node, long nowNanos) {
+return links.get(node).callsUnderWay() + (nowNanos - restsUntilNanos[node] < 0 ? (long) Integer.MAX_VALUE : 0);
+}
+
+private boolean anyTrusted() {
         for (var link : links) {
             if (!link.shunned()) {
                 return true;
@@ -244,8 +253,7 @@ final class Lane extends VerticleBase {
         private void onAnswer(Link link, int status, MultiMap headers, byte[] body) {
             if (call.isTransfers()) {
                 long now = System.nanoTime();
-                shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
-            }
+                shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now); } else if (call.isChunk() && status == 200) { restsUntilNanos[node] = System.nanoTime() + MILLISECONDS.toNanos(statedMillis(headers.get("retry-after"))); }
             boolean isUnserved = Link.isAway(status);
             maybeSaved |= status == UNKNOWN || Link.isAwayByProxy(status, headers);
             refusals += status == REFUSED ? 1 : 0;
@@ -330,7 +338,9 @@ final class Lane extends VerticleBase {
             return (!sent || call.repeatable()) && inTime() && anyTrusted();
         }
 
-        /** A copy that was left behind still takes its part of a slow network, so each move makes a large call more patient. */
+        @Override public boolean takesLong() { return call.isChunk(); }
+
+/** A copy that was left behind still takes its part of a slow network, so each move makes a large call more patient. */
         @Override
         public long patienceNanos() {
             return moves == 0 || call.isSmallTransfer()

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link {
     private static final long SILENCE_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long PROBE_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
+    private static final long LONG_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+private static final long PROBE_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
     /** A first connection also loads classes and shakes hands. */
     private static final long FIRST_PROBE_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -68,7 +69,10 @@ final class Link {
         /** Whether the call may go to another node while this one seems frozen. */
         boolean mayMove(boolean sent);
 
-        /** How long a call that was sent bears silence at least. */
+        /** Whether a sound node takes about a second over it. */
+boolean takesLong();
+
+/** How long a call that was sent bears silence at least. */
         long patienceNanos();
     }
 
@@ -186,7 +190,7 @@ final class Link {
         if (hasDeadLines && !shunned) {
             moveStranded(nowNanos);
         }
-        boolean silent = !attempts.isEmpty() && nowNanos - heardNanos > SILENCE_NANOS;
+        boolean silent = !attempts.isEmpty() && nowNanos - heardNanos > (attempts.getLast().listener.takesLong() ? LONG_SILENCE_NANOS : SILENCE_NANOS);
         shunnedNanos = shunned ? nowNanos : shunnedNanos;
         trust = silent
                 ? LEAST_TRUST

@@ -29,7 +29,7 @@ final class WriterBacklogs {
     private static final int NODES_PER_BACKLOG = 8;
 
     private static final int MOST_BACKLOGS = 4;
-    private static final int NODES_PER_STRAGGLER = 10;
+    private static final int NODES_PER_TWO_STRAGGLERS = 10;
 
     /** A straggler is back about this long after the import's end. */
     private static final long STRAGGLER_NANOS = Nanos.seconds(100);
@@ -69,7 +69,7 @@ final class WriterBacklogs {
     /** @param backlogNanos how much work fits in a writer's memory */
     WriterBacklogs(long backlogNanos, int graphNodes, long lastPosition) {
         this.allowedNanos = backlogNanos * Math.clamp(graphNodes / NODES_PER_BACKLOG, 1, MOST_BACKLOGS);
-        this.allowedStragglers = graphNodes / NODES_PER_STRAGGLER;
+        this.allowedStragglers = graphNodes / NODES_PER_TWO_STRAGGLERS * 2;
         this.firstPosition = lastPosition;
     }
 

@@ -1,5 +1,8 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.loop.Nanos;
+import java.util.Collection;
+import java.util.Map;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +31,12 @@ final class ImportRoutes {
     private static final int MAX_DIALECT_CHARS = 4096;
     private static final int MAX_NAME_CHARS = 255;
 
-    private final Service service;
+    private static final long LAG_NANOS = Nanos.seconds(1);
+
+/** Asks the loader to give its chunks to other nodes for so many seconds. */
+private static final Map<String, String> REST = Map.of("retry-after", "3");
+
+private final Service service;
     private final FormerNames names;
 
     ImportRoutes(Service service, FormerNames names) {
@@ -185,8 +193,7 @@ final class ImportRoutes {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
                 return Reply.ok(json -> {
                     write(json, "conflicts", conflicts);
-                    write(json, "overtaken", overtaken);
-                });
+                    write(json, "overtaken", overtaken); }).with(lags(service.status(), service.peers()) ? REST : Map.of());
             } else if (receipt instanceof Receipt.Outdated) {
                 throw new Problem(412, "Not saved: one of its rows may have been changed meanwhile. Send it again");
             } else if (receipt instanceof Receipt.NoRoom) {
@@ -198,7 +205,14 @@ final class ImportRoutes {
         });
     }
 
-    /** Unlike a refusal, this sends the client to other nodes at once, until this one is ready again. */
+    /** Taking chunks is a fifth of a node's work, and the only part that others can do for it. At most half of the graph nodes lag. */
+static boolean lags(NodeStatus own, Collection<NodeStatus> peers) {
+if (own.writerLagNanos() < LAG_NANOS) { return false; }
+var writers = peers.stream().filter(peer -> peer.wholeShards().length > 0).toList();
+return 2 * writers.stream().filter(peer -> 2 * peer.writerLagNanos() < own.writerLagNanos()).count() > writers.size();
+}
+
+/** Unlike a refusal, this sends the client to other nodes at once, until this one is ready again. */
     private void requireReady() {
         var status = service.status();
         if (!status.ready()) {

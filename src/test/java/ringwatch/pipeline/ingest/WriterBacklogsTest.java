@@ -16,13 +16,13 @@ class WriterBacklogsTest {
     private static final long AMPLE_DISK = 20L << 30;
 
     @Test
-    void threeNodesOfDifferentGroupsMayFallAHundredSecondsBehind() {
-        assertThat(longestLagSeconds(Set.of(0, 3, 6), AMPLE_DISK)).isBetween(99L, 101L);
+    void sixNodesOfDifferentGroupsMayFallAHundredSecondsBehind() {
+        assertThat(longestLagSeconds(Set.of(0, 3, 6, 9, 12, 15), AMPLE_DISK)).isBetween(99L, 101L);
     }
 
     @Test
-    void fourMayNot() {
-        assertThat(longestLagSeconds(Set.of(0, 3, 6, 9), AMPLE_DISK)).isBetween(5L, 7L);
+    void sevenMayNot() {
+        assertThat(longestLagSeconds(Set.of(0, 3, 6, 9, 12, 15, 18), AMPLE_DISK)).isBetween(5L, 7L);
     }
 
     @Test
