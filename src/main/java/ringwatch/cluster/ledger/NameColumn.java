@@ -15,6 +15,9 @@ import ringwatch.base.model.Name;
 record NameColumn(List<Stem> stems, NumberColumn stemNumbers, int width, byte[] fillings) {
     private static final int BATCH_NAMES = 32;
 
+/** Among so many names for each stem, nearly all stems occur. */
+private static final int NAMES_PER_COMMON_STEM = 8;
+
     /** A packed name with zeros where its serial part was. */
     record Stem(byte[] blank, Name.Serial serial) {
         void spell(byte[] fillings, int from, byte[] into, int at) {
@@ -45,24 +48,24 @@ record NameColumn(List<Stem> stems, NumberColumn stemNumbers, int width, byte[] 
         return new NameColumn(stems, NumberColumn.of(numbers), width, fillings);
     }
 
-    /** Of names that stand in rows of {@code perRow}, those of some rows. It has only the stems that they need. */
-    NameColumn select(int[] rows, int perRow) {
-        var kept = new ArrayList<Stem>();
-        var numberOf = new int[stems.size()];
-        var numbers = new long[rows.length * perRow];
-        var selected = new byte[numbers.length * width];
-        for (int i = 0, at = 0; i < rows.length; i++) {
-            System.arraycopy(fillings, rows[i] * perRow * width, selected, at * width, perRow * width);
-            for (int name = rows[i] * perRow, end = at + perRow; at < end; name++) {
-                int stem = (int) stemNumbers.get(name);
-                if (numberOf[stem] == 0) {
-                    kept.add(stems.get(stem));
-                    numberOf[stem] = kept.size();
-                }
-                numbers[at++] = numberOf[stem] - 1L;
-            }
-        }
-        return new NameColumn(kept, NumberColumn.of(numbers), width, selected);
+    /** Of names that stand in rows of {@code perRow}, those of some rows. If it has many stems, it keeps only those that they need. */
+NameColumn select(int[] rows, int perRow) {
+var names = new int[rows.length * perRow];
+var selected = new byte[names.length * width];
+for (int i = 0, at = 0; i < rows.length; i++) {
+System.arraycopy(fillings, rows[i] * perRow * width, selected, at * width, perRow * width);
+for (int inRow = 0; inRow < perRow; inRow++) { names[at++] = rows[i] * perRow + inRow; }
+}
+if (stems.size() * NAMES_PER_COMMON_STEM <= names.length) { return new NameColumn(stems, stemNumbers.select(names), width, selected); }
+var kept = new ArrayList<Stem>();
+var numberOf = new int[stems.size()];
+var numbers = new long[names.length];
+for (int i = 0; i < names.length; i++) {
+int stem = (int) stemNumbers.get(names[i]);
+if (numberOf[stem] == 0) { kept.add(stems.get(stem)); numberOf[stem] = kept.size(); }
+numbers[i] = numberOf[stem] - 1L;
+}
+return new NameColumn(kept, NumberColumn.of(numbers), width, selected);
     }
 
     /** About. */

@@ -1,5 +1,6 @@
 package ringwatch.cluster.ledger;
 
+import java.util.LongSummaryStatistics;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -16,7 +17,7 @@ record NumberColumn(long lowest, int width, byte[] bytes) {
     }
 
     static NumberColumn of(long[] numbers) {
-        var range = Arrays.stream(numbers).summaryStatistics();
+        var range = new LongSummaryStatistics(); for (long number : numbers) { range.accept(number); }
         int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(range.getMax() - range.getMin()), Byte.SIZE);
         var bytes = new byte[numbers.length * width + Long.BYTES];
         for (int i = 0; i < numbers.length; i++) {

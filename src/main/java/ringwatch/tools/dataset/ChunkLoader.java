@@ -53,7 +53,7 @@ public final class ChunkLoader {
      * @param conflicts the indexes of events that were left out, because other transfers have their ids
      * @param overtaken those that were left out, because others have changed their things since the import began
      */
-    public record Loaded(List<Event> events, boolean earlier, List<Integer> conflicts, List<Integer> overtaken) {}
+    public record Loaded(boolean earlier, List<Integer> conflicts, List<Integer> overtaken) {}
 
     private record LeftOut(List<Integer> conflicts, List<Integer> overtaken) {
         static final LeftOut NONE = new LeftOut(List.of(), List.of());
@@ -64,7 +64,8 @@ public final class ChunkLoader {
 
     record Beginning(long position, String dialect) {}
 
-    private record Prepared(int number, Part part, byte[] body, long[] keys) {}
+    /** It has let go of the events, which the collector would copy again and again while the chunk is under way. */
+private record Prepared(int number, Consumer<Loaded> whenLoaded, byte[] body, long[] keys) {}
 
     private record UnderWay(Prepared chunk, CompletableFuture<LeftOut> leftOut) {}
 
@@ -101,7 +102,7 @@ public final class ChunkLoader {
     }
 
     /** The position above which a run that starts now is to undo nothing. */
-    static long position(RingwatchClient client) {
+    public static long position(RingwatchClient client) {
         return client.get("/v1/imports")
                 .join()
                 .orThrow()
@@ -183,11 +184,11 @@ public final class ChunkLoader {
 
     private Prepared prepare(int number, Part part) {
         if (isSettled(number) || part.events().isEmpty()) {
-            return new Prepared(number, part, new byte[0], new long[0]);
+            return new Prepared(number, part.whenLoaded(), new byte[0], new long[0]);
         }
         var keys = new LongOpenHashSet(part.events().size());
         part.events().forEach(event -> keys.add(key(event)));
-        return new Prepared(number, part, CODEC.encode(new ImportChunk(part.events())), keys.toLongArray());
+        return new Prepared(number, part.whenLoaded(), CODEC.encode(new ImportChunk(part.events())), keys.toLongArray());
     }
 
     private void send(Prepared chunk) {
@@ -217,10 +218,8 @@ public final class ChunkLoader {
         var leftOut = oldest.leftOut().join();
         var chunk = oldest.chunk();
         Arrays.stream(chunk.keys()).forEach(keysUnderWay::remove);
-        chunk.part()
-                .whenLoaded()
+        chunk.whenLoaded()
                 .accept(new Loaded(
-                        chunk.part().events(),
                         saved.numbers().contains(chunk.number()),
                         leftOut.conflicts,
                         leftOut.overtaken));

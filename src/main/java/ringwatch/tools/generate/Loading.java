@@ -1,5 +1,7 @@
 package ringwatch.tools.generate;
 
+import ringwatch.tools.dataset.SavedChunks;
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static ringwatch.tools.dataset.ChunkLoader.CHUNK_EVENTS;
 
@@ -22,7 +24,13 @@ public final class Loading {
 
     private static final long PROGRESS_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private final Meridian meridian;
+    private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+private static final int MOST_PAUSES = 150;
+
+/** More than live traffic brings. */
+private static final long LEAST_ROWS_PER_PAUSE = 250_000;
+
+private final Meridian meridian;
     private final Part part;
     private final Share share;
     private final int chunks;
@@ -46,8 +54,7 @@ public final class Loading {
         var name = "meridian %d %d %s %s %s in chunks of %d"
                 .formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, Share.WHOLE, CHUNK_EVENTS);
         var loading = new Loading(meridian, part, share, progress);
-        var loader = new ChunkLoader(
-                client, HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))));
+        var digest = HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))); var loader = new ChunkLoader(client, digest);
         loader.loadOnly(share.piece(0), share.of());
         if (meridian.size(part) > 0 && meridian.event(part, 0).isReferenceData()) {
             loader.loadReferenceData(loading.chunks, loading::chunk, loading::onLoaded);
@@ -55,7 +62,20 @@ public final class Loading {
             loader.load(loading.chunks, loading::chunk, loading::onLoaded);
         }
         loading.show("done");
-    }
+if (part == Part.IDENTIFIERS && share.of() > 1) { loading.awaitOtherShares(client, digest); }
+}
+
+/** Once there is a mule, every node has to unpack every row of reference data. So the flags wait while other shares are still sending. */
+private void awaitOtherShares(RingwatchClient client, String digest) {
+long all = Math.ceilDiv(meridian.size(part), CHUNK_EVENTS);
+long before = 0;
+for (int pauses = 0; pauses < MOST_PAUSES && SavedChunks.ask(client, digest).numbers().size() < all; pauses++) {
+long position = ChunkLoader.position(client);
+if (position - before < LEAST_ROWS_PER_PAUSE) { return; }
+before = position;
+LockSupport.parkNanos(PAUSE_NANOS);
+}
+}
 
     private List<Event> chunk(int number) {
         return rowsOf(number).mapToObj(index -> meridian.event(part, index)).toList();
@@ -69,7 +89,7 @@ public final class Loading {
     private void onLoaded(ChunkLoader.Loaded chunk) {
         if (!chunk.conflicts().isEmpty()) {
             throw new Failure("The cluster holds another transfer under the id of "
-                    + chunk.events().get(chunk.conflicts().getFirst()));
+                    + chunk(loadedChunks).get(chunk.conflicts().getFirst()));
         }
         rows += rowsOf(loadedChunks++).count();
         if (System.nanoTime() - shownNanos > PROGRESS_EVERY_NANOS) {
