@@ -1,7 +1,7 @@
 package ringwatch.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.Arrays;
+
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.VerticleBase;
@@ -14,6 +14,7 @@ import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -62,14 +63,16 @@ final class Lane extends VerticleBase {
     /** Each node earns its share at each turn, and gets a call once it has earned a whole one. */
     private final double[] credit;
 
-/** A node whose writer lags asks for no chunks for a while. It gets them only if all have asked. */
-private final long[] restsUntilNanos;
+    /** A node whose writer lags asks for no chunks for a while. It gets them only if all have asked. */
+    private final long[] restsUntilNanos;
 
     private int turn;
 
     private Lane(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
         this.shares = shares;
-        credit = new double[settings.nodes().size()]; restsUntilNanos = new long[credit.length]; Arrays.fill(restsUntilNanos, System.nanoTime());
+        credit = new double[settings.nodes().size()];
+        restsUntilNanos = new long[credit.length];
+        Arrays.fill(restsUntilNanos, System.nanoTime());
         this.version = version;
         this.stays = stays;
         this.settings = settings;
@@ -175,7 +178,8 @@ private final long[] restsUntilNanos;
     /** Chunks that simply took turns would all end up waiting at the slowest node. */
     private Link pickLeastBusy() {
         var best = pick();
-        int first = turn; long now = System.nanoTime();
+        int first = turn;
+        long now = System.nanoTime();
         for (int step = 1; step < links.size(); step++) {
             int node = (first + step) % links.size();
             if (!links.get(node).shunned() && loadOf(node, now) < loadOf(turn, now)) {
@@ -187,10 +191,10 @@ private final long[] restsUntilNanos;
     }
 
     private long loadOf(int node, long nowNanos) {
-return links.get(node).callsUnderWay() + (nowNanos - restsUntilNanos[node] < 0 ? (long) Integer.MAX_VALUE : 0);
-}
+        return links.get(node).callsUnderWay() + (nowNanos - restsUntilNanos[node] < 0 ? (long) Integer.MAX_VALUE : 0);
+    }
 
-private boolean anyTrusted() {
+    private boolean anyTrusted() {
         for (var link : links) {
             if (!link.shunned()) {
                 return true;
@@ -253,7 +257,11 @@ private boolean anyTrusted() {
         private void onAnswer(Link link, int status, MultiMap headers, byte[] body) {
             if (call.isTransfers()) {
                 long now = System.nanoTime();
-                shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now); } else if (call.isChunk() && status == 200) { restsUntilNanos[node] = System.nanoTime() + MILLISECONDS.toNanos(statedMillis(headers.get("retry-after"))); }
+                shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
+            } else if (call.isChunk() && status == 200) {
+                restsUntilNanos[node] =
+                        System.nanoTime() + MILLISECONDS.toNanos(statedMillis(headers.get("retry-after")));
+            }
             boolean isUnserved = Link.isAway(status);
             maybeSaved |= status == UNKNOWN || Link.isAwayByProxy(status, headers);
             refusals += status == REFUSED ? 1 : 0;
@@ -338,9 +346,12 @@ private boolean anyTrusted() {
             return (!sent || call.repeatable()) && inTime() && anyTrusted();
         }
 
-        @Override public boolean takesLong() { return call.isChunk(); }
+        @Override
+        public boolean takesLong() {
+            return call.isChunk();
+        }
 
-/** A copy that was left behind still takes its part of a slow network, so each move makes a large call more patient. */
+        /** A copy that was left behind still takes its part of a slow network, so each move makes a large call more patient. */
         @Override
         public long patienceNanos() {
             return moves == 0 || call.isSmallTransfer()

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
     private static final long SILENCE_NANOS = Duration.ofMillis(100).toNanos();
     private static final long LONG_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
-private static final long PROBE_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
+    private static final long PROBE_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
     /** A first connection also loads classes and shakes hands. */
     private static final long FIRST_PROBE_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -70,9 +70,9 @@ private static final long PROBE_PATIENCE_NANOS = Duration.ofMillis(300).toNanos(
         boolean mayMove(boolean sent);
 
         /** Whether a sound node takes about a second over it. */
-boolean takesLong();
+        boolean takesLong();
 
-/** How long a call that was sent bears silence at least. */
+        /** How long a call that was sent bears silence at least. */
         long patienceNanos();
     }
 
@@ -190,7 +190,9 @@ boolean takesLong();
         if (hasDeadLines && !shunned) {
             moveStranded(nowNanos);
         }
-        boolean silent = !attempts.isEmpty() && nowNanos - heardNanos > (attempts.getLast().listener.takesLong() ? LONG_SILENCE_NANOS : SILENCE_NANOS);
+        boolean silent = !attempts.isEmpty()
+                && nowNanos - heardNanos
+                        > (attempts.getLast().listener.takesLong() ? LONG_SILENCE_NANOS : SILENCE_NANOS);
         shunnedNanos = shunned ? nowNanos : shunnedNanos;
         trust = silent
                 ? LEAST_TRUST

@@ -6,7 +6,7 @@ public enum Compaction {
     PUT_OFF,
     /** When that costs least for each fact. */
     WHEN_DUE,
-/** A large import has the node to itself. What it brings is merged once no more of that kind comes. */
-AFTERWARDS,
+    /** A large import has the node to itself. What it brings is merged once no more of that kind comes. */
+    AFTERWARDS,
     NOW
 }

@@ -1,7 +1,7 @@
 package ringwatch.store;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -40,14 +40,18 @@ public interface FactStore extends Facts {
     /** It holds until the next call. May wait for the disk. */
     default void compact(Compaction when) {}
 
-/** Whether a compaction is due or under way. */
-default boolean isCompacting() { return false; }
+    /** Whether a compaction is due or under way. */
+    default boolean isCompacting() {
+        return false;
+    }
 
-/**
- * Some or all of those ids that their shards certainly lack in every generation, by the indexes of their {@linkplain Ids#digest digests}.
- * It is much quicker than looking for each.
- */
-default BitSet certainlyNewIds(int[] shards, byte[][] digests) { return new BitSet(); }
+    /**
+     * Some or all of those ids that their shards certainly lack in every generation, by the indexes of their {@linkplain Ids#digest digests}.
+     * It is much quicker than looking for each.
+     */
+    default BitSet certainlyNewIds(int[] shards, byte[][] digests) {
+        return new BitSet();
+    }
 
     /** A store without files has nothing to verify. */
     default Scrub scrub() {

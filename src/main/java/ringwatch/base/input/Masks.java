@@ -54,7 +54,11 @@ final class Masks {
         for (int i = 0; i < id.length(); i++) {
             char c = Character.toUpperCase(id.charAt(i));
             boolean isDoubled = (c == last && (c == 'X' || c == '_')) || (isSign(c) && isSign(last));
-            boolean mayBeWord = c == 'D' && (last == 'E' ? i >= id.length() - 2 : id.regionMatches(true, i - 2, "ENDING", 0, 6) || id.regionMatches(true, i - 3, "HELD", 0, 4));
+            boolean mayBeWord = c == 'D'
+                    && (last == 'E'
+                            ? i >= id.length() - 2
+                            : id.regionMatches(true, i - 2, "ENDING", 0, 6)
+                                    || id.regionMatches(true, i - 3, "HELD", 0, 4));
             if (c == '*' || c == '<' || c == '(' || c == '[' || c > '~' || isDoubled || mayBeWord) {
                 return true;
             }

@@ -15,8 +15,8 @@ import ringwatch.base.model.Name;
 record NameColumn(List<Stem> stems, NumberColumn stemNumbers, int width, byte[] fillings) {
     private static final int BATCH_NAMES = 32;
 
-/** Among so many names for each stem, nearly all stems occur. */
-private static final int NAMES_PER_COMMON_STEM = 8;
+    /** Among so many names for each stem, nearly all stems occur. */
+    private static final int NAMES_PER_COMMON_STEM = 8;
 
     /** A packed name with zeros where its serial part was. */
     record Stem(byte[] blank, Name.Serial serial) {
@@ -49,23 +49,30 @@ private static final int NAMES_PER_COMMON_STEM = 8;
     }
 
     /** Of names that stand in rows of {@code perRow}, those of some rows. If it has many stems, it keeps only those that they need. */
-NameColumn select(int[] rows, int perRow) {
-var names = new int[rows.length * perRow];
-var selected = new byte[names.length * width];
-for (int i = 0, at = 0; i < rows.length; i++) {
-System.arraycopy(fillings, rows[i] * perRow * width, selected, at * width, perRow * width);
-for (int inRow = 0; inRow < perRow; inRow++) { names[at++] = rows[i] * perRow + inRow; }
-}
-if (stems.size() * NAMES_PER_COMMON_STEM <= names.length) { return new NameColumn(stems, stemNumbers.select(names), width, selected); }
-var kept = new ArrayList<Stem>();
-var numberOf = new int[stems.size()];
-var numbers = new long[names.length];
-for (int i = 0; i < names.length; i++) {
-int stem = (int) stemNumbers.get(names[i]);
-if (numberOf[stem] == 0) { kept.add(stems.get(stem)); numberOf[stem] = kept.size(); }
-numbers[i] = numberOf[stem] - 1L;
-}
-return new NameColumn(kept, NumberColumn.of(numbers), width, selected);
+    NameColumn select(int[] rows, int perRow) {
+        var names = new int[rows.length * perRow];
+        var selected = new byte[names.length * width];
+        for (int i = 0, at = 0; i < rows.length; i++) {
+            System.arraycopy(fillings, rows[i] * perRow * width, selected, at * width, perRow * width);
+            for (int inRow = 0; inRow < perRow; inRow++) {
+                names[at++] = rows[i] * perRow + inRow;
+            }
+        }
+        if (stems.size() * NAMES_PER_COMMON_STEM <= names.length) {
+            return new NameColumn(stems, stemNumbers.select(names), width, selected);
+        }
+        var kept = new ArrayList<Stem>();
+        var numberOf = new int[stems.size()];
+        var numbers = new long[names.length];
+        for (int i = 0; i < names.length; i++) {
+            int stem = (int) stemNumbers.get(names[i]);
+            if (numberOf[stem] == 0) {
+                kept.add(stems.get(stem));
+                numberOf[stem] = kept.size();
+            }
+            numbers[i] = numberOf[stem] - 1L;
+        }
+        return new NameColumn(kept, NumberColumn.of(numbers), width, selected);
     }
 
     /** About. */

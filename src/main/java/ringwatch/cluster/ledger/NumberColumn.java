@@ -1,11 +1,10 @@
 package ringwatch.cluster.ledger;
 
-import java.util.LongSummaryStatistics;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.ToLongFunction;
 
 /** Numbers from 0 up, each as its distance from the lowest, in as few bytes as the highest needs. A spare word follows. */
@@ -17,7 +16,10 @@ record NumberColumn(long lowest, int width, byte[] bytes) {
     }
 
     static NumberColumn of(long[] numbers) {
-        var range = new LongSummaryStatistics(); for (long number : numbers) { range.accept(number); }
+        var range = new LongSummaryStatistics();
+        for (long number : numbers) {
+            range.accept(number);
+        }
         int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(range.getMax() - range.getMin()), Byte.SIZE);
         var bytes = new byte[numbers.length * width + Long.BYTES];
         for (int i = 0; i < numbers.length; i++) {

@@ -1,22 +1,21 @@
 package ringwatch.pipeline.write;
 
-import ringwatch.store.Table;
-import java.util.ArrayList;
-import java.util.Arrays;
-import ringwatch.pipeline.retention.Cutoffs;
-import ringwatch.base.model.Keys;
-import ringwatch.base.model.Saved;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.store.FactStore;
-import ringwatch.store.Facts;
 import ringwatch.store.Ids;
+import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 
 /**
@@ -39,46 +38,52 @@ final class IdRulings {
     /** Gives the transfer's facts, or none if it is void. A store that is ahead of a replay has the id at this very position. */
     List<FactStore.Fact> rule(int shard, long position, Event.Payment payment, Cutoff cutoff) {
         var id = payment.transfer().id();
-var digest = Ids.digest(id);
-return isFirst(id, position, lacks(shard, id, digest, position, cutoff)) ? Transfers.factsOf(shard, position, payment, cutoff, digest) : List.of();
-}
+        var digest = Ids.digest(id);
+        return isFirst(id, position, lacks(shard, id, digest, position, cutoff))
+                ? Transfers.factsOf(shard, position, payment, cutoff, digest)
+                : List.of();
+    }
 
-/** The same for a chunk's transfers. It asks the store about all at once, and gives each shard's together. */
-void ruleAll(List<Saved> transfers, Keys keys, Cutoffs cutoffs, List<FactStore.Fact> into) {
-var shards = new int[transfers.size()];
-var digests = new byte[shards.length][];
-var order = new long[shards.length];
-for (int i = 0; i < shards.length; i++) {
-var id = ((Event.Payment) transfers.get(i).event()).transfer().id();
-shards[i] = keys.shard(id);
-digests[i] = Ids.digest(id);
-order[i] = (long) shards[i] << Integer.SIZE | i;
-}
-Arrays.sort(order);
-var certainlyNew = facts.certainlyNewIds(shards, digests);
-var ids = new ArrayList<FactStore.Fact>(shards.length);
-for (long next : order) {
-int i = (int) next;
-long position = transfers.get(i).position();
-var payment = (Event.Payment) transfers.get(i).event();
-var id = payment.transfer().id();
-var cutoff = cutoffs.at(position);
-if (isFirst(id, position, certainlyNew.get(i) || lacks(shards[i], id, digests[i], position, cutoff))) {
-for (var fact : Transfers.factsOf(shards[i], position, payment, cutoff, digests[i])) { (fact.table() == Table.IDS ? ids : into).add(fact); }
-}
-}
-into.addAll(ids);
-}
+    /** The same for a chunk's transfers. It asks the store about all at once, and gives each shard's together. */
+    void ruleAll(List<Saved> transfers, Keys keys, Cutoffs cutoffs, List<FactStore.Fact> into) {
+        var shards = new int[transfers.size()];
+        var digests = new byte[shards.length][];
+        var order = new long[shards.length];
+        for (int i = 0; i < shards.length; i++) {
+            var id = ((Event.Payment) transfers.get(i).event()).transfer().id();
+            shards[i] = keys.shard(id);
+            digests[i] = Ids.digest(id);
+            order[i] = (long) shards[i] << Integer.SIZE | i;
+        }
+        Arrays.sort(order);
+        var certainlyNew = facts.certainlyNewIds(shards, digests);
+        var ids = new ArrayList<FactStore.Fact>(shards.length);
+        for (long next : order) {
+            int i = (int) next;
+            long position = transfers.get(i).position();
+            var payment = (Event.Payment) transfers.get(i).event();
+            var id = payment.transfer().id();
+            var cutoff = cutoffs.at(position);
+            if (isFirst(id, position, certainlyNew.get(i) || lacks(shards[i], id, digests[i], position, cutoff))) {
+                for (var fact : Transfers.factsOf(shards[i], position, payment, cutoff, digests[i])) {
+                    (fact.table() == Table.IDS ? ids : into).add(fact);
+                }
+            }
+        }
+        into.addAll(ids);
+    }
 
-private boolean lacks(int shard, Name id, byte[] digest, long position, Cutoff cutoff) {
-return Ids.positionBelow(facts, shard, cutoff, id, digest, position).isEmpty();
-}
+    private boolean lacks(int shard, Name id, byte[] digest, long position, Cutoff cutoff) {
+        return Ids.positionBelow(facts, shard, cutoff, id, digest, position).isEmpty();
+    }
 
-private boolean isFirst(Name id, long position, boolean storeLacksIt) {
-boolean isFirst = storeLacksIt && unwritten.add(id);
-if (!isFirst) { voids.add(position); }
-return isFirst;
-}
+    private boolean isFirst(Name id, long position, boolean storeLacksIt) {
+        boolean isFirst = storeLacksIt && unwritten.add(id);
+        if (!isFirst) {
+            voids.add(position);
+        }
+        return isFirst;
+    }
 
     void onWritten() {
         if (!unwritten.isEmpty()) {

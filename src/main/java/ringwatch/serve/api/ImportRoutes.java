@@ -1,9 +1,8 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.loop.Nanos;
 import java.util.Collection;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.ImportChunk;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
@@ -33,10 +33,10 @@ final class ImportRoutes {
 
     private static final long LAG_NANOS = Nanos.seconds(1);
 
-/** Asks the loader to give its chunks to other nodes for so many seconds. */
-private static final Map<String, String> REST = Map.of("retry-after", "3");
+    /** Asks the loader to give its chunks to other nodes for so many seconds. */
+    private static final Map<String, String> REST = Map.of("retry-after", "3");
 
-private final Service service;
+    private final Service service;
     private final FormerNames names;
 
     ImportRoutes(Service service, FormerNames names) {
@@ -192,8 +192,10 @@ private final Service service;
         return call.after(service.intake().load(chunk, rows), receipt -> {
             if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
                 return Reply.ok(json -> {
-                    write(json, "conflicts", conflicts);
-                    write(json, "overtaken", overtaken); }).with(lags(service.status(), service.peers()) ? REST : Map.of());
+                            write(json, "conflicts", conflicts);
+                            write(json, "overtaken", overtaken);
+                        })
+                        .with(lags(service.status(), service.peers()) ? REST : Map.of());
             } else if (receipt instanceof Receipt.Outdated) {
                 throw new Problem(412, "Not saved: one of its rows may have been changed meanwhile. Send it again");
             } else if (receipt instanceof Receipt.NoRoom) {
@@ -206,13 +208,20 @@ private final Service service;
     }
 
     /** Taking chunks is a fifth of a node's work, and the only part that others can do for it. At most half of the graph nodes lag. */
-static boolean lags(NodeStatus own, Collection<NodeStatus> peers) {
-if (own.writerLagNanos() < LAG_NANOS) { return false; }
-var writers = peers.stream().filter(peer -> peer.wholeShards().length > 0).toList();
-return 2 * writers.stream().filter(peer -> 2 * peer.writerLagNanos() < own.writerLagNanos()).count() > writers.size();
-}
+    static boolean lags(NodeStatus own, Collection<NodeStatus> peers) {
+        if (own.writerLagNanos() < LAG_NANOS) {
+            return false;
+        }
+        var writers =
+                peers.stream().filter(peer -> peer.wholeShards().length > 0).toList();
+        return 2
+                        * writers.stream()
+                                .filter(peer -> 2 * peer.writerLagNanos() < own.writerLagNanos())
+                                .count()
+                > writers.size();
+    }
 
-/** Unlike a refusal, this sends the client to other nodes at once, until this one is ready again. */
+    /** Unlike a refusal, this sends the client to other nodes at once, until this one is ready again. */
     private void requireReady() {
         var status = service.status();
         if (!status.ready()) {

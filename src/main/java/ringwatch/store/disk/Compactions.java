@@ -34,26 +34,32 @@ final class Compactions {
     }
 
     /** Files that come quicker than checkpoints pile up until the next one says otherwise. */
-synchronized void onIngested() throws RocksDBException {
-if (++newFiles > 1 && mayPile) { hasPile = true; apply(new Setting(setting.filesToMerge, unmergedFiles() < MOST_PILED_FILES)); } }
+    synchronized void onIngested() throws RocksDBException {
+        if (++newFiles > 1 && mayPile) {
+            hasPile = true;
+            apply(new Setting(setting.filesToMerge, unmergedFiles() < MOST_PILED_FILES));
+        }
+    }
 
     synchronized void set(Compaction when) throws RocksDBException {
-long files = unmergedFiles();
-boolean piles = when == Compaction.AFTERWARDS && mayPile && newFiles > 0 && files < MOST_PILED_FILES;
-newFiles = 0;
-hasPile = piles || (hasPile && files >= RocksSettings.filesToMerge(Compaction.NOW));
-apply(new Setting(RocksSettings.filesToMerge(hasPile ? Compaction.NOW : when), piles));
-}
+        long files = unmergedFiles();
+        boolean piles = when == Compaction.AFTERWARDS && mayPile && newFiles > 0 && files < MOST_PILED_FILES;
+        newFiles = 0;
+        hasPile = piles || (hasPile && files >= RocksSettings.filesToMerge(Compaction.NOW));
+        apply(new Setting(RocksSettings.filesToMerge(hasPile ? Compaction.NOW : when), piles));
+    }
 
-synchronized boolean isDue() throws RocksDBException {
-return !setting.piles && db.getLongProperty(family, "rocksdb.compaction-pending") > 0;
-}
+    synchronized boolean isDue() throws RocksDBException {
+        return !setting.piles && db.getLongProperty(family, "rocksdb.compaction-pending") > 0;
+    }
 
-private long unmergedFiles() throws RocksDBException { return Long.parseLong(db.getProperty(family, "rocksdb.num-files-at-level0")); }
+    private long unmergedFiles() throws RocksDBException {
+        return Long.parseLong(db.getProperty(family, "rocksdb.num-files-at-level0"));
+    }
 
-/** RocksDB writes a file of its options at each change. */
-private void apply(Setting next) throws RocksDBException {
-if (!next.equals(setting)) {
+    /** RocksDB writes a file of its options at each change. */
+    private void apply(Setting next) throws RocksDBException {
+        if (!next.equals(setting)) {
             db.setOptions(
                     family,
                     MutableColumnFamilyOptions.builder()
@@ -63,6 +69,4 @@ if (!next.equals(setting)) {
             setting = next;
         }
     }
-
-    
 }

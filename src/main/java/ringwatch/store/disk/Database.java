@@ -1,25 +1,23 @@
 package ringwatch.store.disk;
 
-import ringwatch.store.FactKey;
-import org.rocksdb.IngestExternalFileOptions;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.EnumMap;
-import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -30,6 +28,7 @@ import ringwatch.base.model.Invariant;
 import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.DiskWaits;
+import ringwatch.store.FactKey;
 import ringwatch.store.WouldWait;
 
 /** An open RocksDB. It is used only inside {@link #call} and {@link #step}, which guard it and translate its failures. */
@@ -47,16 +46,16 @@ final class Database implements AutoCloseable {
             Pattern.compile("No such file|does not exist|While (pread|reading|prefetching)");
 
     /** In the default family. See {@link #ingest}. */
-private static final byte[] INGESTED = "ingested".getBytes(StandardCharsets.UTF_8);
+    private static final byte[] INGESTED = "ingested".getBytes(StandardCharsets.UTF_8);
 
-final RocksDB db;
+    final RocksDB db;
     final WriteOptions unlogged;
 
     private final ReadOptions inMemory;
     private final Path folder;
     private final RocksSettings settings;
     private final FolderDisk files;
-private final FlushMark mark;
+    private final FlushMark mark;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
@@ -66,7 +65,8 @@ private final FlushMark mark;
 
     Database(Path folder, long memoryBytes) {
         this.folder = folder;
-        files = new FolderDisk(folder); mark = new FlushMark(files);
+        files = new FolderDisk(folder);
+        mark = new FlushMark(files);
         settings = new RocksSettings(memoryBytes);
         try {
             db = RocksDB.open(
@@ -79,12 +79,13 @@ private final FlushMark mark;
         inMemory = settings.own(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
         if (db.getLatestSequenceNumber() < mark.sequence()) {
             close();
-            throw new Damaged("The facts in " + folder + " lack writes that were flushed"); }
-for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
-compactions.put(family, new Compactions(db, handle(family)));
-files.delete(draftOf(family));
-}
-}
+            throw new Damaged("The facts in " + folder + " lack writes that were flushed");
+        }
+        for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
+            compactions.put(family, new Compactions(db, handle(family)));
+            files.delete(draftOf(family));
+        }
+    }
 
     ColumnFamilyHandle handle(Family family) {
         return families.get(family.ordinal());
@@ -103,36 +104,44 @@ files.delete(draftOf(family));
     }
 
     /** One at a time for each family. */
-KeyWriter newFile(Family family) throws RocksDBException {
-// A draft that is left over may be a second name of a file in use, and so must not be overwritten.
-files.delete(draftOf(family));
-return new TableFileWriter(this, family, folder.resolve(draftOf(family)), settings.fileWriter(family));
-}
+    KeyWriter newFile(Family family) throws RocksDBException {
+        // A draft that is left over may be a second name of a file in use, and so must not be overwritten.
+        files.delete(draftOf(family));
+        return new TableFileWriter(this, family, folder.resolve(draftOf(family)), settings.fileWriter(family));
+    }
 
-/**
- * Moves a finished file in, which makes it durable at once. So all earlier writes are flushed first. A write follows it, so that
- * the next flush raises the {@link FlushMark} above it.
- */
-void ingest(Family family, Path file) throws RocksDBException {
-flush();
-try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
-db.ingestExternalFile(handle(family), List.of(file.toString()), options);
-}
-db.put(unlogged, INGESTED, FactKey.NONE);
-compactions(family).onIngested();
-}
+    /**
+     * Moves a finished file in, which makes it durable at once. So all earlier writes are flushed first. A write follows it, so that
+     * the next flush raises the {@link FlushMark} above it.
+     */
+    void ingest(Family family, Path file) throws RocksDBException {
+        flush();
+        try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+            db.ingestExternalFile(handle(family), List.of(file.toString()), options);
+        }
+        db.put(unlogged, INGESTED, FactKey.NONE);
+        compactions(family).onIngested();
+    }
 
-private static String draftOf(Family family) { return family.name().toLowerCase(Locale.ROOT) + ".draft"; }
+    private static String draftOf(Family family) {
+        return family.name().toLowerCase(Locale.ROOT) + ".draft";
+    }
 
-Compactions compactions(Family family) { return Objects.requireNonNull(compactions.get(family)); }
+    Compactions compactions(Family family) {
+        return Objects.requireNonNull(compactions.get(family));
+    }
 
-void compact(Compaction when) throws RocksDBException {
-for (var ofFamily : compactions.values()) { ofFamily.set(when); }
-}
+    void compact(Compaction when) throws RocksDBException {
+        for (var ofFamily : compactions.values()) {
+            ofFamily.set(when);
+        }
+    }
 
-boolean isCompacting() throws RocksDBException {
-return compactions(Family.IDS).isDue() || compactions(Family.LOOKUPS).isDue() || db.getLongProperty("rocksdb.num-running-compactions") > 0;
-}
+    boolean isCompacting() throws RocksDBException {
+        return compactions(Family.IDS).isDue()
+                || compactions(Family.LOOKUPS).isDue()
+                || db.getLongProperty("rocksdb.num-running-compactions") > 0;
+    }
 
     long unflushedBytes() throws RocksDBException {
         return db.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");

@@ -9,14 +9,16 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
 
 /**
  * Ids on their way into RocksDB. A <em>place</em> is a shard and a digest. They are appended to a bucket for the shard and the
- * digest's first byte, so adding one misses no cache, and sorting is half done. Not safe for threads.
+ * digest's first bits: few enough to stay in the processor's cache, and enough to search one quickly. Not safe for threads.
  */
 final class IdBuffer {
-    private static final int REST_BITS = (DIGEST_BYTES - 1) * Byte.SIZE;
+    private static final int BUCKET_BITS = 5;
+    private static final int REST_BITS = DIGEST_BYTES * Byte.SIZE - BUCKET_BITS;
     private static final long REST = (1L << REST_BITS) - 1;
 
     /** Gets a stem's positions, which it must not keep. */
@@ -25,9 +27,9 @@ final class IdBuffer {
     }
 
     /** Each has two words for an id: the generation above the rest of the digest, and the position, negated if the stem was new. */
-    private final @Nullable LongArrayList[] buckets = new LongArrayList[Keys.MAX_SHARDS << Byte.SIZE];
+    private final @Nullable LongArrayList[] buckets = new LongArrayList[Keys.MAX_SHARDS << BUCKET_BITS];
 
-    private final IntSortedSet generations = new IntAVLTreeSet(Integer::compareUnsigned);
+    private final IntSortedSet generations = new IntAVLTreeSet();
 
     /** {@code isNew} only if the store has certainly never had the stem. */
     void add(int generation, long place, long position, boolean isNew) {
@@ -38,7 +40,9 @@ final class IdBuffer {
         }
         bucket.add(wordOf(generation, place));
         bucket.add(isNew ? -position : position);
-        generations.add(generation);
+        if (generations.add(generation)) {
+            Invariant.check(generation >>> (Long.SIZE - REST_BITS) == 0, "a generation is in range", generation);
+        }
     }
 
     void find(int generation, long place, LongSet found) {
@@ -56,7 +60,7 @@ final class IdBuffer {
         var order = new WordOrder();
         for (int shard = 0; shard < Keys.MAX_SHARDS; shard++) {
             for (int generation : generations.toIntArray()) {
-                for (int number = shard << Byte.SIZE; number >> Byte.SIZE == shard; number++) {
+                for (int number = shard << BUCKET_BITS; number >> BUCKET_BITS == shard; number++) {
                     var bucket = buckets[number];
                     if (bucket != null) {
                         visit(generation, (long) number << REST_BITS, bucket, order, stems);

@@ -1,22 +1,17 @@
 package ringwatch.store.disk;
 
-import java.util.BitSet;
-import java.util.List;
-import com.esotericsoftware.kryo.io.Output;
 import static ringwatch.store.Ids.DIGEST_BYTES;
 import static ringwatch.store.Ids.STEM_BYTES;
 import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
 
 import com.esotericsoftware.kryo.io.Input;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import com.esotericsoftware.kryo.io.Output;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -34,10 +29,9 @@ import ringwatch.store.Table;
  */
 final class IdIndex extends WriteBuffer<IdBuffer> {
     private static final Codec<Long> POSITION = Codec.of(Long.class);
-private static final int ID_BYTES = 2 * Long.BYTES;
+    private static final int ID_BYTES = 2 * Long.BYTES;
 
-    
-private final Column column;
+    private final Column column;
 
     /** Guarded by the write buffer's lock. */
     private final @Nullable SeenIds seen;
@@ -46,21 +40,26 @@ private final Column column;
     private final MissedIds missed = new MissedIds();
 
     IdIndex(Database database, @Nullable SeenIds seen, Sizes sizes, Executor background) {
-super(database, Family.IDS, sizes, background);
-this.column = database.column(Family.IDS);
-this.seen = seen; }
+        super(database, Family.IDS, sizes, background);
+        this.column = database.column(Family.IDS);
+        this.seen = seen;
+    }
 
-/** See {@link ringwatch.store.FactStore#certainlyNewIds}. */
-synchronized BitSet certainlyNew(int[] shards, byte[][] digests) {
-var places = new long[shards.length];
-Arrays.setAll(places, i -> placeOf(shards[i], digests[i], 0));
-return seen == null ? new BitSet() : seen.lacking(places);
-}
+    /** See {@link ringwatch.store.FactStore#certainlyNewIds}. */
+    synchronized BitSet certainlyNew(int[] shards, byte[][] digests) {
+        var places = new long[shards.length];
+        Arrays.setAll(places, i -> placeOf(shards[i], digests[i], 0));
+        return seen == null ? new BitSet() : seen.lacking(places);
+    }
 
-/** Takes the ids among the facts. */
-synchronized void addAll(List<Fact> facts) {
-for (var fact : facts) { if (fact.table() == Table.IDS) { add(fact); } }
-}
+    /** Takes the ids among the facts. */
+    synchronized void addAll(List<Fact> facts) {
+        for (var fact : facts) {
+            if (fact.table() == Table.IDS) {
+                add(fact);
+            }
+        }
+    }
 
     @Override
     synchronized void add(Fact fact) {
@@ -110,17 +109,25 @@ for (var fact : facts) { if (fact.table() == Table.IDS) { add(fact); } }
     }
 
     @Override
-    IdBuffer newBuffer() { return new IdBuffer(); }
+    IdBuffer newBuffer() {
+        return new IdBuffer();
+    }
 
-@Override
-void write(IdBuffer buffer, KeyWriter out) throws RocksDBException {
-var value = new Output(Long.BYTES, -1);
-buffer.forEachInOrder((generation, place, positions, isNew) -> {
-value.reset();
-for (int i = 0; i < positions.size(); i++) { POSITION.write(value, positions.getLong(i)); }
-if (isNew) { out.put(storedKey(generation, place), value.toBytes()); } else { out.merge(storedKey(generation, place), value.toBytes()); }
-});
-}
+    @Override
+    void write(IdBuffer buffer, KeyWriter out) throws RocksDBException {
+        var value = new Output(Long.BYTES, -1);
+        buffer.forEachInOrder((generation, place, positions, isNew) -> {
+            value.reset();
+            for (int i = 0; i < positions.size(); i++) {
+                POSITION.write(value, positions.getLong(i));
+            }
+            if (isNew) {
+                out.put(storedKey(generation, place), value.toBytes());
+            } else {
+                out.merge(storedKey(generation, place), value.toBytes());
+            }
+        });
+    }
 
     /** A replay appends a position a second time. */
     private static boolean visit(byte[] stem, byte[] stored, LongSet positions, Visitor visitor) {
@@ -139,12 +146,15 @@ if (isNew) { out.put(storedKey(generation, place), value.toBytes()); } else { ou
     }
 
     private static long placeOf(int shard, byte[] key) {
-        return placeOf(shard, key, Integer.BYTES); }
+        return placeOf(shard, key, Integer.BYTES);
+    }
 
-private static long placeOf(int shard, byte[] bytes, int digestOffset) {
-long place = shard;
-for (int i = 0; i < DIGEST_BYTES; i++) { place = place << Byte.SIZE | Byte.toUnsignedInt(bytes[digestOffset + i]); }
-return place;
+    private static long placeOf(int shard, byte[] bytes, int digestOffset) {
+        long place = shard;
+        for (int i = 0; i < DIGEST_BYTES; i++) {
+            place = place << Byte.SIZE | Byte.toUnsignedInt(bytes[digestOffset + i]);
+        }
+        return place;
     }
 
     private static byte[] storedKey(int generation, long place) {

@@ -1,10 +1,10 @@
 package ringwatch.store.disk;
 
-import java.util.BitSet;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -164,11 +164,18 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
         database.step(() -> database.compact(when));
     }
 
-    @Override public boolean isCompacting() { return database.call(database::isCompacting); }
+    @Override
+    public boolean isCompacting() {
+        return database.call(database::isCompacting);
+    }
 
-@Override public BitSet certainlyNewIds(int[] shards, byte[][] digests) { return tables.ids().certainlyNew(shards, digests); }
+    @Override
+    public BitSet certainlyNewIds(int[] shards, byte[][] digests) {
+        return tables.ids().certainlyNew(shards, digests);
+    }
 
-@Override public Scrub scrub() {
+    @Override
+    public Scrub scrub() {
         var tableFiles = new TableFiles(database.db);
         var files = new ArrayDeque<>(database.call(tableFiles::live));
         return () -> files.isEmpty()

@@ -1,14 +1,11 @@
 package ringwatch.store.disk;
 
-import org.rocksdb.SstFileWriter;
-import org.rocksdb.Options;
-import org.rocksdb.EnvOptions;
-import java.util.EnumMap;
-import java.util.Map;
 import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -18,10 +15,13 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBufferManager;
@@ -46,8 +46,8 @@ final class RocksSettings implements AutoCloseable {
     private final List<AbstractNativeReference> owned = new ArrayList<>();
     private final long memoryBytes;
     private final Cache cache;
-private final EnvOptions files;
-private final Map<Family, Options> ofFiles = new EnumMap<>(Family.class);
+    private final EnvOptions files;
+    private final Map<Family, Options> ofFiles = new EnumMap<>(Family.class);
 
     RocksSettings(long memoryBytes) {
         RocksLibrary.load();
@@ -55,7 +55,7 @@ private final Map<Family, Options> ofFiles = new EnumMap<>(Family.class);
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         this.memoryBytes = memoryBytes;
         cache = own(new LRUCache(memoryBytes));
-files = own(new EnvOptions()).setBytesPerSync(MIB).setAllowFallocate(false);
+        files = own(new EnvOptions()).setBytesPerSync(MIB).setAllowFallocate(false);
     }
 
     /** Each merge of level 0 rewrites all the next level, and a checkpoint's flush is small beside that. */
@@ -82,8 +82,8 @@ files = own(new EnvOptions()).setBytesPerSync(MIB).setAllowFallocate(false);
                 .setAvoidFlushDuringShutdown(true)
                 .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
                 .setMaxBackgroundJobs(3)
-// An import ends with one large compaction, and waits for it.
-.setMaxSubcompactions(2)
+                // An import ends with one large compaction, and waits for it.
+                .setMaxSubcompactions(2)
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -102,17 +102,19 @@ files = own(new EnvOptions()).setBytesPerSync(MIB).setAllowFallocate(false);
                 case LOOKUPS -> lookups();
             };
             families.add(new ColumnFamilyDescriptor(family.storedName(), options));
-ofFiles.put(family, own(new Options(own(new DBOptions()), options)));
-
+            ofFiles.put(family, own(new Options(own(new DBOptions()), options)));
         }
         families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, own(new ColumnFamilyOptions())));
         return families;
     }
 
     /** After {@link #families}. Its file is compressed as the last level is, where it may land. */
-SstFileWriter fileWriter(Family family) { return new SstFileWriter(files, ofFiles.get(family)); }
+    SstFileWriter fileWriter(Family family) {
+        return new SstFileWriter(files, ofFiles.get(family));
+    }
 
-@Override public void close() {
+    @Override
+    public void close() {
         owned.reversed().forEach(AbstractNativeReference::close);
     }
 

@@ -1,7 +1,7 @@
 package ringwatch.store.disk;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
 
 /**
  * A Bloom filter of all ids in a store, with each one's bits in one word. It turns a new id away with one fetch from
@@ -13,8 +13,6 @@ final class SeenIds {
     private static final int BIT_NUMBER_BITS = 6;
 
     private final long[] words;
-
-
 
     SeenIds(long bytes) {
         words = new long[Math.toIntExact(bytes / Long.BYTES)];
@@ -34,15 +32,19 @@ final class SeenIds {
     }
 
     /** The indexes of the places that are certainly new. Their words are fetched first, so that the cache misses overlap. */
-BitSet lacking(long[] places) {
-var fetched = new long[places.length];
-for (int i = 0; i < places.length; i++) { fetched[i] = words[wordOf(HashCommon.murmurHash3(places[i]))]; }
-var lacking = new BitSet(places.length);
-for (int i = 0; i < places.length; i++) { lacking.set(i, (~fetched[i] & bitsOf(HashCommon.murmurHash3(places[i]))) != 0); }
-return lacking;
-}
+    BitSet lacking(long[] places) {
+        var fetched = new long[places.length];
+        for (int i = 0; i < places.length; i++) {
+            fetched[i] = words[wordOf(HashCommon.murmurHash3(places[i]))];
+        }
+        var lacking = new BitSet(places.length);
+        for (int i = 0; i < places.length; i++) {
+            lacking.set(i, (~fetched[i] & bitsOf(HashCommon.murmurHash3(places[i]))) != 0);
+        }
+        return lacking;
+    }
 
-private int wordOf(long hash) {
+    private int wordOf(long hash) {
         return (int) Math.unsignedMultiplyHigh(hash, words.length);
     }
 

@@ -32,15 +32,18 @@ final class SliceWriter implements KeyWriter {
         out.setPosition(HEADER_BYTES);
     }
 
-    @Override public void put(byte[] key, byte[] value) throws RocksDBException {
+    @Override
+    public void put(byte[] key, byte[] value) throws RocksDBException {
         add(PUT, key, value);
     }
 
-    @Override public void merge(byte[] key, byte[] value) throws RocksDBException {
+    @Override
+    public void merge(byte[] key, byte[] value) throws RocksDBException {
         add(MERGE, key, value);
     }
 
-    @Override public void finish() throws RocksDBException {
+    @Override
+    public void finish() throws RocksDBException {
         if (keys > 0) {
             int end = out.position();
             out.setPosition(Long.BYTES);

@@ -12,13 +12,13 @@ import ringwatch.store.Table;
 /** Lays each table out as its {@link Family} has it, behind a {@link WriteBuffer} of its own. */
 final class StoredTables {
     /** The ids gather in this part of the store's memory, on the heap, and so does reference data. */
-private static final int BULK_DIVISOR = 12;
+    private static final int BULK_DIVISOR = 12;
 
-/** From this part of that on, they make a file of their own. */
-private static final int FILE_DIVISOR = 16;
+    /** From this part of that on, they make a file of their own. */
+    private static final int FILE_DIVISOR = 16;
 
-/** For any other look-up table. More would gain little, and lengthen the wait of a scan. */
-private static final WriteBuffer.Sizes SMALL = new WriteBuffer.Sizes(128 << 10, Long.MAX_VALUE);
+    /** For any other look-up table. More would gain little, and lengthen the wait of a scan. */
+    private static final WriteBuffer.Sizes SMALL = new WriteBuffer.Sizes(128 << 10, Long.MAX_VALUE);
 
     /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
     private static final int SEEN_IDS_DIVISOR = 4;
@@ -27,28 +27,32 @@ private static final WriteBuffer.Sizes SMALL = new WriteBuffer.Sizes(128 << 10, 
 
     private final IdIndex ids;
 
-StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
+    StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
         boolean hasNoIds =
                 database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0;
         var seen = hasNoIds ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
-        if (seen == null) { database.compactions(Family.IDS).neverPile(); }
-var bulk = new WriteBuffer.Sizes(memoryBytes / BULK_DIVISOR, memoryBytes / BULK_DIVISOR / FILE_DIVISOR);
-ids = new IdIndex(database, seen, bulk, background);
-for (var table : Table.values()) {
+        if (seen == null) {
+            database.compactions(Family.IDS).neverPile();
+        }
+        var bulk = new WriteBuffer.Sizes(memoryBytes / BULK_DIVISOR, memoryBytes / BULK_DIVISOR / FILE_DIVISOR);
+        ids = new IdIndex(database, seen, bulk, background);
+        for (var table : Table.values()) {
             var column = database.column(table == Table.IDS ? Family.IDS : Family.LOOKUPS);
             var stored = new SingleFacts(column, table, deletions);
             if (table == Table.IDS) {
                 tables.put(table, new IdTable(ids, stored));
-} else {
-var buffer = new TableWriteBuffer(database, table, table == Table.REFERENCE ? bulk : SMALL, background);
-tables.put(table, new LookupTable(buffer, stored));
+            } else {
+                var buffer = new TableWriteBuffer(database, table, table == Table.REFERENCE ? bulk : SMALL, background);
+                tables.put(table, new LookupTable(buffer, stored));
             }
         }
     }
 
-    IdIndex ids() { return ids; }
+    IdIndex ids() {
+        return ids;
+    }
 
-StoredTable of(Table table) {
+    StoredTable of(Table table) {
         return Objects.requireNonNull(tables.get(table));
     }
 
@@ -73,8 +77,12 @@ StoredTable of(Table table) {
     }
 
     /** The ids come last, since a file of them is preceded by a flush. */
-void drainAll() throws RocksDBException {
-for (var table : tables.values()) { if (table instanceof LookupTable) { table.buffer().drain(); } }
-ids.drain();
+    void drainAll() throws RocksDBException {
+        for (var table : tables.values()) {
+            if (table instanceof LookupTable) {
+                table.buffer().drain();
+            }
+        }
+        ids.drain();
     }
 }

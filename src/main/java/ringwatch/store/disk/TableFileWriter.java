@@ -37,7 +37,9 @@ final class TableFileWriter implements KeyWriter {
         if (Math.max(key.length, value.length) > DIRECT_BYTES) {
             file.put(key, value);
         } else {
-            file.put(directKey.clear().put(key).flip(), directValue.clear().put(value).flip());
+            file.put(
+                    directKey.clear().put(key).flip(),
+                    directValue.clear().put(value).flip());
         }
     }
 

@@ -1,12 +1,12 @@
 package ringwatch.store.disk;
 
-import ringwatch.store.WouldWait;
-import ringwatch.store.DiskWaits;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import ringwatch.store.DiskWaits;
 import ringwatch.store.FactStore.Fact;
+import ringwatch.store.WouldWait;
 
 /**
  * Gathers facts, so that they enter RocksDB sorted, many at once, and on another thread than the writer. One by one, each
@@ -19,29 +19,32 @@ abstract class WriteBuffer<B> {
     /** How much more may gather while the other thread is busy, if the limit itself is less. */
     private static final long LEAST_SLACK_BYTES = 4 << 20;
 
-/**
- * In bytes of a buffer's memory.
- *
- * @param limitBytes the other thread takes a buffer of this size
- * @param fileBytes one of at least this size becomes a file
- */
-record Sizes(long limitBytes, long fileBytes) {}
+    /**
+     * In bytes of a buffer's memory.
+     *
+     * @param limitBytes the other thread takes a buffer of this size
+     * @param fileBytes one of at least this size becomes a file
+     */
+    record Sizes(long limitBytes, long fileBytes) {}
 
-private final Database database;
-private final Family family;
-private final Sizes sizes;
+    private final Database database;
+    private final Family family;
+    private final Sizes sizes;
     private final Executor background;
     private final ReentrantLock drain = new ReentrantLock();
     private @Nullable B filling;
     private @Nullable B draining;
 
     private long fillingBytes;
-private long drainingBytes;
+    private long drainingBytes;
     private volatile boolean holdsAny;
     private volatile boolean isLong;
 
     /** @param background runs a task that may use RocksDB, and may ignore its failure: the next drain meets it again */
-    WriteBuffer(Database database, Family family, Sizes sizes, Executor background) { this.database = database; this.family = family; this.sizes = sizes;
+    WriteBuffer(Database database, Family family, Sizes sizes, Executor background) {
+        this.database = database;
+        this.family = family;
+        this.sizes = sizes;
         this.background = background;
     }
 
@@ -52,12 +55,15 @@ private long drainingBytes;
     abstract void write(B buffer, KeyWriter out) throws RocksDBException;
 
     /** Under the lock: the buffer to put one more fact in, which takes so much memory. */
-final B fill(int bytes) {
-if (filling == null) { filling = newBuffer(); holdsAny = true; }
-var buffer = filling;
-fillingBytes += bytes;
-if (!isLong && fillingBytes >= sizes.limitBytes) {
-isLong = true;
+    final B fill(int bytes) {
+        if (filling == null) {
+            filling = newBuffer();
+            holdsAny = true;
+        }
+        var buffer = filling;
+        fillingBytes += bytes;
+        if (!isLong && fillingBytes >= sizes.limitBytes) {
+            isLong = true;
             background.execute(this::drainQuietly);
         }
         return buffer;
@@ -73,11 +79,18 @@ isLong = true;
 
     /** Not under the lock. If the other thread cannot keep up, the writer waits for it. */
     final void keepBounded() throws RocksDBException {
-        if (isLong && isOverfull()) { drainIfLong(); } }
+        if (isLong && isOverfull()) {
+            drainIfLong();
+        }
+    }
 
     /** Not under the lock. Returns when all that was buffered before the call is in RocksDB. */
     final void drain() throws RocksDBException {
-        if (holdsAny) { if (DiskWaits.areRefused() && holdsAFile()) { throw new WouldWait(); } drain.lock();
+        if (holdsAny) {
+            if (DiskWaits.areRefused() && holdsAFile()) {
+                throw new WouldWait();
+            }
+            drain.lock();
             try {
                 storeDraining();
                 swap();
@@ -89,34 +102,52 @@ isLong = true;
     }
 
     /** The long one may have been taken meanwhile, and its successor would make a small file. */
-private void drainIfLong() throws RocksDBException {
-drain.lock();
-try { if (isLong) { drain(); } } finally { drain.unlock(); }
-}
+    private void drainIfLong() throws RocksDBException {
+        drain.lock();
+        try {
+            if (isLong) {
+                drain();
+            }
+        } finally {
+            drain.unlock();
+        }
+    }
 
-private void drainQuietly() { try { drainIfLong();
+    private void drainQuietly() {
+        try {
+            drainIfLong();
         } catch (RocksDBException _) {
             // The facts stay here, and the next flush reports the failure.
         }
     }
 
     private synchronized boolean isOverfull() {
-        return fillingBytes >= sizes.limitBytes + Math.max(sizes.limitBytes / 2, LEAST_SLACK_BYTES); }
+        return fillingBytes >= sizes.limitBytes + Math.max(sizes.limitBytes / 2, LEAST_SLACK_BYTES);
+    }
 
-private synchronized boolean holdsAFile() { return Math.max(fillingBytes, drainingBytes) >= sizes.fileBytes; }
+    private synchronized boolean holdsAFile() {
+        return Math.max(fillingBytes, drainingBytes) >= sizes.fileBytes;
+    }
 
     private synchronized void swap() {
         draining = filling;
         filling = null;
-        drainingBytes = fillingBytes; fillingBytes = 0;
+        drainingBytes = fillingBytes;
+        fillingBytes = 0;
         isLong = false;
     }
 
     private void storeDraining() throws RocksDBException {
         if (draining != null) {
-            try (var out = drainingBytes >= sizes.fileBytes ? database.newFile(family) : new SliceWriter(database.column(family))) { write(draining, out); out.finish(); }
+            try (var out = drainingBytes >= sizes.fileBytes
+                    ? database.newFile(family)
+                    : new SliceWriter(database.column(family))) {
+                write(draining, out);
+                out.finish();
+            }
             synchronized (this) {
-                draining = null; drainingBytes = 0;
+                draining = null;
+                drainingBytes = 0;
                 holdsAny = filling != null;
             }
         }

@@ -29,16 +29,16 @@ final class Merge implements Source.Parts {
     }
 
     /** The first {@code open} are not exhausted. */
-private final Source.Accounts[] sources;
+    private final Source.Accounts[] sources;
 
-/** Where each stands, with the top bit flipped, so that they compare with a sign. */
-private final long[] accounts;
+    /** Where each stands, with the top bit flipped, so that they compare with a sign. */
+    private final long[] accounts;
 
-/** The first {@code present} are the indexes of those that stand at the current account, rising. */
-private final int[] standing;
+    /** The first {@code present} are the indexes of those that stand at the current account, rising. */
+    private final int[] standing;
 
-private int open;
-private int present;
+    private int open;
+    private int present;
 
     private final long minRef;
     private final long maxRef;
@@ -67,10 +67,13 @@ private int present;
         this.maxRef = maxRef;
         account = from.account();
         direction = from.direction();
-accounts = new long[sources.size()];
-standing = new int[accounts.length]; open = accounts.length;
-for (int i = open - 1; i >= 0; i--) { noteAccount(i); }
-findPresent();
+        accounts = new long[sources.size()];
+        standing = new int[accounts.length];
+        open = accounts.length;
+        for (int i = open - 1; i >= 0; i--) {
+            noteAccount(i);
+        }
+        findPresent();
         Source.Parts fromThere = (edges, start, end) -> accept(edges, edges.seek(start, end, from.sortKey()), end);
         gather(fromThere);
         firstList.find(account, direction, maxRef, fromThere);
@@ -176,28 +179,43 @@ findPresent();
     }
 
     private void gather(Source.Parts parts) {
-        for (int i = 0; i < present; i++) { sources[standing[i]].parts(direction, parts); }
-}
+        for (int i = 0; i < present; i++) {
+            sources[standing[i]].parts(direction, parts);
+        }
+    }
 
-private boolean nextAccount() {
-for (; present > 0; present--) { sources[standing[present - 1]].advance(); noteAccount(standing[present - 1]); }
-long lowest = Long.MAX_VALUE;
-for (int i = 0; i < open; i++) { lowest = Math.min(lowest, accounts[i]); }
-if (open > 0) { account = lowest ^ Long.MIN_VALUE; findPresent(); }
-return open > 0;
-}
+    private boolean nextAccount() {
+        for (; present > 0; present--) {
+            sources[standing[present - 1]].advance();
+            noteAccount(standing[present - 1]);
+        }
+        long lowest = Long.MAX_VALUE;
+        for (int i = 0; i < open; i++) {
+            lowest = Math.min(lowest, accounts[i]);
+        }
+        if (open > 0) {
+            account = lowest ^ Long.MIN_VALUE;
+            findPresent();
+        }
+        return open > 0;
+    }
 
-private void noteAccount(int source) {
-if (sources[source].exhausted()) { sources[source] = sources[--open]; accounts[source] = accounts[open]; } else { accounts[source] = sources[source].account() ^ Long.MIN_VALUE; }
-}
+    private void noteAccount(int source) {
+        if (sources[source].exhausted()) {
+            sources[source] = sources[--open];
+            accounts[source] = accounts[open];
+        } else {
+            accounts[source] = sources[source].account() ^ Long.MIN_VALUE;
+        }
+    }
 
-private void findPresent() {
-for (int i = 0; i < open; i++) {
-// Which sources have an account is as good as random, so this does not branch on it.
-standing[present] = i;
-present += accounts[i] == (account ^ Long.MIN_VALUE) ? 1 : 0;
-}
-}
+    private void findPresent() {
+        for (int i = 0; i < open; i++) {
+            // Which sources have an account is as good as random, so this does not branch on it.
+            standing[present] = i;
+            present += accounts[i] == (account ^ Long.MIN_VALUE) ? 1 : 0;
+        }
+    }
 
     private static boolean precedes(Head one, Head other) {
         return one.sortKey < other.sortKey || (one.sortKey == other.sortKey && one.ref < other.ref);

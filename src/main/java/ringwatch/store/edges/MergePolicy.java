@@ -15,9 +15,9 @@ final class MergePolicy {
     private record Rule(double growth, int minRuns) {}
 
     /** For piles, which nobody reads: about nine like runs at once. Each edge of a full-size shard is then rewritten twice. */
-private static final Rule TIERED = new Rule(0.14, 9);
+    private static final Rule TIERED = new Rule(0.14, 9);
 
-private static final Rule LAZY = new Rule(2, 3);
+    private static final Rule LAZY = new Rule(2, 3);
     private static final Rule EAGER = new Rule(8, 2);
 
     /** Every node makes these merges, and each reads the result less often than a shard's own node would. */
@@ -27,9 +27,9 @@ private static final Rule LAZY = new Rule(2, 3);
     private static final long BUSY_RECENT_BYTES = 64 << 20;
 
     /** Only piles grow so large. */
-private static final long PILED_RECENT_BYTES = 3 * BUSY_RECENT_BYTES;
+    private static final long PILED_RECENT_BYTES = 3 * BUSY_RECENT_BYTES;
 
-/** Merging this many takes about a quarter of a second. */
+    /** Merging this many takes about a quarter of a second. */
     private static final long LARGE_EDGES = 1_000_000;
 
     private static final int SEALS_PER_LARGE_MERGE = 6;

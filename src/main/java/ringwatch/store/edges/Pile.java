@@ -14,7 +14,7 @@ final class Pile implements Recent {
     private static final int BYTES_PER_EDGE = 56;
 
     private static final int CHUNK_EDGES = 512;
-private static final int FETCHED_EDGES = 128;
+    private static final int FETCHED_EDGES = 128;
 
     private final int shard;
     private final NewEdges arrivals;
@@ -27,9 +27,9 @@ private static final int FETCHED_EDGES = 128;
     private volatile long[][] chunks = new long[1][];
 
     @SuppressWarnings("unused") // Or the compiler would drop the loads.
-private long fetched;
+    private long fetched;
 
-Pile(int shard, NewEdges arrivals) {
+    Pile(int shard, NewEdges arrivals) {
         this.shard = shard;
         this.arrivals = arrivals;
     }
@@ -118,8 +118,10 @@ Pile(int shard, NewEdges arrivals) {
             }
         }
         sorted.endCounting();
-for (int i = 0; i < end && !found.isEmpty(); i++) {
-if (first != last && i % FETCHED_EDGES == 0) { fetch(all, i, Math.min(end, i + FETCHED_EDGES)); }
+        for (int i = 0; i < end && !found.isEmpty(); i++) {
+            if (first != last && i % FETCHED_EDGES == 0) {
+                fetch(all, i, Math.min(end, i + FETCHED_EDGES));
+            }
             if (isBetween(accountAt(all, i), first, last)) {
                 int number = numberAt(all, i);
                 sorted.place(accountAt(all, i), number > 0 ? Direction.OUT : Direction.IN, arrivals, Math.abs(number));
@@ -129,13 +131,16 @@ if (first != last && i % FETCHED_EDGES == 0) { fetch(all, i, Math.min(end, i + F
     }
 
     /** A shard's edges lie far apart among the arrivals. These loads overlap, where those of placing would follow each other. */
-private void fetch(long[][] all, int from, int to) {
-long sum = 0;
-for (int i = from; i < to; i++) { int edge = Math.abs(numberAt(all, i)); sum += arrivals.other(edge) + arrivals.ref(edge); }
-fetched = sum;
-}
+    private void fetch(long[][] all, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            int edge = Math.abs(numberAt(all, i));
+            sum += arrivals.other(edge) + arrivals.ref(edge);
+        }
+        fetched = sum;
+    }
 
-private void note(long account, int number) {
+    private void note(long account, int number) {
         int index = size.getPlain();
         int chunk = index / CHUNK_EDGES;
         if (chunk == chunks.length) {

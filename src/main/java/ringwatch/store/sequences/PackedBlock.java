@@ -17,8 +17,8 @@ import ringwatch.store.Table;
 record PackedBlock(Table table, long lowest, long highest, byte[] bytes) {
     private static final int LEVEL = 3;
 
-/** Transfers are mostly random bytes. This level spares them the entropy coder, which halves the work for 4 percent more room. */
-private static final int TRANSFERS_LEVEL = -1;
+    /** Transfers are mostly random bytes. This level spares them the entropy coder, which halves the work for 4 percent more room. */
+    private static final int TRANSFERS_LEVEL = -1;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -30,8 +30,8 @@ private static final int TRANSFERS_LEVEL = -1;
     static PackedBlock of(Block block) {
         var plain = block.encode();
         var bytes = new byte[2 * plain.length + 128];
-        var packer = Objects.requireNonNullElseGet(
-                PACKERS.poll(), () -> new ZstdCompressCtx().setContentSize(false)); packer.setLevel(block.table == Table.TRANSFERS ? TRANSFERS_LEVEL : LEVEL);
+        var packer = Objects.requireNonNullElseGet(PACKERS.poll(), () -> new ZstdCompressCtx().setContentSize(false));
+        packer.setLevel(block.table == Table.TRANSFERS ? TRANSFERS_LEVEL : LEVEL);
         int length = packer.compressByteArray(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, plain, 0, plain.length);
         PACKERS.push(packer);
         ByteBuffer.wrap(bytes).putInt(Integer.BYTES, plain.length);

@@ -1,10 +1,10 @@
 package ringwatch.store.sequences;
 
-import ringwatch.store.FactStore.Fact;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Table;
 
 /**
@@ -32,16 +32,16 @@ final class ShardContents {
     }
 
     /** Takes a range of the facts, and gives about their bytes. */
-synchronized long addAll(List<Fact> facts, int from, int to) {
-long bytes = 0;
-for (int i = from; i < to; i++) {
-var fact = facts.get(i);
-loose.add(fact.table(), fact.key(), fact.value());
-bytes += Block.FACT_BYTES + fact.value().length;
-}
-hasChanged = true;
-return bytes;
-}
+    synchronized long addAll(List<Fact> facts, int from, int to) {
+        long bytes = 0;
+        for (int i = from; i < to; i++) {
+            var fact = facts.get(i);
+            loose.add(fact.table(), fact.key(), fact.value());
+            bytes += Block.FACT_BYTES + fact.value().length;
+        }
+        hasChanged = true;
+        return bytes;
+    }
 
     /** Throws {@link Segment.Deleted} if it must be asked again. */
     byte @Nullable [] get(Table table, byte[] key) {

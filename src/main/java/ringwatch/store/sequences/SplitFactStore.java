@@ -1,9 +1,9 @@
 package ringwatch.store.sequences;
 
-import java.util.BitSet;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -107,14 +107,20 @@ public class SplitFactStore implements FactStore {
         var others = new ArrayList<Fact>(batch.size());
         long bytes = 0;
         for (int from = 0, to = 1; from < batch.size(); from = to++) {
-var first = batch.get(from);
-while (to < batch.size() && batch.get(to).shard() == first.shard() && batch.get(to).table() == first.table()) { to++; }
-if (Sequences.TABLES.contains(first.table())) {
-bytes += shards.get(first.shard()).contents.addAll(batch, from, to);
-} else {
-for (int i = from; i < to; i++) { others.add(batch.get(i)); }
-}
-}
+            var first = batch.get(from);
+            while (to < batch.size()
+                    && batch.get(to).shard() == first.shard()
+                    && batch.get(to).table() == first.table()) {
+                to++;
+            }
+            if (Sequences.TABLES.contains(first.table())) {
+                bytes += shards.get(first.shard()).contents.addAll(batch, from, to);
+            } else {
+                for (int i = from; i < to; i++) {
+                    others.add(batch.get(i));
+                }
+            }
+        }
         keyed.write(others);
         appender.onAdded(bytes);
     }
@@ -166,11 +172,18 @@ for (int i = from; i < to; i++) { others.add(batch.get(i)); }
         keyed.compact(when);
     }
 
-    @Override public boolean isCompacting() { return keyed.isCompacting(); }
+    @Override
+    public boolean isCompacting() {
+        return keyed.isCompacting();
+    }
 
-@Override public BitSet certainlyNewIds(int[] shards, byte[][] digests) { return keyed.certainlyNewIds(shards, digests); }
+    @Override
+    public BitSet certainlyNewIds(int[] shards, byte[][] digests) {
+        return keyed.certainlyNewIds(shards, digests);
+    }
 
-@Override public Scrub scrub() {
+    @Override
+    public Scrub scrub() {
         var files = new SegmentScrub(all().map(each -> each.contents).toList(), sizes.stepBytes);
         var others = keyed.scrub();
         return () -> {

@@ -65,7 +65,7 @@ public final class ChunkLoader {
     record Beginning(long position, String dialect) {}
 
     /** It has let go of the events, which the collector would copy again and again while the chunk is under way. */
-private record Prepared(int number, Consumer<Loaded> whenLoaded, byte[] body, long[] keys) {}
+    private record Prepared(int number, Consumer<Loaded> whenLoaded, byte[] body, long[] keys) {}
 
     private record UnderWay(Prepared chunk, CompletableFuture<LeftOut> leftOut) {}
 
@@ -188,7 +188,8 @@ private record Prepared(int number, Consumer<Loaded> whenLoaded, byte[] body, lo
         }
         var keys = new LongOpenHashSet(part.events().size());
         part.events().forEach(event -> keys.add(key(event)));
-        return new Prepared(number, part.whenLoaded(), CODEC.encode(new ImportChunk(part.events())), keys.toLongArray());
+        return new Prepared(
+                number, part.whenLoaded(), CODEC.encode(new ImportChunk(part.events())), keys.toLongArray());
     }
 
     private void send(Prepared chunk) {
@@ -219,10 +220,7 @@ private record Prepared(int number, Consumer<Loaded> whenLoaded, byte[] body, lo
         var chunk = oldest.chunk();
         Arrays.stream(chunk.keys()).forEach(keysUnderWay::remove);
         chunk.whenLoaded()
-                .accept(new Loaded(
-                        saved.numbers().contains(chunk.number()),
-                        leftOut.conflicts,
-                        leftOut.overtaken));
+                .accept(new Loaded(saved.numbers().contains(chunk.number()), leftOut.conflicts, leftOut.overtaken));
     }
 
     /** Equal for events whose order matters. A chance collision only costs a wait. */

@@ -1,7 +1,5 @@
 package ringwatch.tools.generate;
 
-import ringwatch.tools.dataset.SavedChunks;
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static ringwatch.tools.dataset.ChunkLoader.CHUNK_EVENTS;
 
@@ -10,12 +8,14 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import ringwatch.base.model.Digests;
 import ringwatch.base.model.Event;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.dataset.ChunkLoader;
+import ringwatch.tools.dataset.SavedChunks;
 
 /** Loads one part of a workload straight into a cluster. Run again, it sends only what is missing. */
 public final class Loading {
@@ -25,12 +25,12 @@ public final class Loading {
     private static final long PROGRESS_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
-private static final int MOST_PAUSES = 150;
+    private static final int MOST_PAUSES = 150;
 
-/** More than live traffic brings. */
-private static final long LEAST_ROWS_PER_PAUSE = 250_000;
+    /** More than live traffic brings. */
+    private static final long LEAST_ROWS_PER_PAUSE = 250_000;
 
-private final Meridian meridian;
+    private final Meridian meridian;
     private final Part part;
     private final Share share;
     private final int chunks;
@@ -54,7 +54,8 @@ private final Meridian meridian;
         var name = "meridian %d %d %s %s %s in chunks of %d"
                 .formatted(WORKLOAD_VERSION, meridian.seed(), meridian.scale(), part, Share.WHOLE, CHUNK_EVENTS);
         var loading = new Loading(meridian, part, share, progress);
-        var digest = HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8))); var loader = new ChunkLoader(client, digest);
+        var digest = HexFormat.of().formatHex(Digests.sha256().digest(name.getBytes(UTF_8)));
+        var loader = new ChunkLoader(client, digest);
         loader.loadOnly(share.piece(0), share.of());
         if (meridian.size(part) > 0 && meridian.event(part, 0).isReferenceData()) {
             loader.loadReferenceData(loading.chunks, loading::chunk, loading::onLoaded);
@@ -62,20 +63,27 @@ private final Meridian meridian;
             loader.load(loading.chunks, loading::chunk, loading::onLoaded);
         }
         loading.show("done");
-if (part == Part.IDENTIFIERS && share.of() > 1) { loading.awaitOtherShares(client, digest); }
-}
+        if (part == Part.IDENTIFIERS && share.of() > 1) {
+            loading.awaitOtherShares(client, digest);
+        }
+    }
 
-/** Once there is a mule, every node has to unpack every row of reference data. So the flags wait while other shares are still sending. */
-private void awaitOtherShares(RingwatchClient client, String digest) {
-long all = Math.ceilDiv(meridian.size(part), CHUNK_EVENTS);
-long before = 0;
-for (int pauses = 0; pauses < MOST_PAUSES && SavedChunks.ask(client, digest).numbers().size() < all; pauses++) {
-long position = ChunkLoader.position(client);
-if (position - before < LEAST_ROWS_PER_PAUSE) { return; }
-before = position;
-LockSupport.parkNanos(PAUSE_NANOS);
-}
-}
+    /** Once there is a mule, every node has to unpack every row of reference data. So the flags wait while other shares are still sending. */
+    private void awaitOtherShares(RingwatchClient client, String digest) {
+        long all = Math.ceilDiv(meridian.size(part), CHUNK_EVENTS);
+        long before = 0;
+        for (int pauses = 0;
+                pauses < MOST_PAUSES
+                        && SavedChunks.ask(client, digest).numbers().size() < all;
+                pauses++) {
+            long position = ChunkLoader.position(client);
+            if (position - before < LEAST_ROWS_PER_PAUSE) {
+                return;
+            }
+            before = position;
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
+    }
 
     private List<Event> chunk(int number) {
         return rowsOf(number).mapToObj(index -> meridian.event(part, index)).toList();

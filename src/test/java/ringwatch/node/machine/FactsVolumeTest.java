@@ -29,16 +29,17 @@ class FactsVolumeTest {
         var random = new SplittableRandom(1);
         try (var facts = FactFolder.open(folder, 1L << 30)) {
             var watched = RealMachine.lessWhatIsOwed(volume, volume, facts);
-            for (int number = 0; number < 150_000; number++) {
+            for (int number = 0; number < 250_000; number++) {
                 var value = new byte[1000];
                 random.nextBytes(value);
-                facts.write(List.of(new Fact(3, table, FactKey.of(number), value)));
+                facts.write(List.of(
+                        new Fact(3, table, FactKey.of(table == Table.ROWS ? number : random.nextLong()), value)));
             }
             long seenBefore = watched.freeBytes();
 
             facts.flush();
 
-            assertThat(usedBytes()).isGreaterThan(150_000_000);
+            assertThat(usedBytes()).isGreaterThan(250_000_000);
             assertThat(seenBefore).isLessThan(volume.freeBytes() + Volume.RESERVE_BYTES / 3);
             // The files of rows are never merged.
             if (table == Table.REFERENCE) {

@@ -22,7 +22,8 @@ class WriterBacklogsTest {
 
     @Test
     void sevenMayNot() {
-        assertThat(longestLagSeconds(Set.of(0, 3, 6, 9, 12, 15, 18), AMPLE_DISK)).isBetween(5L, 7L);
+        assertThat(longestLagSeconds(Set.of(0, 3, 6, 9, 12, 15, 18), AMPLE_DISK))
+                .isBetween(5L, 7L);
     }
 
     @Test

@@ -68,10 +68,14 @@ class IngestedFilesTest {
     void onlyIdsThatTheStoreLacksAreCertainlyNew() {
         try (var facts = open()) {
             write(facts, Table.IDS, A_FILE);
-            var asked = Stream.concat(written.stream(), Stream.generate(this::id).limit(A_FILE)).toList();
+            var asked = Stream.concat(
+                            written.stream(), Stream.generate(this::id).limit(A_FILE))
+                    .toList();
             var found = facts.certainlyNewIds(
                     asked.stream().mapToInt(Fact::shard).toArray(),
-                    asked.stream().map(id -> Arrays.copyOfRange(id.key(), Integer.BYTES, Ids.STEM_BYTES)).toArray(byte[][]::new));
+                    asked.stream()
+                            .map(id -> Arrays.copyOfRange(id.key(), Integer.BYTES, Ids.STEM_BYTES))
+                            .toArray(byte[][]::new));
             assertThat(found.nextSetBit(0)).isGreaterThanOrEqualTo(A_FILE);
             assertThat(found.cardinality()).isGreaterThan(A_FILE / 3);
         }
@@ -120,7 +124,8 @@ class IngestedFilesTest {
     void aReadThatMayNotWaitWritesNoFile() {
         try (var facts = open()) {
             write(facts, Table.REFERENCE, A_FILE);
-            assertThatThrownBy(() -> DiskWaits.refusedIn(() -> facts.isEmpty(1))).isInstanceOf(WouldWait.class);
+            assertThatThrownBy(() -> DiskWaits.refusedIn(() -> facts.isEmpty(1)))
+                    .isInstanceOf(WouldWait.class);
         }
     }
 
@@ -136,7 +141,9 @@ class IngestedFilesTest {
             assertThat(files(".sst")).hasSizeGreaterThanOrEqualTo(30);
 
             facts.compact(Compaction.AFTERWARDS);
-            for (int looks = 0; looks < 1_500 && (facts.isCompacting() || files(".sst").size() > 6); looks++) {
+            for (int looks = 0;
+                    looks < 1_500 && (facts.isCompacting() || files(".sst").size() > 6);
+                    looks++) {
                 Thread.sleep(20);
             }
             assertThat(facts.isCompacting()).isFalse();
@@ -146,7 +153,9 @@ class IngestedFilesTest {
     }
 
     private void write(RocksFactStore facts, Table table, int count) {
-        var batch = Stream.generate(table == Table.IDS ? this::id : this::reference).limit(count).toList();
+        var batch = Stream.generate(table == Table.IDS ? this::id : this::reference)
+                .limit(count)
+                .toList();
         facts.write(batch);
         written.addAll(batch);
     }
@@ -178,7 +187,12 @@ class IngestedFilesTest {
         random.ints(300, 0, written.size()).mapToObj(written::get).forEach(fact -> {
             if (fact.table() == Table.IDS) {
                 var keys = new ArrayList<byte[]>();
-                facts.scan(fact.shard(), Table.IDS, Arrays.copyOf(fact.key(), Ids.STEM_BYTES), FactKey.NONE, (key, _) -> keys.add(key));
+                facts.scan(
+                        fact.shard(),
+                        Table.IDS,
+                        Arrays.copyOf(fact.key(), Ids.STEM_BYTES),
+                        FactKey.NONE,
+                        (key, _) -> keys.add(key));
                 assertThat(keys).contains(fact.key());
             } else {
                 assertThat(facts.get(fact.shard(), fact.table(), fact.key())).isEqualTo(fact.value());
@@ -190,15 +204,27 @@ class IngestedFilesTest {
         var held = new ArrayList<String>();
         for (int shard : SHARDS) {
             for (var table : List.of(Table.IDS, Table.REFERENCE)) {
-                facts.scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> held.add(text(new Fact(shard, table, key, value))));
+                facts.scan(
+                        shard,
+                        table,
+                        FactKey.NONE,
+                        FactKey.NONE,
+                        (key, value) -> held.add(text(new Fact(shard, table, key, value))));
             }
         }
-        var expected = written.stream().map(IngestedFilesTest::text).distinct().sorted().toList();
-        assertThat(held.equals(expected)).as("it holds just what was written, in order").isTrue();
+        var expected = written.stream()
+                .map(IngestedFilesTest::text)
+                .distinct()
+                .sorted()
+                .toList();
+        assertThat(held.equals(expected))
+                .as("it holds just what was written, in order")
+                .isTrue();
     }
 
     private static String text(Fact fact) {
-        return (100 + fact.shard()) + fact.table().name() + HexFormat.of().formatHex(fact.key()) + " " + Arrays.hashCode(fact.value());
+        return (100 + fact.shard()) + fact.table().name() + HexFormat.of().formatHex(fact.key()) + " "
+                + Arrays.hashCode(fact.value());
     }
 
     private RocksFactStore open() {

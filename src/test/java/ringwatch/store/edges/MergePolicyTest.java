@@ -32,22 +32,23 @@ class MergePolicyTest {
     }
 
     @Test
-void aFullSizeImportInPilesRewritesEachEdgeAboutTwice() {
-shards.forEach(List::clear);
-long rewritten = seal(52, 240_000, 288 << 20) + seal(1, 0, 0);
-assertThat(rewritten).isLessThanOrEqualTo(2 * edges());
-assertThat(shards).allMatch(runs -> runs.size() <= 2);
-}
+    void aFullSizeImportInPilesRewritesEachEdgeAboutTwice() {
+        shards.forEach(List::clear);
+        long rewritten = seal(52, 240_000, 288 << 20) + seal(1, 0, 0);
+        assertThat(rewritten).isLessThanOrEqualTo(2 * edges());
+        assertThat(shards).allMatch(runs -> runs.size() <= 2);
+    }
 
-@Test
-void pilesLeaveFewRunsOnceTrafficComes() {
-shards.forEach(List::clear);
-seal(41, 240_000, 288 << 20);
-seal(1, 15_000, 25 << 20);
-assertThat(shards).allMatch(runs -> runs.size() <= MergePolicy.MOST_USUAL_RUNS);
-}
+    @Test
+    void pilesLeaveFewRunsOnceTrafficComes() {
+        shards.forEach(List::clear);
+        seal(41, 240_000, 288 << 20);
+        seal(1, 15_000, 25 << 20);
+        assertThat(shards).allMatch(runs -> runs.size() <= MergePolicy.MOST_USUAL_RUNS);
+    }
 
-@Test void runsStayFewThroughADayOfTraffic() {
+    @Test
+    void runsStayFewThroughADayOfTraffic() {
         for (int i = 0; i < 24 * SEALS_AN_HOUR; i++) {
             seal(1, 15_000, 25 << 20);
             assertThat(shards).allMatch(runs -> runs.size() <= MergePolicy.MOST_USUAL_RUNS + 1);
