@@ -184,10 +184,15 @@ public final class GraphWriter {
                         (_, payer, payee) -> holds(payer) || holds(payee),
                         Writes.legsThrough(
                                 keys, SavedEvents.lacksLegs(events) ? edges::pile : edges::add, holdings::holds));
-                SavedEvents.sift(events, keys, (id, _, _) -> holds(id), saved -> rule(saved, holdings::isWhole));
+                var own = new ArrayList<Saved>();
+SavedEvents.sift(events, keys, (id, _, _) -> holdings.isWhole(keys.shard(id)), own::add);
+rulings.ruleAll(own, keys, cutoffs, batch);
             } else {
-                SavedEvents.sift(events, keys, ownRows, this::save);
-            }
+                SavedEvents.sift(events, keys, ownRows, this::save); }
+if (events.isBulk()) {
+// While they are still in the processor's cache.
+writeFacts();
+}
         }
     }
 
