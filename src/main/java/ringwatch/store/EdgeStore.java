@@ -55,6 +55,11 @@ public interface EdgeStore extends Edges, LargeLists {
     /** Slow thread. Merges runs of one shard if any need it, or else brings one back into memory. Returns whether it did. */
     boolean compact();
 
+    /** The same, for up to so many shards side by side. */
+    default boolean compact(int shardsAtOnce) {
+        return compact();
+    }
+
     /** Slow thread. */
     Scrub scrub();
 

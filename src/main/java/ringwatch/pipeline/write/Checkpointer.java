@@ -41,7 +41,7 @@ public final class Checkpointer {
     /** An import that has piled nothing for so long may have ended. */
     private static final long PILE_REST_NANOS = Nanos.seconds(1);
 
-private static final int MOST_RESTS = 4;
+    private static final int MOST_RESTS = 4;
 
     /** A checkpoint is due after this time, or when the edges that are only on the heap take this much. Piles may take more from the account. */
     public record Pace(Duration every, long recentBytes, HeapAccount heap) {
@@ -209,7 +209,7 @@ private static final int MOST_RESTS = 4;
             startedNanos += since;
             var state = ledger.state();
             var turn = compactionTurns.next(turns, logMicros(now), state.lastPosition() - liveTransfers);
-compaction = turn == Compaction.WHEN_DUE && quiet ? Compaction.AFTERWARDS : turn;
+            compaction = turn == Compaction.WHEN_DUE && quiet ? Compaction.AFTERWARDS : turn;
             queue.add(() -> freeze(state));
         } else if (mergeWaits && (hasTurn || quiet)) {
             mergeWaits = false;
@@ -220,11 +220,11 @@ compaction = turn == Compaction.WHEN_DUE && quiet ? Compaction.AFTERWARDS : turn
     /** Only a checkpoint that finds nothing new lets all the merges go that an import has put off. */
     private boolean wantsEmptyOne(long now) {
         return owesMerges && quiet && !lastFoundNothing && now - piledNanos >= restNanos();
-}
+    }
 
-/** The larger the graph, the more it costs to take a pause for the end. */
-private long restNanos() {
-return PILE_REST_NANOS * Math.clamp(stores.edges().size() / LEAST_EDGES_TO_SETTLE, 1, MOST_RESTS);
+    /** The larger the graph, the more it costs to take a pause for the end. */
+    private long restNanos() {
+        return PILE_REST_NANOS * Math.clamp(stores.edges().size() / LEAST_EDGES_TO_SETTLE, 1, MOST_RESTS);
     }
 
     private void notePiles(long now) {
@@ -302,6 +302,11 @@ return PILE_REST_NANOS * Math.clamp(stores.edges().size() / LEAST_EDGES_TO_SETTL
         busy = false;
     }
 
+    /** An import waits for its merges. Each needs room for a second copy of its shard. */
+    private int mergesAtOnce() {
+        return owesMerges && quiet && disk.freeBytes() > stores.edges().runBytes() / 2 ? 2 : 1;
+    }
+
     private void merge() {
         long replacedBytes = stores.edges().replacedBytes();
         if (replacedBytes > disk.freeBytes() / FREE_BYTES_PER_REPLACED) {
@@ -313,12 +318,16 @@ return PILE_REST_NANOS * Math.clamp(stores.edges().size() / LEAST_EDGES_TO_SETTL
             }
         } else if (!hasTurn && hasTime() && !stores.edges().hasTooManyRuns()) {
             mergeWaits = true;
-        } else if (stores.edges().compact()) {
+        } else if (stores.edges().compact(mergesAtOnce())) {
             merging.request();
 
         } else {
             eraser.onMerged();
-            if (owesMerges && lastFoundNothing && quiet && stores.facts().isCompacting()) { mergeWaits = true; } else if (lastFoundNothing || !quiet) { owesMerges = false; }
+            if (owesMerges && lastFoundNothing && quiet && stores.facts().isCompacting()) {
+                mergeWaits = true;
+            } else if (lastFoundNothing || !quiet) {
+                owesMerges = false;
+            }
         }
     }
 }

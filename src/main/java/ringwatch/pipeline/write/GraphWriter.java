@@ -185,14 +185,15 @@ public final class GraphWriter {
                         Writes.legsThrough(
                                 keys, SavedEvents.lacksLegs(events) ? edges::pile : edges::add, holdings::holds));
                 var own = new ArrayList<Saved>();
-SavedEvents.sift(events, keys, (id, _, _) -> holdings.isWhole(keys.shard(id)), own::add);
-rulings.ruleAll(own, keys, cutoffs, batch);
+                SavedEvents.sift(events, keys, (id, _, _) -> holdings.isWhole(keys.shard(id)), own::add);
+                rulings.ruleAll(own, keys, cutoffs, batch);
             } else {
-                SavedEvents.sift(events, keys, ownRows, this::save); }
-if (events.isBulk()) {
-// While they are still in the processor's cache.
-writeFacts();
-}
+                SavedEvents.sift(events, keys, ownRows, this::save);
+            }
+            if (events.isBulk()) {
+                // While they are still in the processor's cache.
+                writeFacts();
+            }
         }
     }
 

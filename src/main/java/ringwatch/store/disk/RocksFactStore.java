@@ -103,6 +103,11 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
         return tables.bufferedBytes() + database.call(database::unflushedBytes) + unmergedBytes;
     }
 
+    /** The memory of the filters and indexes, which lie outside the cache. */
+    long indexBytes() {
+        return database.call(() -> database.db.getAggregatedLongProperty("rocksdb.estimate-table-readers-mem"));
+    }
+
     @Override
     public Optional<byte[]> readLabel() {
         return database.call(() -> Optional.ofNullable(database.db.get(LABEL)));

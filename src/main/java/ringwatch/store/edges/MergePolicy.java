@@ -46,6 +46,11 @@ final class MergePolicy {
         sealsSinceLargeMerge = Math.min(sealsSinceLargeMerge + 1, SEALS_PER_LARGE_MERGE);
     }
 
+    /** Whether the last seal was of a large import that has the node to itself. */
+    boolean isPiling() {
+        return recentBytes >= PILED_RECENT_BYTES;
+    }
+
     void onMerged(long edges) {
         sealsSinceLargeMerge = edges > LARGE_EDGES ? 0 : sealsSinceLargeMerge;
     }
@@ -54,7 +59,7 @@ final class MergePolicy {
     int newestToMerge(long[] sizes) {
         int lazily = newestToMerge(sizes, LAZY, MAX_EDGES);
         if (recentBytes >= BUSY_RECENT_BYTES) {
-            return recentBytes >= PILED_RECENT_BYTES ? newestToMerge(sizes, TIERED, MAX_EDGES) : lazily;
+            return isPiling() ? newestToMerge(sizes, TIERED, MAX_EDGES) : lazily;
         }
         boolean mayBeLarge = recentBytes == 0 || sealsSinceLargeMerge == SEALS_PER_LARGE_MERGE;
         int eagerly = newestToMerge(sizes, EAGER, mayBeLarge ? MAX_EDGES : LARGE_EDGES);

@@ -138,7 +138,12 @@ public final class RunEdgeStore implements EdgeStore {
 
     @Override
     public boolean compact() {
-        return keeper.compact();
+        return compact(1);
+    }
+
+    @Override
+    public boolean compact(int shardsAtOnce) {
+        return keeper.compact(shardsAtOnce);
     }
 
     @Override

@@ -65,7 +65,8 @@ final class RunFiles {
         return runs;
     }
 
-    Draft draft(int shard, EdgeBounds room) {
+    /** The slow thread may have helpers that write runs, while it waits for them. */
+    synchronized Draft draft(int shard, EdgeBounds room) {
         return new Draft(shard, room);
     }
 

@@ -1,10 +1,13 @@
 package ringwatch.store.edges;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Invariant;
@@ -22,6 +25,7 @@ final class RunKeeper {
     private record Frozen(long position, List<Shard> shards, NewEdges growing) {}
 
     private final ShardStates shards;
+    private final Disk disk;
     private final RunFiles files;
     private final Residence residence;
     private final AtomicReference<@Nullable Frozen> frozen = new AtomicReference<>();
@@ -38,6 +42,7 @@ final class RunKeeper {
     private final MergePolicy policy = new MergePolicy();
 
     RunKeeper(Disk disk, ShardStates shards, Residence residence, Manifest manifest) {
+        this.disk = disk;
         this.residence = residence;
         this.shards = shards;
         files = new RunFiles(disk, residence, manifest.nextFileNumber());
@@ -63,8 +68,13 @@ final class RunKeeper {
         }
         policy.onSealed(shards.recentBytes(_ -> true));
         var entries = new ArrayList<Manifest.Entry>();
-        for (int shard = 0; shard < work.shards().size(); shard++) {
-            for (var run : seal(shard, work)) {
+        var numbers = IntStream.range(0, work.shards().size()).boxed().toList();
+        Function<Integer, List<Run>> sealing = shard -> seal(shard, work);
+        var sealed = policy.isPiling()
+                ? disk.readEach(numbers, sealing)
+                : numbers.stream().map(sealing).toList();
+        for (int shard : numbers) {
+            for (var run : sealed.get(shard)) {
                 entries.add(new Manifest.Entry(shard, run.name(), run.fingerprint()));
             }
         }
@@ -89,27 +99,31 @@ final class RunKeeper {
         minRef = Ref.of(position + 1, 0);
     }
 
-    /** Takes the shard with the most runs to merge, or else a run with edges to erase, or one that fits in memory again. */
-    boolean compact() {
+    /** Takes the shards with the most runs to merge, or else a run with edges to erase, or one that fits in memory again. */
+    boolean compact(int shardsAtOnce) {
+        record Due(int shard, List<Run> kept, List<Run> newest) {}
         var states = shards.all();
-        int chosen = 0;
-        int most = 0;
+        var due = new ArrayList<Due>();
         for (int shard = 0; shard < states.size(); shard++) {
-            int count = policy.newestToMerge(
-                    Stream.of(states.get(shard).runs()).mapToLong(Run::size).toArray());
-            if (count > most) {
-                chosen = shard;
-                most = count;
+            var runs = List.of(states.get(shard).runs());
+            int kept = runs.size()
+                    - policy.newestToMerge(runs.stream().mapToLong(Run::size).toArray());
+            if (kept < runs.size()) {
+                due.add(new Due(shard, runs.subList(0, kept), runs.subList(kept, runs.size())));
             }
         }
-        if (most > 0) {
-            var runs = List.of(states.get(chosen).runs());
-            int kept = runs.size() - most;
-            var merged = files.write(chosen, runs.subList(kept, runs.size()), minRef, Shard.MAX_REF);
-            policy.onMerged(merged.stream().mapToLong(Run::size).sum());
-            setRuns(chosen, states.get(chosen).epoch(), concat(runs.subList(0, kept), merged));
+        due.sort(Comparator.comparingInt(one -> -one.newest().size()));
+        var chosen = due.stream().limit(shardsAtOnce).toList();
+        var merged = disk.readEach(chosen, one -> files.write(one.shard(), one.newest(), minRef, Shard.MAX_REF));
+        for (int i = 0; i < chosen.size(); i++) {
+            int shard = chosen.get(i).shard();
+            policy.onMerged(merged.get(i).stream().mapToLong(Run::size).sum());
+            replaceRuns(shard, states.get(shard).epoch(), concat(chosen.get(i).kept(), merged.get(i)));
         }
-        return most > 0 || eraseFromOneRun(states) || residence.bringOneBack();
+        if (!chosen.isEmpty()) {
+            deleteUnneeded();
+        }
+        return !chosen.isEmpty() || eraseFromOneRun(states) || residence.bringOneBack();
     }
 
     /** The oldest edges go first, so that every shard has its turn even if the cutoff moves on meanwhile. */
@@ -168,12 +182,16 @@ final class RunKeeper {
     }
 
     private void setRuns(int shard, int epoch, List<Run> runs) {
+        replaceRuns(shard, epoch, runs);
+        deleteUnneeded();
+    }
+
+    private void replaceRuns(int shard, int epoch, List<Run> runs) {
         replacedBytes += Stream.of(shards.get(shard).runs())
                 .filter(run -> promised.contains(run.name()) && !runs.contains(run))
                 .mapToLong(Run::byteSize)
                 .sum();
         shards.updateIn(epoch, shard, 0, state -> state.withRuns(runs));
-        deleteUnneeded();
     }
 
     private void deleteUnneeded() {

@@ -61,7 +61,8 @@ final class StoreHistory {
             case 0, 1, 2, 3, 4, 5 -> add();
             case 6, 7, 8, 9 -> announce();
             case 10, 11, 12, 13, 14 -> checkpointStep();
-            case 15, 16 -> store.compact();
+            case 15 -> store.compact();
+            case 16 -> store.compact(2);
             case 17 -> rebuildShard();
             case 18 -> dropShard();
             default -> crash();
