@@ -4,6 +4,7 @@
   <files>
     <file><source>ringwatch</source><fileMode>0755</fileMode></file>
     <file><source>packaging/ringwatch@.service</source></file>
+    <file><source>packaging/ringwatch-archive.service</source></file>
   </files>
   <fileSets>
     <fileSet><directory>${project.build.directory}/lib</directory><outputDirectory>lib</outputDirectory></fileSet>

@@ -1,5 +1,6 @@
 package ringwatch.serve.metrics;
 
+import tools.jackson.databind.json.JsonMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.tools.cli.LocalCluster.metric;
 
@@ -14,7 +15,7 @@ import ringwatch.tools.cli.SteadyLoad;
 
 class MetricsIT {
     @Test
-    void theMetricsTellOfTrafficAndFailuresAndHaveAllThatTheExampleRulesUse(@TempDir Path scratch) throws Exception {
+    void theMetricsTellOfTrafficAndFailuresAndHaveAllThatTheExampleRulesAndTheDashboardUse(@TempDir Path scratch) throws Exception {
         try (var cluster = LocalCluster.up(scratch, 5)) {
             var node = cluster.clientOf(0);
             var load = new SteadyLoad(cluster.client(), "T");
@@ -48,8 +49,10 @@ class MetricsIT {
             assertThat(metric(node, "ringwatch_refusals_total{cause=\"This node is behind the log"))
                     .isPositive();
 
+            var queries = JsonMapper.shared().readTree(Path.of("examples/grafana-dashboard.json")).findValuesAsString("expr");
+            assertThat(queries).isNotEmpty().allMatch(query -> query.contains("ringwatch_"));
             var names =
-                    Pattern.compile("ringwatch_\\w+").matcher(Files.readString(Path.of("examples/alert-rules.yml")));
+                    Pattern.compile("ringwatch_\\w+").matcher(Files.readString(Path.of("examples/alert-rules.yml")) + queries);
             var scraped = node.get("/metrics").join().text();
             assertThat(names.results())
                     .isNotEmpty()
