@@ -108,3 +108,22 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot use its new certificate, and could not start again"}
+      - alert: RingwatchArchiveLags
+        expr: max(ringwatch_archive_lag_seconds and ringwatch_ready == 1) > 5
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The archive is {{ $value }} s behind, and losing all sites would lose that much"}
+      - alert: RingwatchArchiveNearlyOutrun
+        expr: max(ringwatch_archive_hold_ratio and ringwatch_log_leader == 1 and ringwatch_archives > 0) > 0.5
+        labels: {severity: page}
+        annotations: {summary: "The log will soon be trimmed past the archive, which then needs a new folder and a new backup"}
+      - alert: RingwatchNoArchiveAfterBackup
+        expr: max(ringwatch_archive_continues_backup) == 0
+        for: 3h
+        labels: {severity: ticket}
+        annotations: {summary: "No archive continues the last backup. Start one if none runs, and then take a backup"}
+      - alert: RingwatchBackupIsOld
+        expr: max(ringwatch_backup_age_seconds and ringwatch_ready == 1) > 26 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "There is no backup of the last day, so a restore would have much to replay"}

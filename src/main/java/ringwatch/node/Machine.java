@@ -6,6 +6,7 @@ import java.util.List;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.pipeline.check.lists.CacheLimits;
@@ -66,6 +67,11 @@ public interface Machine {
     /** How much of the log may wait in memory for the writer. */
     default long maxBacklogBytes() {
         return 32 << 20;
+    }
+
+    /** How many entries the log may keep for archives that are behind. */
+    default long entriesForArchives() {
+        return HeapBudget.entriesForArchives(HeapBudget.HEAP_BYTES);
     }
 
     /** How much heap the newest edges may take before a checkpoint is due. */

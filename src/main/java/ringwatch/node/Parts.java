@@ -7,7 +7,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
-import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Alert;
 import ringwatch.cluster.feed.Broadcast;
 import ringwatch.cluster.feed.FeedServer;
@@ -295,8 +294,7 @@ final class Parts {
         gauges.watch(ingest);
         gauges.watch(clock, front::nowNanos);
         gauges.watch(placementController);
-        archiveBound = new ArchiveBound(
-                ledger, presence, sequencer::propose, HeapBudget.entriesForArchives(HeapBudget.HEAP_BYTES));
+        archiveBound = new ArchiveBound(ledger, presence, sequencer::propose, machine.entriesForArchives());
         gauges.watch(archiveBound);
         Failures.show(metrics, shards.failureLog());
         intake = traffic.watch(ingest);

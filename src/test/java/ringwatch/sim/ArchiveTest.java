@@ -22,11 +22,9 @@ import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Row;
-import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.serve.archive.MemoryShelf;
-import ringwatch.serve.archive.Request;
 import ringwatch.serve.backup.Replay;
 import ringwatch.store.Table;
 
@@ -191,16 +189,12 @@ class ArchiveTest {
         assertThat(archiver.refusals).isEmpty();
 
         archiver.kill();
-        cluster.runFor(ofSeconds(1));
-        var waiver = new Request.Tell(new Archives.Note.Waived(Long.MAX_VALUE));
-        cluster.leader()
-                .call(
-                        node -> node.controls()
-                                .archive(
-                                        new Request(cluster.leader().config.id().toString(), waiver)),
-                        _ -> {});
-        cluster.runFor(ofSeconds(1));
-        cluster.awaitTrim();
+        long bound = archiver.copiedIndex + SimulatedMachine.ENTRIES_FOR_ARCHIVES;
+        while (cluster.witness.trimmedThrough < archiver.copiedIndex && cluster.log.lastIndex() < 2 * bound) {
+            cluster.runFor(ofMillis(100));
+        }
+        // It says how far it is once a second, and the leader looks and trims as often.
+        assertThat(cluster.log.lastIndex()).isBetween(bound - 500, bound + 1000);
 
         archiver.start();
         cluster.runUntil("it is refused", () -> !archiver.refusals.isEmpty());
@@ -213,15 +207,15 @@ class ArchiveTest {
     void anotherHistoryOfTheSameClusterIsRefused() {
         var first = SimulatedCluster.withSeed(8);
         var shelf = SimulatedArchiver.following(first).shelf;
-        first.runFor(ofSeconds(5));
         var second = SimulatedCluster.withSeed(9);
         second.hosts.forEach(second.faults::hoardLog);
-        second.runFor(ofSeconds(1));
+        second.runUntil("it is past the archive's start", () -> second.log.lastIndex() > first.log.lastIndex());
         var backup = backUp(second);
+        first.runUntil("it is far ahead", () -> first.log.lastIndex() > second.log.lastIndex() + 500);
         var archiver = new SimulatedArchiver(second, shelf.copy());
 
         archiver.start();
-        second.runFor(ofSeconds(10));
+        second.runUntil("it is the longer", () -> second.log.lastIndex() > first.log.lastIndex());
         archiver.start();
         second.runFor(ofSeconds(1));
 

@@ -21,6 +21,8 @@ import ringwatch.store.FactStore;
 
 /** One process, from its start to its death. Once it is dead, nothing that it does reaches the world. */
 final class SimulatedMachine implements Machine, Transport {
+    static final long ENTRIES_FOR_ARCHIVES = 10_000;
+
     /** Unwinds the task of a process that has died. */
     private static final class Death extends Error {
         Death() {
@@ -133,6 +135,11 @@ final class SimulatedMachine implements Machine, Transport {
     @Override
     public long wallMicros() {
         return host.wallMicros();
+    }
+
+    @Override
+    public long entriesForArchives() {
+        return ENTRIES_FOR_ARCHIVES;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package ringwatch.serve.metrics;
 
-import tools.jackson.databind.json.JsonMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.tools.cli.LocalCluster.metric;
 
@@ -12,10 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
+import tools.jackson.databind.json.JsonMapper;
 
 class MetricsIT {
     @Test
-    void theMetricsTellOfTrafficAndFailuresAndHaveAllThatTheExampleRulesAndTheDashboardUse(@TempDir Path scratch) throws Exception {
+    void theMetricsTellOfTrafficAndFailuresAndHaveAllThatTheExampleRulesAndTheDashboardUse(@TempDir Path scratch)
+            throws Exception {
         try (var cluster = LocalCluster.up(scratch, 5)) {
             var node = cluster.clientOf(0);
             var load = new SteadyLoad(cluster.client(), "T");
@@ -49,10 +50,12 @@ class MetricsIT {
             assertThat(metric(node, "ringwatch_refusals_total{cause=\"This node is behind the log"))
                     .isPositive();
 
-            var queries = JsonMapper.shared().readTree(Path.of("examples/grafana-dashboard.json")).findValuesAsString("expr");
+            var queries = JsonMapper.shared()
+                    .readTree(Path.of("examples/grafana-dashboard.json"))
+                    .findValuesAsString("expr");
             assertThat(queries).isNotEmpty().allMatch(query -> query.contains("ringwatch_"));
-            var names =
-                    Pattern.compile("ringwatch_\\w+").matcher(Files.readString(Path.of("examples/alert-rules.yml")) + queries);
+            var names = Pattern.compile("ringwatch_\\w+")
+                    .matcher(Files.readString(Path.of("examples/alert-rules.yml")) + queries);
             var scraped = node.get("/metrics").join().text();
             assertThat(names.results())
                     .isNotEmpty()
