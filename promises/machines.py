@@ -10,18 +10,22 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
+import distance
 import harm
 from record import NO_REPLY, Json
 from wire import Target
 
 CORES = len(os.sched_getaffinity(0))
 ROOMY = "size=64g"
+# The routes between sites. Rules that are added later, as those of cuts are, come before them.
+FAR_TABLE, FAR_PRIORITY = 7, 30000
 
 
 class Stuck(Exception):
@@ -53,17 +57,22 @@ def call(target: Target, node: int, path: str, body: Json | None = None, after: 
 
 
 class Machines:
-    def __init__(self, launcher: Path, folder: Path, count: int, options: list[str], gentle: bool) -> None:
+    def __init__(
+        self, launcher: Path, folder: Path, count: int, options: list[str], gentle: bool, sites: int = 0
+    ) -> None:
+        """With sites, node I is in site I mod their number."""
         self.nodes = list(range(count))
+        self.sites = [self.nodes[site::sites] for site in range(sites)]
         self.cluster = folder / "cluster"
         # Nodes that ended by themselves, with their exit status. They are started again, as the systemd unit would.
         self.exits: list[tuple[int, int]] = []
         self.launcher, self._folder, self._gentle = launcher, folder, gentle
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self._cuts: list[str] = []
+        self._line: subprocess.Popen[bytes] | None = None
         # More variables for a node's next start.
         self.environments: dict[int, dict[str, str]] = {}
-        hosts = ",".join(map(_address, self.nodes))
+        hosts = ",".join(_address(node) + (f"@site{node % sites}" if sites else "") for node in self.nodes)
         init = [str(launcher), "init", "--dir", str(self.cluster), "--hosts", hosts, *options]
         subprocess.run(init, check=True, capture_output=True)
         self.target = Target(self.cluster)
@@ -119,6 +128,23 @@ class Machines:
     def pid(self, node: int) -> int:
         return self._running[node].pid
 
+    def site_of(self, node: int) -> list[int]:
+        return next(site for site in self.sites if node in site)
+
+    def move_sites_apart(self, round_trip_ms: float) -> None:
+        self._line = subprocess.Popen(
+            [sys.executable, distance.__file__, str(round_trip_ms / 2000)], stdout=subprocess.PIPE
+        )
+        assert self._line.stdout
+        self._line.stdout.readline()
+        shell(f"""
+            echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter > /dev/null
+            ip link set {distance.DEVICE} txqueuelen 10000 up
+            ip route add default dev {distance.DEVICE} table {FAR_TABLE}""")
+        for near, far in itertools.permutations(self.nodes, 2):
+            if far not in self.site_of(near):
+                shell(f"ip rule add priority {FAR_PRIORITY} iif node{near} to {_address(far)} table {FAR_TABLE}")
+
     def cut(self, senders: Iterable[int], receivers: list[int]) -> None:
         """Silently drops the packets that go one way. Clients still reach every node."""
         self._drop([f"from {_address(a)} to {_address(b)}" for a in senders for b in receivers if a != b])
@@ -170,6 +196,10 @@ class Machines:
 
     def close(self) -> None:
         self.kill(*self._running)
+        if self._line:
+            self._line.kill()
+            self._line.wait()
+            shell(f"ip rule flush table {FAR_TABLE}")
         for node, network in enumerate(self._networks):
             shell(f"ip link del node{node}")
             network.kill()
