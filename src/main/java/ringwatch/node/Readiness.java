@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import ringwatch.cluster.feed.Follower;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -19,6 +20,7 @@ final class Readiness {
     static final String OUT_OF_TOUCH = "This node is behind the log, or cannot reach three of its five members";
 
     private static final long LONGEST_WAIT_NANOS = Nanos.seconds(20);
+    private static final long CURRENT_WRITER_NANOS = Nanos.millis(30);
     private static final int BARRIERS_PER_CHECK_LOOP = 300;
 
     private final int id;
@@ -27,6 +29,7 @@ final class Readiness {
     private final Presence presence;
     private final LongSupplier clock;
     private final Outbox outbox;
+    private final Follower follower;
     private final GraphWriter writer;
     private final Checkpointer checkpointer;
     private final PlacementController placement;
@@ -36,6 +39,7 @@ final class Readiness {
     private int barriersLeft;
     private boolean hasBeenReady;
     private boolean stopping;
+    private OptionalLong returnedNanos = OptionalLong.empty();
     private OptionalLong waitingSinceNanos = OptionalLong.empty();
 
     Readiness(
@@ -45,6 +49,7 @@ final class Readiness {
             Presence presence,
             LongSupplier clock,
             Outbox outbox,
+            Follower follower,
             GraphWriter writer,
             Checkpointer checkpointer,
             PlacementController placement,
@@ -60,6 +65,7 @@ final class Readiness {
         this.machine = machine;
         this.ledger = ledger;
         this.outbox = outbox;
+        this.follower = follower;
         this.writer = writer;
         this.checks = checks;
         this.seatWatch = new SeatWatch(machine.log(), clock.getAsLong());
@@ -78,6 +84,9 @@ final class Readiness {
 
     /** Empty if the node is ready. */
     String problem() {
+        if (!outbox.isInTouch()) {
+            returnedNanos = OptionalLong.of(clock.getAsLong());
+        }
         var problem = find();
         hasBeenReady |= problem.isEmpty();
         var unmet = hasBeenReady ? "" : machine.transport().unmet(_ -> true);
@@ -114,8 +123,32 @@ final class Readiness {
             return "This node is warming up";
         } else if (!hasBeenReady && waitsForOthers()) {
             return "This node waits for the others to warm up";
+        } else if (isReturning()) {
+            return "This node is working off what it has missed";
         }
         return "";
+    }
+
+    /**
+     * A node that is in touch again may still be a second behind, and its writer many. Its transfers would all time out, so it
+     * leaves them to the others, if there are any.
+     */
+    private boolean isReturning() {
+        if (returnedNanos.isPresent()
+                && (isCurrent()
+                        || !presence.anyCanCheck()
+                        || clock.getAsLong() - returnedNanos.getAsLong() >= LONGEST_WAIT_NANOS)) {
+            returnedNanos = OptionalLong.empty();
+        }
+        return returnedNanos.isPresent();
+    }
+
+    /** In a large import every writer lags, and no transfer waits for one. */
+    private boolean isCurrent() {
+        return follower.isBulk()
+                || (!follower.isCatchingUp()
+                        && presence.lastStatus(id).orElseThrow().writerLagNanos() < CURRENT_WRITER_NANOS
+                        && checks.stream().allMatch(Check::isWarm));
     }
 
     /** When all start together, the first would otherwise take all the traffic, and lean on nodes that have no core free. */

@@ -86,6 +86,11 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
+    public long committed() {
+return known;
+    }
+
+    @Override
     public void trim(long throughIndex) {
         if (!hoards) {
             floor = Math.max(floor, Math.min(known, throughIndex) - (scheduler.chance(0.1) ? 10 : 0));

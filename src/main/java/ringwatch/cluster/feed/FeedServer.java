@@ -65,6 +65,10 @@ public final class FeedServer {
     @WireId(209)
     record NotKept() {}
 
+    /** Ends a stream, or answers a watch: the asker should {@link CatchUp} with a log that is committed this far. */
+    @WireId(231)
+    record FarBehind(long end) {}
+
     /** What follows an index, read and encoded once for all who are there. */
     private final class News {
         final long after;
@@ -171,7 +175,7 @@ public final class FeedServer {
         LongFunction<News> newsAfter = after -> read.computeIfAbsent(after, _ -> new News(after, read(after, state)));
         streams.entrySet().removeIf(stream -> !push(stream.getKey(), stream.getValue(), newsAfter, state));
         if (state.counts()) {
-            watches.entrySet().removeIf(watch -> tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
+            watches.entrySet().removeIf(watch -> turnsAway(watch.getKey(), watch.getValue().after) || tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
         }
         readers = streams.entrySet().stream()
                 .filter(stream -> stream.getValue().hasRoom())
@@ -186,6 +190,9 @@ public final class FeedServer {
 
     /** Returns whether the stream can go on. */
     private boolean push(int reader, Stream stream, LongFunction<News> newsAfter, ReplicatedLog.State state) {
+        if (state.counts() && !stream.isBulk && stream.hasRoom() && turnsAway(reader, stream.through)) {
+            return false;
+        }
         while (stream.hasRoom()) {
             var news = newsAfter.apply(stream.through);
             if (news.isEmpty()) {
@@ -205,6 +212,15 @@ public final class FeedServer {
             stream.unconfirmedBytes += news.bytes;
         }
         return true;
+    }
+
+    private boolean turnsAway(int asker, long after) {
+        long end = log.committed();
+        boolean isFarBehind = end - after > ReplicatedLog.FAR_ENTRIES;
+        if (isFarBehind) {
+            mesh.send(asker, new FarBehind(end), Transport.Way.AT_ONCE);
+        }
+        return isFarBehind;
     }
 
     /** Returns whether there was something to tell. The watcher times it against its stream, so it travels as that does. */

@@ -14,11 +14,11 @@ import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Transport;
 
 /**
- * Chooses the member that streams the log to this node. Each node has its usual one, which spreads the nodes evenly over
- * the members that do not lead. When that is silent, and now and then in case it lags, the others are asked only whether
+ * Chooses the member that streams the log to this node. Each node has its usual one, which {@link Feeders} names.
+ * When that is silent, and now and then in case it lags, the others are asked only whether
  * they have more. Taking the same entries from several would multiply the traffic just when it is heaviest. A source
  * that keeps bringing entries later than another member tells of them is left too. During a large import, a
- * {@link RelayChoice} chooses instead. Owned by the front loop.
+ * {@link RelayChoice} chooses instead, and a {@link CatchUp} while the node is far behind. Owned by the front loop.
  */
 final class FeedSource {
     private static final long SILENCE_NANOS = Nanos.millis(15);
@@ -62,7 +62,10 @@ final class FeedSource {
     private final Leadership leadership;
     private final LongSupplier through;
     private final BooleanSupplier isBackedUp;
+    private final ReplicatedLog log;
+    private final Feeders feeders;
     private @Nullable RelayChoice relayChoice;
+    private @Nullable CatchUp catchUp;
     private volatile int source = ReplicatedLog.NOBODY;
     private int leader = ReplicatedLog.NOBODY;
     private long electedNanos;
@@ -85,6 +88,7 @@ final class FeedSource {
     FeedSource(
             Loop loop,
             Mesh mesh,
+            ReplicatedLog log,
             Ledger ledger,
             Presence presence,
             Leadership leadership,
@@ -97,6 +101,8 @@ final class FeedSource {
         this.leadership = leadership;
         this.isBackedUp = isBackedUp;
         this.through = through;
+        this.log = log;
+        this.feeders = new Feeders(mesh.self(), ledger, presence, leadership);
         this.turn = mesh.self();
         this.quietSinceNanos = loop.nowNanos();
         this.askedNanos = quietSinceNanos;
@@ -105,12 +111,17 @@ final class FeedSource {
         this.returnedNanos = quietSinceNanos - RETURN_NANOS;
         this.electedNanos = returnedNanos;
         mesh.listen(FeedServer.Ahead.class, loop, this::onAhead);
+        mesh.listen(FeedServer.FarBehind.class, loop, this::onFarBehind);
         mesh.listen(FeedServer.NotKept.class, loop, (from, _) -> onTrimmed(from));
     }
 
     /** From any thread. */
     int current() {
         return source;
+    }
+
+    boolean isCatchingUp() {
+        return catchUp != null;
     }
 
     /** More has come from the given node, which may be this one. */
@@ -132,7 +143,41 @@ final class FeedSource {
         }
     }
 
+    /** Its entries have been taken. */
+    void onPulled(int from, CatchUpServer.Pulled pulled) {
+        if (catchUp != null) {
+            catchUp.onPulled(from, pulled, loop.nowNanos(), through.getAsLong(), isBackedUp.getAsBoolean());
+            endIfOver(catchUp);
+        }
+    }
+
+    /** The word may be old, or about an index that this node has long passed by another source. */
+    private void onFarBehind(int from, FeedServer.FarBehind far) {
+        if (relayChoice != null || catchUp != null) {
+            return;
+        }
+        if (far.end() - through.getAsLong() > ReplicatedLog.FAR_ENTRIES) {
+            leaveSource();
+            choices++;
+            catchUp = new CatchUp(mesh, log, feeders, far.end());
+        } else if (from == source) {
+            choose(from);
+        }
+    }
+
+    private void endIfOver(CatchUp running) {
+        if (running.isOver(through.getAsLong())) {
+            catchUp = null;
+            if (!running.readsOwnSeat()) {
+                feeders.usual().ifPresent(this::choose);
+            }
+        }
+    }
+
     void onTrimmed(int from) {
+        if (catchUp != null) {
+            catchUp.passOver(from, loop.nowNanos());
+        }
         turnedAway |= from == source;
         if (from == source && relayChoice != null) {
             relayChoice.onTurnedAway();
@@ -159,15 +204,17 @@ final class FeedSource {
         noteLeader(now);
         confirm();
         if (isBulk) {
+            catchUp = null;
             followRelays(now);
             return;
         } else if (relayChoice != null) {
             relayChoice = null;
             leaveSource();
-            int usual = usual();
-            if (usual != ReplicatedLog.NOBODY) {
-                choose(usual);
-            }
+            feeders.usual().ifPresent(this::choose);
+        } else if (catchUp != null) {
+            catchUp.tick(now, through.getAsLong(), isBackedUp.getAsBoolean());
+            endIfOver(catchUp);
+            return;
         }
         if (isBackedUp.getAsBoolean()) {
             quietSinceNanos = now;
@@ -180,7 +227,7 @@ final class FeedSource {
             ask(true);
         } else if (now - reviewNanos >= 0 && source != ReplicatedLog.NOBODY) {
             reviewNanos = now + RETURN_NANOS;
-            int usual = usual();
+            int usual = feeders.usual().orElse(source);
             if (usual != source) {
                 choose(usual);
                 returnedNanos = now;
@@ -207,19 +254,13 @@ final class FeedSource {
 
     private void ask(boolean isChoosy) {
         askedNanos = loop.nowNanos();
-        var members = new IntArrayList(ledger.placement().seats());
-        if (askedInSilence > 0) {
-            // The ledger's seats may be long out of date on a node that was away, so those who claim one count too.
-            presence.statuses()
-                    .filter(status -> status.seated() && !members.contains(status.id()))
-                    .forEach(status -> members.add(status.id()));
-        }
+        var members = new IntArrayList(askedInSilence > 0 ? feeders.known() : ledger.placement().seats());
         members.removeIf(node -> node == mesh.self() || (isChoosy && (node == source || node == leader)));
         mesh.send(members.getInt(Math.floorMod(turn++, members.size())), new FeedServer.Watch(through.getAsLong()));
     }
 
     private void onAhead(int from, FeedServer.Ahead ahead) {
-        if (relayChoice != null) {
+        if (relayChoice != null || catchUp != null) {
             return;
         }
         long choicesBefore = choices;
@@ -270,18 +311,5 @@ final class FeedSource {
             return SPREAD_NANOS;
         }
         return now - returnedNanos < RETURN_NANOS && source != leader ? SHUN_NANOS : RETURN_NANOS;
-    }
-
-    /** The nodes of a member that is not prompt are shared among those that are. */
-    private int usual() {
-        var followers = ledger.placement().seats().stream()
-                .filter(node -> node != leader && node != mesh.self())
-                .toList();
-        int first = followers.get(mesh.self() % followers.size());
-        var prompt = followers.stream().filter(presence::isPrompt).toList();
-        if (prompt.isEmpty()) {
-            return source;
-        }
-        return prompt.contains(first) ? first : prompt.get(mesh.self() / followers.size() % prompt.size());
     }
 }

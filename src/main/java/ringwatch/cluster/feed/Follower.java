@@ -114,9 +114,13 @@ public final class Follower {
         this.listener = listener;
         this.reading = new Coalescer(loop, 0, this::readOwnSeat);
         this.through = ledger.index();
-        this.source = new FeedSource(loop, mesh, ledger, presence, leadership, () -> through, this::isBackedUp);
+        this.source = new FeedSource(loop, mesh, log, ledger, presence, leadership, () -> through, this::isBackedUp);
         this.copyDueNanos = loop.nowNanos();
         mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
+        mesh.listen(CatchUpServer.Pulled.class, loop, (from, pulled) -> {
+            onFetched(from, pulled.fetched());
+            source.onPulled(from, pulled);
+        });
         mesh.listen(LedgerCopy.class, loop, (_, copy) -> onLedgerCopy(copy.state));
         mesh.listen(
                 LedgerWanted.class,
@@ -135,6 +139,11 @@ public final class Follower {
     /** Whether a large import has the log to itself. */
     public boolean isBulk() {
         return bulk.isLarge();
+    }
+
+    /** Whether this node is known to be far behind the log. Its view of the cluster is then one of the past. */
+    public boolean isCatchingUp() {
+        return source.isCatchingUp();
     }
 
     /** What this node can relay to others. */
@@ -175,10 +184,12 @@ public final class Follower {
         passOn();
         var state = log.state();
         leadership.hear(mesh.self(), state.term(), state.leader());
-        if (state.counts()
-                && !isBackedUp()
-                && log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
-                && take(mesh.self(), through, span)) {
+        if (!state.counts() || isBackedUp()) {
+            return;
+        }
+        if (!(log.read(through, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span)) {
+            source.onTrimmed(mesh.self());
+        } else if (take(mesh.self(), through, span)) {
             reading.request();
         }
     }

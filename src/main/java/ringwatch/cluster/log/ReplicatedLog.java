@@ -12,6 +12,9 @@ import ringwatch.base.model.Member;
 public interface ReplicatedLog {
     int NOBODY = -1;
 
+    /** Whoever lacks more entries than this is <em>far behind</em>, and catches up apart from the live traffic. Under load that is 0.3 to 0.4 s. */
+    int FAR_ENTRIES = 100;
+
     /** A committed entry. Indexes rise from 1, with gaps where the log keeps entries of its own. */
     record Entry(long index, long term, byte[] bytes) {}
 
@@ -23,7 +26,11 @@ public interface ReplicatedLog {
      * @param counts it has passed the guard against old disks and has caught up, so it counts toward a commit
      * @param waitingFor the members that the guard has yet to hear from
      */
-    record State(long term, int leader, boolean seated, boolean counts, List<Integer> waitingFor) {}
+    record State(long term, int leader, boolean seated, boolean counts, List<Integer> waitingFor) {
+        public boolean isJoining() {
+            return seated && !counts;
+        }
+    }
 
     /** The result of a read. */
     sealed interface Span {}
@@ -57,6 +64,9 @@ public interface ReplicatedLog {
 
     /** Reads committed entries: about {@code maxBytes} of them, and at least one if there is one. */
     Span read(long afterIndex, int maxBytes);
+
+    /** How far this member could be read. */
+    long committed();
 
     /** Lets this member forget the entries through a committed index. It may keep more. */
     void trim(long throughIndex);

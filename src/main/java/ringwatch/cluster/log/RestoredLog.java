@@ -32,6 +32,11 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
+    public long committed() {
+return beneath.committed() + BACKUP_INDEX;
+    }
+
+    @Override
     public void trim(long throughIndex) {
         if (throughIndex > BACKUP_INDEX) {
             beneath.trim(throughIndex - BACKUP_INDEX);

@@ -12,10 +12,11 @@ import ringwatch.store.Table;
 
 /**
  * Copies one shard's past from other nodes: its edges through a position, then its facts. One page is under way at a
- * time, which spares live traffic, and it travels while the one before is stored. Facts that came from the log meanwhile are the same, so the union is the whole shard.
+ * time, at the {@link RebuildPace}, and it travels while the one before is stored. Facts that came from the log meanwhile are the same, so the union is the whole shard.
  */
 final class ShardFetch {
     private static final long ROOM_RETRY_NANOS = Nanos.millis(100);
+    private static final long TURN_RETRY_NANOS = Nanos.millis(5);
 
     private final GraphWriter.Stores stores;
     private final Rebuilder.Loops loops;
@@ -56,6 +57,7 @@ final class ShardFetch {
         fetch(new ShardPages.EdgesFrom(position, from), loops.upkeep(), answer -> {
             stores.cutoffs().onErased(answer.erasedSince());
             var page = answer.edges();
+            loops.pace().onPage(page.edges().length);
             if (page.next().length > 0) {
                 fetchEdges(into, page.next());
             }
@@ -75,6 +77,7 @@ final class ShardFetch {
         }
         fetch(new ShardPages.FactsFrom(Table.values()[table], from), loops.fetch(), page -> {
             stores.cutoffs().onErased(page.erasedSince());
+            loops.pace().onPage(page.facts().packed().length);
             if (!page.isLast()) {
                 fetchFacts(table, page.next());
             }
@@ -86,8 +89,13 @@ final class ShardFetch {
     }
 
     private <A> void fetch(Question<A> question, Executor where, Consumer<A> store) {
-        if (!job.isCalledOff() && loops.awaitsRoom().getAsBoolean()) {
-            loops.fetch().execute(() -> loops.fetch().after(ROOM_RETRY_NANOS, () -> fetch(question, where, store)));
+        if (job.isCalledOff()) {
+            return;
+        }
+        boolean awaitsRoom = loops.awaitsRoom().getAsBoolean();
+        if (awaitsRoom || !loops.pace().takeTurn(loops.fetch().nowNanos())) {
+            long waitNanos = awaitsRoom ? ROOM_RETRY_NANOS : TURN_RETRY_NANOS;
+            loops.fetch().execute(() -> loops.fetch().after(waitNanos, () -> fetch(question, where, store)));
             return;
         }
         loops.background()

@@ -38,6 +38,11 @@ final class InProcessLog implements ReplicatedLog {
     }
 
     @Override
+    public long committed() {
+synchronized (entries) { return entries.size(); }
+    }
+
+    @Override
     public void trim(long throughIndex) {}
 
     @Override

@@ -1,5 +1,6 @@
 package ringwatch.cluster.log.ratis;
 
+import ringwatch.cluster.log.ReplicatedLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>While the follower is <em>in step</em>, each entry and each commit goes out at once, without waiting for earlier
  * answers. After a refusal, a lost connection or a difference between the logs, heartbeats find where they agree, and
  * the stream goes on from there.
+ *
+ * <p>A follower that is far behind, and that commits do not need, gets one small message at a time. A full window would stand in
+ * the leader's network before the entries for the others.
  */
 final class Appender extends LogAppenderBase {
     /** A follower that has said nothing for this long is sent a heartbeat. Its {@link FailureDetector} must hear two before it gives up. */
@@ -38,6 +42,8 @@ final class Appender extends LogAppenderBase {
 
     /** What may be unanswered. It fits the follower's queue for its disk, so that its loop never waits for room. */
     private static final int WINDOW_WEIGHT = 8 << 20;
+
+    private static final int CATCH_UP_WEIGHT = 256 << 10;
 
     private final Context context;
     private final MemberLinks peers;
@@ -56,6 +62,7 @@ final class Appender extends LogAppenderBase {
     private long attempt;
 
     private long unansweredWeight;
+    private long endAtLastSend;
     private long toldCommit = RaftLog.INVALID_LOG_INDEX;
     private boolean awaitsHeartbeat;
     private boolean isBusyAside;
@@ -85,7 +92,7 @@ final class Appender extends LogAppenderBase {
         whileLeading(() -> {
             while (inStep
                     && !isBusyAside
-                    && unansweredWeight < WINDOW_WEIGHT
+                    && (givesWay() ? unansweredWeight == 0 : unansweredWeight < WINDOW_WEIGHT)
                     && next() < getRaftLog().getNextIndex()) {
                 sendEntries();
             }
@@ -106,13 +113,30 @@ final class Appender extends LogAppenderBase {
         reportsAll = true;
     }
 
+    /** Whether it is sent each entry as that comes. */
+    boolean keepsUp() {
+        return inStep && !isFarBehind(getFollower(), committed());
+    }
+
+    static boolean isFarBehind(FollowerInfo follower, long committed) {
+        return committed - follower.getMatchIndex() > ReplicatedLog.FAR_ENTRIES;
+    }
+
+    private boolean givesWay() {
+        return committed() - next() > ReplicatedLog.FAR_ENTRIES && all.enoughKeepUp();
+    }
+
     /** Older entries may have to be read from the disk, and the other followers must not wait for that. */
     private void sendEntries() {
         long first = next();
+        int weight = givesWay() ? CATCH_UP_WEIGHT : MESSAGE_WEIGHT;
+        // However long a round trip is, the follower must gain on the log.
+        long leastEntries = 2 * (getRaftLog().getNextIndex() - endAtLastSend);
+        endAtLastSend = getRaftLog().getNextIndex();
         if (first >= start && first > committed()) {
-            sendEntries(first, read(first));
+            sendEntries(first, read(first, weight, leastEntries));
         } else {
-            aside(() -> read(first), entries -> sendEntries(first, entries));
+            aside(() -> read(first, weight, leastEntries), entries -> sendEntries(first, entries));
         }
     }
 
@@ -272,10 +296,10 @@ final class Appender extends LogAppenderBase {
     }
 
     /** Enough for one message, and none if the first is trimmed. */
-    private List<LogEntryProto> read(long first) {
+    private List<LogEntryProto> read(long first, int enoughWeight, long leastEntries) {
         var entries = new ArrayList<LogEntryProto>();
         try {
-            for (long weight = 0; weight < MESSAGE_WEIGHT; weight += weight(entries.getLast())) {
+            for (long weight = 0; weight < (entries.size() < leastEntries ? MESSAGE_WEIGHT : enoughWeight); weight += weight(entries.getLast())) {
                 var entry = Replica.entryAboveTrimPoint(getRaftLog(), first + entries.size());
                 if (entry == null) {
                     break;

@@ -52,6 +52,11 @@ final class Appenders {
         return running.stream().map(Appender::getFollower).toList();
     }
 
+    /** On the loop: whether those that keep up make a majority with the leader. */
+    boolean enoughKeepUp() {
+        return running.stream().filter(Appender::keepsUp).count() >= ClusterConfig.LOG_SEATS / 2;
+    }
+
     /** Whether enough followers hold an entry to make a majority with the leader. */
     boolean enoughHold(long index) {
         int holders = 0;

@@ -42,7 +42,7 @@ final class LeaderDuties {
 
     /**
      * Does nothing unless this member leads. If nobody is named, the follower with the longest log is the successor. Returns
-     * whether there is one.
+     * whether there is one. One that is far behind is none, since Ratis takes no entry while it waits for the successor.
      */
     boolean handOver(Replica replica, List<Seat> named, int wanted) {
         var appenders = replica.rpc().appenders();
@@ -50,6 +50,7 @@ final class LeaderDuties {
                 .filter(follower -> wanted == ReplicatedLog.NOBODY || wanted == Seat.node(follower.getId()))
                 .filter(follower ->
                         follower.getLastRpcResponseTime().elapsedTimeMs() < Settings.ELECTION_MAX.toMillis())
+                .filter(follower -> !Appender.isFarBehind(follower, replica.log().getLastCommittedIndex()))
                 .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))
                 .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));

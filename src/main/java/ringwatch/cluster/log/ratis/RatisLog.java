@@ -185,6 +185,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public long committed() {
+var running = keeper.replica();
+return running == null ? 0 : running.log().getLastCommittedIndex();
+    }
+
+    @Override
     public void trim(long throughIndex) {
         keeper.trim(throughIndex);
     }
@@ -300,8 +306,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void show() {
-        var running = keeper.replica();
-        var now = new Shown(running == null ? 0 : running.log().getLastCommittedIndex(), state());
+        var now = new Shown(committed(), state());
         if (!now.equals(shown.getAndSet(now))) {
             listener.run();
         }
