@@ -30,6 +30,7 @@ final class Replica implements AutoCloseable {
     private final Context context;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final SegmentIndexes indexes;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
 
@@ -38,6 +39,7 @@ final class Replica implements AutoCloseable {
         this.server = server;
         division = server.getDivision(context.group());
         VoteFile.install(division);
+        indexes = new SegmentIndexes(division.getRaftLog());
     }
 
     static Replica start(Context context, Seat self, Gate gate, MemberLinks peers) throws IOException {
@@ -105,6 +107,11 @@ final class Replica implements AutoCloseable {
 
     RaftLog log() {
         return division.getRaftLog();
+    }
+
+    /** On the keeper's thread. */
+    void dropOldIndexes() {
+        indexes.dropBelow(info().getLastAppliedIndex());
     }
 
     Rpc rpc() {

@@ -70,6 +70,7 @@ final class ReplicaKeeper {
             guard.step(running, named);
             endFounding(running);
             dropDamagedLogs(running);
+            running.dropOldIndexes();
             long through = trimAsked.get();
             if (through > running.log().getSnapshotIndex()
                     && through <= running.info().getLastAppliedIndex()) {
