@@ -1,6 +1,5 @@
 package ringwatch.pipeline.order;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,14 +21,11 @@ import ringwatch.pipeline.announce.Announcer;
 
 /**
  * On the leader, folds all that has arrived into the log's next entry. Only a few entries are under way at once, so
- * entries are small and prompt when the load is low, and grow with it. Owned by the front loop.
+ * entries are small and prompt when the load is low, and grow with it. See {@link EntriesUnderWay}. Owned by the front loop.
  */
 public final class Sequencer {
     /** While a large import has the log to itself, an entry waits this long to fill. */
     private static final long BULK_GAP_NANOS = Nanos.millis(15);
-
-    /** An entry not seen in the log after this long is taken for lost, which frees its slot. */
-    private static final long LOST_NANOS = Nanos.millis(100);
 
     private static final int ENTRY_BYTES = 512 << 10;
 
@@ -42,7 +38,7 @@ public final class Sequencer {
     private final ReplicatedLog log;
     private final Ledger ledger;
     private final int self;
-    private final int maxUnderWay;
+    private final EntriesUnderWay underWay;
     private final Dating dating;
     private final EntryFormat format;
     private final Stopwatch stopwatch;
@@ -54,7 +50,6 @@ public final class Sequencer {
     private final Queue<Arrived> arrived = new ConcurrentLinkedQueue<>();
 
     private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
-    private final LongArrayFIFOQueue underWayNanos = new LongArrayFIFOQueue();
     private long waitingBytes;
     private long appendedNanos;
     private boolean isBulk;
@@ -71,7 +66,7 @@ public final class Sequencer {
             Presence presence,
             long gapNanos,
             int maxUnderWay) {
-        this.maxUnderWay = maxUnderWay;
+        this.underWay = new EntriesUnderWay(maxUnderWay, gapNanos);
         this.loop = loop;
         this.log = log;
         this.ledger = ledger;
@@ -100,8 +95,8 @@ public final class Sequencer {
     public void onApplied(Envelope.Opened entry, boolean isBulkNow) {
         isBulk = isBulkNow;
         appliedTerm = entry.term();
-        if (entry.term() == term && !underWayNanos.isEmpty()) {
-            underWayNanos.dequeueLong();
+        if (entry.term() == term && !underWay.isEmpty()) {
+            underWay.onCommitted(loop.nowNanos());
             appending.request();
         }
     }
@@ -141,31 +136,29 @@ public final class Sequencer {
         long now = loop.nowNanos();
         if (state.term() != term) {
             term = state.term();
-            underWayNanos.clear();
+            underWay.clear();
             backstop.restart(now);
             dating.onNewTerm();
             format.onNewTerm();
         }
-        while (!underWayNanos.isEmpty() && now - underWayNanos.firstLong() > LOST_NANOS) {
-            underWayNanos.dequeueLong();
-        }
+        underWay.forgetLost(now);
         if ((isBulk && waitingBytes < ENTRY_BYTES && now - appendedNanos < BULK_GAP_NANOS)
                 || dating.awaitsReadings(now)) {
             return;
         }
         // A full entry gains nothing by waiting, and it takes longer to commit.
-        if (underWayNanos.size() < (waitingBytes >= ENTRY_BYTES ? 2 * maxUnderWay : maxUnderWay)) {
+        if (underWay.hasRoom(waitingBytes >= ENTRY_BYTES)) {
             fillEntry(now);
             // A new leader appends until one entry gets through: in a new cluster, no node speaks before it has seen
             // one.
-            boolean isFirst = appliedTerm != term && underWayNanos.isEmpty();
+            boolean isFirst = appliedTerm != term && underWay.isEmpty();
             if (isFirst || entry.bytes() > 0) {
                 // Read afresh, since this thread may have stood still while it filled the entry.
                 long sealedNanos = loop.nowNanos();
                 var time = dating.read(sealedNanos);
                 entry.add(stopwatch.read(sealedNanos, time.agreement()));
                 log.append(entry.seal(format.next(), time.micros()));
-                underWayNanos.enqueue(now);
+                underWay.add(now);
                 appendedNanos = now;
             }
         }
@@ -180,7 +173,7 @@ public final class Sequencer {
         var notice = announcer.notice(ledger.announcedThrough(), ledger.lastPosition());
         boolean hasNews = !waiting.isEmpty()
                 || notice.filter(next -> next.through() > noticedThrough).isPresent();
-        if (!hasNews && !underWayNanos.isEmpty()) {
+        if (!hasNews && !underWay.isEmpty()) {
             return;
         }
         notice.ifPresent(next -> {
