@@ -135,7 +135,7 @@ public final class PlacementController {
             return;
         }
         var placement = ledger.placement();
-        offers.note(placement.seats(), presence.seated(), loop.nowNanos());
+        offers.note(placement.seats(), presence.seated(), ledger.index() - ledger.trimmedThrough(), loop.nowNanos());
         // A placement that is still on its way may call off a copy that has become whole meanwhile.
         boolean isPending = proposedVersion > placement.version();
         long trimPoint = trimPoint();
@@ -256,6 +256,16 @@ public final class PlacementController {
         @Override
         public int capacity(int node) {
             return presence.lastStatus(node).map(NodeStatus::capacity).orElse(0);
+        }
+
+        @Override
+        public boolean hasRoomForLog(int node) {
+            long pinnedBytes = ledger.placement().members().stream()
+                    .filter(member -> !ledger.placement().shardsOf(member.id()).isEmpty())
+                    .mapToLong(member -> logBytes - logBytesWhenHeard.getOrDefault(member.id(), logBytes))
+                    .max()
+                    .orElse(0);
+            return !Standstills.presses(pinnedBytes, presence.lastStatus(node).stream());
         }
 
         @Override

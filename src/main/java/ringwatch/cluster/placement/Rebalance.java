@@ -42,6 +42,11 @@ final class Rebalance {
 
         boolean takesCopies(int node);
 
+        /** With a seat it would get all the log that absent copies keep from being trimmed. */
+        default boolean hasRoomForLog(int node) {
+            return true;
+        }
+
         /** How many shards it has room for, with those that it holds. */
         int capacity(int node);
 

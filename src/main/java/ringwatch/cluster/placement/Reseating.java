@@ -75,6 +75,7 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
         return current.staying().stream()
                 .map(Member::id)
                 .filter(node -> state.isUp(node) && !current.seats().contains(node) && !seats.contains(node))
+                .filter(state::hasRoomForLog)
                 .sorted(offers.likeliestFirst()
                         .thenComparing(node -> !seated.contains(node))
                         .thenComparingInt(node -> sites.count(others, sites.of(node))));

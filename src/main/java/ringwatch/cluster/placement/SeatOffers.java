@@ -16,19 +16,23 @@ import ringwatch.base.loop.Nanos;
 final class SeatOffers {
     private static final Logger LOG = LoggerFactory.getLogger(SeatOffers.class);
     private static final long PATIENCE_NANOS = Nanos.seconds(60);
+
+    /** A newcomer first gets the whole log, which is long while a site is away. That takes no longer than it took to write. */
+    private static final long PATIENCE_NANOS_PER_ENTRY = Nanos.millis(4);
+
     private static final long NEXT_TRY_NANOS = Nanos.seconds(300);
 
-    private final Map<Integer, Long> openSinceNanos = new HashMap<>();
+    private final Map<Integer, Long> dueNanos = new HashMap<>();
     private final Map<Integer, Long> failedNanos = new HashMap<>();
     private long nowNanos;
 
     /** Only on a leader, so that an outage of the log is held against nobody. */
-    void note(List<Integer> named, Set<Integer> seated, long nowNanos) {
+    void note(List<Integer> named, Set<Integer> seated, long logEntries, long nowNanos) {
         this.nowNanos = nowNanos;
-        openSinceNanos.keySet().removeIf(node -> !named.contains(node) || seated.contains(node));
+        dueNanos.keySet().removeIf(node -> !named.contains(node) || seated.contains(node));
         named.stream()
                 .filter(node -> !seated.contains(node))
-                .forEach(node -> openSinceNanos.putIfAbsent(node, nowNanos));
+                .forEach(node -> dueNanos.putIfAbsent(node, nowNanos + PATIENCE_NANOS + logEntries * PATIENCE_NANOS_PER_ENTRY));
         failedNanos.values().removeIf(failed -> nowNanos - failed > NEXT_TRY_NANOS);
         for (int node : named) {
             if (hasLapsed(node)) {
@@ -41,7 +45,7 @@ final class SeatOffers {
     }
 
     void forgetOpenOnes() {
-        openSinceNanos.clear();
+        dueNanos.clear();
     }
 
     /** The node could not take a seat, or keep one. */
@@ -50,7 +54,7 @@ final class SeatOffers {
     }
 
     boolean hasLapsed(int node) {
-        return nowNanos - openSinceNanos.getOrDefault(node, nowNanos) > PATIENCE_NANOS;
+        return nowNanos - dueNanos.getOrDefault(node, nowNanos) > 0;
     }
 
     boolean failedLately(int node) {

@@ -89,7 +89,7 @@ public final class SiteReport {
             return "The others have room for its copies, so service goes on for good.";
         }
         long freeBytes = heard.values().stream()
-                .filter(NodeStatus::seated)
+                .filter(status -> status.seated() || mayGetASeat(status.id()))
                 .mapToLong(NodeStatus::freeDiskBytes)
                 .min()
                 .orElse(0);
@@ -98,6 +98,11 @@ public final class SiteReport {
                 + ", so the log grows while that is away. Service goes on for "
                 + (hours < HOURS_IN_A_YEAR ? String.format(Locale.ROOT, "about %,.1f h", hours) : "over a year")
                 + " at the present pace.";
+    }
+
+    /** A site with fewer than two takes over one of the absent site's. */
+    private boolean mayGetASeat(int node) {
+        return sites.count(placement.seats(), sites.of(node)) < Sites.MOST_IN_ONE;
     }
 
     private int spanOfWhole(int shard) {

@@ -72,7 +72,7 @@ final class PaperCluster implements Rebalance.Nodes {
     /** The leader has one round. Then some of the copies that are under way arrive, and a seat may move. */
     void round() {
         nowNanos += Nanos.seconds(10);
-        offers.note(placement.seats(), seated, nowNanos);
+        offers.note(placement.seats(), seated, 0, nowNanos);
         placement = new Rebalance(placement, this, Set.copyOf(seated), offers)
                 .next()
                 .orElse(placement);
