@@ -23,9 +23,10 @@ from suite import Load, Report, Suite
 PLANS: dict[str, list[tuple[int, list[str], list[scenarios.Scenario]]]] = {
     "short": [(5, [], scenarios.SHORT)],
     "rebuild": [(7, ["--rebuild-after=PT20S"], scenarios.REBUILD)],
+    "sites": [(6, [], scenarios.SITES)],
     "upkeep": [(5, [], parts.PLAN)],
 }
-PLANS["long"] = [(5, [], scenarios.LONG), *PLANS["rebuild"]]
+PLANS["long"] = [(5, [], scenarios.LONG), *PLANS["rebuild"], *PLANS["sites"]]
 NEEDS = dict.fromkeys(["record", "flood", "hubs", "hard"], "dir record") | {
     "stall": "dir",
     "conduct": "dir record at conductor",
@@ -34,6 +35,7 @@ NEEDS = dict.fromkeys(["record", "flood", "hubs", "hard"], "dir record") | {
     "check": "record",
 }
 STRICT_CORES = 8
+SITES_ROUND_TRIP_MS = 7
 RATE, CALM_RATE = 15, 25
 
 
@@ -84,7 +86,9 @@ def run_plans(options: argparse.Namespace, report: Report) -> None:
         if chosen := [scenario for scenario in plan if options.only.search(scenario.name)]:
             folder = root / f"{count}-nodes"
             folder.mkdir(parents=True)
-            machines = Machines(options.launcher, folder, count, settings, gentle)
+            machines = Machines(options.launcher, folder, count, settings, gentle, 3 if plan is scenarios.SITES else 0)
+            if machines.sites:
+                machines.move_sites_apart(SITES_ROUND_TRIP_MS)
             Suite(machines, folder, report, load).run(chosen, then_forget=plan is scenarios.REBUILD)
     for story in upkeep.STORIES if options.command == "upkeep" else []:
         if options.only.search(story.name):

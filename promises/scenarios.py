@@ -31,7 +31,8 @@ class Scene(NamedTuple):
 class Scenario(NamedTuple):
     name: str
     kind: Kind
-    # `leader`, `follower`, `last` and a number each pick one more node; `all` picks the rest.
+    # `leader`, `follower`, `last` and a number each pick one more node.
+    # `all` picks the rest, and `site` the rest of the last one's.
     victims: str
     fault: Callable[[Scene], Iterator[None]]
     seconds: float = 3
@@ -57,8 +58,10 @@ def pick(machines: Machines, victims: str, rng: random.Random) -> list[int]:
     pools |= {str(node): [node] for node in machines.nodes}
     picked: list[int] = []
     for word in victims.split():
+        if word == "site":
+            pools[word] = machines.site_of(picked[-1])
         left = [node for node in pools.get(word, machines.nodes) if node not in picked]
-        picked += left if word == "all" else [rng.choice(left)]
+        picked += left if word in ("all", "site") else [rng.choice(left)]
     return picked
 
 
@@ -117,6 +120,29 @@ def split(scene: Scene) -> Iterator[None]:
     scene.machines.cut(scene.victims[2:], scene.victims[:2])
     yield
     scene.machines.heal()
+
+
+def flap(scene: Scene) -> Iterator[None]:
+    """Some cuts end before they are noticed, and some begin while the victims catch up."""
+    for away, back in [(0.3, 0.7), (2, 0.3), (0.8, 1.5)]:
+        for _ in cut(scene):
+            time.sleep(away)
+        time.sleep(back)
+    yield from cut(scene)
+
+
+def cut_two_sites(scene: Scene) -> Iterator[None]:
+    """The third site reaches both."""
+    other = next(site for site in scene.machines.sites if scene.victims[0] not in site)
+    scene.machines.cut(scene.victims, other)
+    scene.machines.cut(other, scene.victims)
+    yield
+    scene.machines.heal()
+
+
+def surge_without(scene: Scene) -> Iterator[None]:
+    for _ in cut(scene):
+        yield from misbehave(scene, "flood", 3)
 
 
 def starve(scene: Scene) -> Iterator[None]:
@@ -313,6 +339,15 @@ LONG = [
     _damaged("corrupt edges", disks.corrupt, disks.EDGES),
     _damaged("corrupt facts", disks.corrupt, disks.FACTS),
     *(Scenario(f"a rolling restart: node {node}", "restart", str(node), restart, 2) for node in range(5)),
+]
+
+# For three sites of two nodes.
+SITES = [
+    Scenario("the leader's site is cut off, and returns", "tolerated", "leader site", cut, 8, stalls="victims"),
+    Scenario("the leader's site flaps", "degraded", "leader site", flap, 2),
+    Scenario("the leader's site and another are cut apart", "degraded", "leader site", cut_two_sites, 5),
+    _swapped("the leader's site is killed, and comes back empty", "leader site", "empty empty"),
+    Scenario("a surge while a site is cut off", "overload", "follower site", surge_without),
 ]
 
 # For seven nodes that rebuild after 20 s.
