@@ -101,7 +101,7 @@ final class SimulatedLog {
             proposed.add(entry);
             long proposedIn = term;
             long acknowledgedNanos =
-                    scheduler.now() + 2 * network.delayNanos() + network.extraNanos(leader) + from.host.drive.syncNanos;
+                    scheduler.now() + 2 * network.delayNanos() + network.extraNanos(leader) + from.host.drive.syncNanos + 2 * network.farNanos();
             scheduler.at(from.host.processor.endOf(acknowledgedNanos, 0), () -> {
                 if (term == proposedIn) {
                     ripe++;
@@ -270,7 +270,7 @@ final class SimulatedLog {
                 var process = member.host.machine();
                 long delay =
                         member.equals(head) ? 0 : network.delayNanos() + network.extraNanos(leader) + member.lagNanos;
-                scheduler.after(delay, () -> {
+                scheduler.after(delay + (network.isFar(leader, seat) ? network.farNanos() : 0), () -> {
                     if (process.isRunning()
                             && inTerm >= member.term
                             && isSeated(member)

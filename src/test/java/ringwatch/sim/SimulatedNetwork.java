@@ -1,5 +1,7 @@
 package ringwatch.sim;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +30,10 @@ final class SimulatedNetwork {
     private final long[] bytesFrom;
     private final long[] framesFrom;
     private final long[] extraNanos;
+    private final Map<String, Long> lineFreeNanos = new HashMap<>();
+    private String sites = "";
+    private long farNanos;
+    private long farNanosPerByte;
     private double loss;
     private long mostDelayNanos = USUAL_DELAY_NANOS;
 
@@ -59,9 +65,33 @@ final class SimulatedNetwork {
                 link.held.add(frame);
             }
         } else if (!scheduler.chance(loss)) {
-            link.lastArrivalNanos = Math.max(link.lastArrivalNanos, scheduler.now() + delayNanos() + extraNanos[from]);
+            long leftNanos = isFar(from, to) ? crossSites(from, to, frame.length) : scheduler.now();
+            link.lastArrivalNanos = Math.max(link.lastArrivalNanos, leftNanos + delayNanos() + extraNanos[from]);
             scheduler.at(link.lastArrivalNanos, () -> receivers[to].receive(from, frame));
         }
+    }
+
+    /** From now on, all frames from one site to another queue for one line. The letters are a {@link Shape}'s. */
+    void moveApart(String letters, long oneWayNanos, long bytesPerSecond) {
+        sites = letters;
+        farNanos = oneWayNanos;
+        farNanosPerByte = Nanos.seconds(1) / bytesPerSecond;
+    }
+
+    /** What the way to another site adds. */
+    long farNanos() {
+        return farNanos;
+    }
+
+    boolean isFar(int from, int to) {
+        return !sites.isEmpty() && sites.charAt(from) != sites.charAt(to);
+    }
+
+    private long crossSites(int from, int to, int bytes) {
+        var line = "" + sites.charAt(from) + sites.charAt(to);
+        long sentNanos = Math.max(scheduler.now(), lineFreeNanos.getOrDefault(line, 0L)) + bytes * farNanosPerByte;
+        lineFreeNanos.put(line, sentNanos);
+        return sentNanos + farNanos;
     }
 
     long bytesSentTo(int host) {
