@@ -344,7 +344,7 @@ LONG = [
 # For three sites of two nodes.
 SITES = [
     Scenario("the leader's site is cut off, and returns", "tolerated", "leader site", cut, 8, stalls="victims"),
-    Scenario("the leader's site flaps", "degraded", "leader site", flap, 2),
+    Scenario("the leader's site flaps", "degraded", "leader site", flap, 2, stalls="victims"),
     Scenario("the leader's site and another are cut apart", "degraded", "leader site", cut_two_sites, 5),
     _swapped("the leader's site is killed, and comes back empty", "leader site", "empty empty"),
     Scenario("a surge while a site is cut off", "overload", "follower site", surge_without),

@@ -128,7 +128,7 @@ def _is_owed(history: History, call: Call, through_floods: bool) -> bool:
     """Whether no fault excuses a refusal. A node that is told to stop must answer what it has."""
 
     def excuses(fault: Fault) -> bool:
-        if fault.kind == "overload":
+        if fault.kind == "overload" and call.node not in fault.nodes:
             return not through_floods and call.began < _over(history, fault) + NORMAL_SECONDS
         if fault.kind == "outage":
             return True
