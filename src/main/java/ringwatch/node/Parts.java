@@ -1,5 +1,7 @@
 package ringwatch.node;
 
+import ringwatch.pipeline.write.RebuildPace;
+import ringwatch.cluster.feed.CatchUpServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -107,6 +109,7 @@ final class Parts {
     final LegCacheFiles legCacheFiles;
     final ListKeeper listKeeper;
     final GraphWriter writer;
+    final RebuildPace rebuildPace;
     final Checkpointer checkpointer;
     final Upgrade upgrade;
     final ClusterClock clock;
@@ -220,6 +223,7 @@ final class Parts {
         var serveLoop = machine.loop("serve");
         storage.watchDisk(serveLoop);
         feedServer = new FeedServer(serveLoop, mesh, machine.log(), follower.recent());
+        CatchUpServer.serve(machine.loop("catch-up"), mesh, machine.log(), () -> feedServer.readers().length > 0);
         var parcelLoop = machine.loop("parcels");
         var keepLoop = machine.loop("keep");
         parcels = new ParcelPost(
@@ -239,12 +243,13 @@ final class Parts {
                 storage.queue::wake);
         var broadcast = new Broadcast(mesh, ledger, follower::feeder, feedServer::readers);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox, clock);
-        handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp);
+        handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp, follower::isCatchingUp);
         placementController = new PlacementController(
                 front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());
 
+        rebuildPace = new RebuildPace(front.nowNanos());
         var writeLoops = new Rebuilder.Loops(
-                storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background(), this::awaitsRoom);
+                storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background(), this::awaitsRoom, rebuildPace);
         var writerEvents = new WriterEvents(reporter, checks, lists, shards, stores.cutoffs(), this::onHoldingsChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         ListQuestions.serve(questions, stores.edges(), rings.thinner());
@@ -322,6 +327,7 @@ final class Parts {
                 presence,
                 front::nowNanos,
                 outbox,
+                follower,
                 writer,
                 checkpointer,
                 placementController,

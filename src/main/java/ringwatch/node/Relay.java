@@ -168,6 +168,8 @@ final class Relay implements Follower.Listener {
             parts.recorder.tick();
             parts.takeover.tick(parts.front.nowNanos());
             parts.checkpointer.tick(ledger);
+            var owed = ledger.owed();
+            parts.rebuildPace.tick(parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
             expiry.tick();
         }
     }

@@ -44,6 +44,7 @@ public final class HandOver {
     private final Presence presence;
     private final LeaderPoll poll;
     private final BooleanSupplier isBackedUp;
+    private final BooleanSupplier isCatchingUp;
     private final Candidacy candidacy = new Candidacy();
     private final RecentPast transfers = new RecentPast();
     private final RecentPast timeouts = new RecentPast();
@@ -62,7 +63,7 @@ public final class HandOver {
             Ledger ledger,
             Presence presence,
             LeaderPoll poll,
-            BooleanSupplier isBackedUp) {
+            BooleanSupplier isBackedUp, BooleanSupplier isCatchingUp) {
         this.loop = loop;
         this.self = mesh.self();
         this.log = log;
@@ -70,6 +71,7 @@ public final class HandOver {
         this.presence = presence;
         this.poll = poll;
         this.isBackedUp = isBackedUp;
+        this.isCatchingUp = isCatchingUp;
         triedNanos = loop.nowNanos() - RETRY_NANOS;
         mesh.listen(LeaderPoll.Ping.class, loop, (from, ping) -> {
             candidacy.hear(from, ping.opinion(), loop.nowNanos());
@@ -107,7 +109,7 @@ public final class HandOver {
     public void tick() {
         long now = loop.nowNanos();
         var state = log.state();
-        poll.tick(caughtUp && !isBackedUp.getAsBoolean());
+        poll.tick(isCurrent() && !isBackedUp.getAsBoolean());
         int nodes = ledger.placement().members().size();
         boolean isWanted = candidacy.tick(
                 state.term(),
@@ -158,7 +160,11 @@ public final class HandOver {
     /** Only a member that the leader reaches on the log's port has a log that is long enough. */
     private boolean couldLead() {
         var state = log.state();
-        return caughtUp && state.counts() && state.leader() != ReplicatedLog.NOBODY && isFit();
+        return isCurrent() && state.counts() && state.leader() != ReplicatedLog.NOBODY && isFit();
+    }
+
+    private boolean isCurrent() {
+        return caughtUp && !isCatchingUp.getAsBoolean();
     }
 
     private boolean isFit() {

@@ -1,5 +1,6 @@
 package ringwatch.cluster.leader;
 
+import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -67,6 +68,12 @@ public final class LeaderPoll {
         /** Over the last hundred. A busy host's bad spells come back, so a member that is quick just now may not stay so. */
         long usualRoundTripNanos;
 
+        /** Of late. */
+        long leastRoundTripNanos = LONGEST_ROUND_TRIP_NANOS;
+
+        /** The part of a round trip that is only the way to another site. */
+        long distanceNanos;
+
         long diskNanos;
         int reach;
         int caution;
@@ -75,7 +82,7 @@ public final class LeaderPoll {
 
         /** An answer that is overdue already shows that the member is at least that slow. */
         long costNanos(long nowNanos) {
-            return diskNanos + Math.max(MEETINGS_PER_TRIP * roundTripNanos, owesAnswer ? nowNanos - askedNanos : 0);
+            return diskNanos + Math.max(MEETINGS_PER_TRIP * (roundTripNanos - distanceNanos), owesAnswer ? nowNanos - askedNanos : 0);
         }
 
         /** What it would cost over a longer time. */
@@ -139,6 +146,7 @@ public final class LeaderPoll {
         }
         rounds++;
         pingedNanos = now;
+        noteDistances();
         var rivals = rivals(now);
         long leaderNanos = Math.max(member(leader.node()).costNanos(now), now - movedNanos - USELESS_NANOS / 2);
         // A detour only bridges the time until the lead has moved. A leader gives up the nodes that it does not hear.
@@ -168,6 +176,29 @@ public final class LeaderPoll {
                 .toList();
     }
 
+    /**
+     * Wherever the lead is, most nodes are in another site. So the way to the nearest other site is held against no member, or each
+     * site would want the lead for itself.
+     */
+    private void noteDistances() {
+        var sites = ledger.placement().sites();
+        var seats = ledger.placement().seats().stream()
+                .collect(Collectors.partitioningBy(seat -> sites.of(seat).equals(sites.of(mesh.self()))));
+        var near = seats.getOrDefault(true, List.of());
+        var far = seats.getOrDefault(false, List.of());
+        long distanceNanos = Math.max(0, leastRoundTripNanos(far) - leastRoundTripNanos(near));
+        near.forEach(seat -> member(seat).distanceNanos = 0);
+        far.forEach(seat -> member(seat).distanceNanos = distanceNanos);
+    }
+
+    private long leastRoundTripNanos(List<Integer> seats) {
+        return seats.stream()
+                .mapToLong(seat -> member(seat).leastRoundTripNanos)
+                .filter(nanos -> nanos < LONGEST_ROUND_TRIP_NANOS)
+                .min()
+                .orElse(0);
+    }
+
     int leadersCaution() {
         return member(leadership.current().node()).caution;
     }
@@ -181,7 +212,8 @@ public final class LeaderPoll {
         var member = member(from);
         long roundTripNanos = Math.clamp(loop.nowNanos() - pong.sentNanos, 0, LONGEST_ROUND_TRIP_NANOS);
         member.roundTripNanos += (roundTripNanos - member.roundTripNanos) / 4;
-        member.usualRoundTripNanos += (roundTripNanos - member.usualRoundTripNanos) / 100;
+        member.usualRoundTripNanos += (roundTripNanos - member.distanceNanos - member.usualRoundTripNanos) / 100;
+        member.leastRoundTripNanos = Math.min(roundTripNanos, member.leastRoundTripNanos + (roundTripNanos - member.leastRoundTripNanos) / 16);
         member.diskNanos = pong.diskNanos;
         member.reach = pong.reach;
         member.caution = pong.caution;

@@ -59,41 +59,59 @@ public final class SiteReport {
         return Math.clamp(narrowest - 1L, 0, bySeats);
     }
 
-    /** For people. {@code diskHoursLeft} is how long this node's disk would last anyway. */
-    public String summary(double diskHoursLeft) {
-        var away = sites.names().stream()
+    /** Those of which no node answers. */
+    public List<String> away() {
+        return sites.names().stream()
                 .filter(site -> sites.count(heard.keySet(), site) == 0)
                 .toList();
-
-        if (!away.isEmpty()) {
-            return "No node of " + list(away) + " answers. "
-                    + (away.size() == 1 && sites.binds()
-                            ? outlook(away, diskHoursLeft)
-                            : sites.warning().orElse("Service may wait until one returns."));
-        }
-        return sites.warning()
-                .orElseGet(() -> mayFail() > 0
-                        ? "Any one site may be lost, and nothing saved with it. "
-                                + outlook(sites.names(), diskHoursLeft)
-                        : "Not every site may be lost now: nodes are down, or copies or seats have yet to move.");
     }
 
-    private String outlook(List<String> lost, double diskHoursLeft) {
-        var room = new SiteRoom(
-                placement,
-                sites,
-                heard::containsKey,
-                node -> requireNonNull(heard.get(node)).capacity());
-        var stranded = lost.stream().filter(site -> !room.fitsElsewhere(site)).toList();
-        if (stranded.isEmpty()) {
-            return "The others have room for its copies, so service goes on for good.";
+    /** Infinite if the others have room for the copies. {@code diskHoursLeft} is how long this node's disk would last anyway. */
+    public double hoursWithoutASite(double diskHoursLeft) {
+        if (stranded().isEmpty()) {
+            return Double.POSITIVE_INFINITY;
         }
         long freeBytes = heard.values().stream()
                 .filter(status -> status.seated() || mayGetASeat(status.id()))
                 .mapToLong(NodeStatus::freeDiskBytes)
                 .min()
                 .orElse(0);
-        double hours = 1 / (logBytesPerHour / Math.max(1, freeBytes - Volume.RESERVE_BYTES) + 1 / diskHoursLeft);
+        return 1 / (logBytesPerHour / Math.max(1, freeBytes - Volume.RESERVE_BYTES) + 1 / diskHoursLeft);
+    }
+
+    /** For people. */
+    public String summary(double diskHoursLeft) {
+        var away = away();
+
+        if (!away.isEmpty()) {
+            return "No node of " + list(away) + " answers. "
+                    + (away.size() == 1 && sites.binds()
+                            ? outlook(diskHoursLeft)
+                            : sites.warning().orElse("Service may wait until one returns."));
+        }
+        return sites.warning()
+                .orElseGet(() -> mayFail() > 0
+                        ? "Any one site may be lost, and nothing saved with it. "
+                                + outlook(diskHoursLeft)
+                        : "Not every site may be lost now: nodes are down, or copies or seats have yet to move.");
+    }
+
+    private List<String> stranded() {
+        var room = new SiteRoom(
+                placement,
+                sites,
+                heard::containsKey,
+                node -> requireNonNull(heard.get(node)).capacity());
+        var lost = away().isEmpty() ? sites.names() : away();
+        return lost.stream().filter(site -> !room.fitsElsewhere(site)).toList();
+    }
+
+    private String outlook(double diskHoursLeft) {
+        var stranded = stranded();
+        if (stranded.isEmpty()) {
+            return "The others have room for its copies, so service goes on for good.";
+        }
+        double hours = hoursWithoutASite(diskHoursLeft);
         return "The others have no room for the copies of " + list(stranded)
                 + ", so the log grows while that is away. Service goes on for "
                 + (hours < HOURS_IN_A_YEAR ? String.format(Locale.ROOT, "about %,.1f h", hours) : "over a year")

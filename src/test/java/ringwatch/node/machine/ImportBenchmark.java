@@ -1,5 +1,6 @@
 package ringwatch.node.machine;
 
+import ringwatch.pipeline.write.RebuildPace;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,7 +107,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         facts = FactFolder.open(folder.facts(), 1L << 30);
         var stores =
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
-        var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, () -> false);
+        var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, () -> false, new RebuildPace(0));
         ledger = new Ledger(first.ledger());
         mules = new MuleCheck(keys, stores.edges(), facts, () -> this, HeapAccount.OF_PROCESS);
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);
