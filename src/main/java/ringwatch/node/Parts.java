@@ -1,7 +1,5 @@
 package ringwatch.node;
 
-import ringwatch.pipeline.write.RebuildPace;
-import ringwatch.cluster.feed.CatchUpServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +9,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Alert;
 import ringwatch.cluster.feed.Broadcast;
+import ringwatch.cluster.feed.CatchUpServer;
 import ringwatch.cluster.feed.FeedServer;
 import ringwatch.cluster.feed.Follower;
 import ringwatch.cluster.leader.HandOver;
@@ -66,6 +65,7 @@ import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.TransferLookup;
 import ringwatch.pipeline.write.Checkpointer;
 import ringwatch.pipeline.write.GraphWriter;
+import ringwatch.pipeline.write.RebuildPace;
 import ringwatch.pipeline.write.Rebuilder;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Controls;
@@ -243,13 +243,19 @@ final class Parts {
                 storage.queue::wake);
         var broadcast = new Broadcast(mesh, ledger, follower::feeder, feedServer::readers);
         var poll = new LeaderPoll(front, mesh, ledger, leadership, outbox, clock);
-        handOver = new HandOver(front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp, follower::isCatchingUp);
+        handOver = new HandOver(
+                front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp, follower::isCatchingUp);
         placementController = new PlacementController(
                 front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());
 
         rebuildPace = new RebuildPace(front.nowNanos());
         var writeLoops = new Rebuilder.Loops(
-                storage.writeLoop, storage.upkeepLoop, machine.loop("fetch"), shards.background(), this::awaitsRoom, rebuildPace);
+                storage.writeLoop,
+                storage.upkeepLoop,
+                machine.loop("fetch"),
+                shards.background(),
+                this::awaitsRoom,
+                rebuildPace);
         var writerEvents = new WriterEvents(reporter, checks, lists, shards, stores.cutoffs(), this::onHoldingsChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         ListQuestions.serve(questions, stores.edges(), rings.thinner());

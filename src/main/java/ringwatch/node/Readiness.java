@@ -1,10 +1,10 @@
 package ringwatch.node;
 
-import ringwatch.cluster.feed.Follower;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.feed.Follower;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;

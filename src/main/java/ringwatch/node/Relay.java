@@ -169,7 +169,8 @@ final class Relay implements Follower.Listener {
             parts.takeover.tick(parts.front.nowNanos());
             parts.checkpointer.tick(ledger);
             var owed = ledger.owed();
-            parts.rebuildPace.tick(parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
+            parts.rebuildPace.tick(
+                    parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
             expiry.tick();
         }
     }

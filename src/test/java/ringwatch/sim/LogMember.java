@@ -87,7 +87,7 @@ final class LogMember implements ReplicatedLog {
 
     @Override
     public long committed() {
-return known;
+        return known;
     }
 
     @Override

@@ -100,8 +100,11 @@ final class SimulatedLog {
         if (leads(from) && term != stuckTerm && !scheduler.chance(loss)) {
             proposed.add(entry);
             long proposedIn = term;
-            long acknowledgedNanos =
-                    scheduler.now() + 2 * network.delayNanos() + network.extraNanos(leader) + from.host.drive.syncNanos + 2 * network.farNanos();
+            long acknowledgedNanos = scheduler.now()
+                    + 2 * network.delayNanos()
+                    + network.extraNanos(leader)
+                    + from.host.drive.syncNanos
+                    + 2 * network.farNanos();
             scheduler.at(from.host.processor.endOf(acknowledgedNanos, 0), () -> {
                 if (term == proposedIn) {
                     ripe++;

@@ -1,10 +1,10 @@
 package ringwatch.sim;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.mesh.Transport;
 

@@ -91,7 +91,9 @@ public final class CatchUpServer {
         if (state.counts()) {
             return log.read(after, FeedServer.SPAN_BYTES);
         }
-        return state.seated() && after > 0 && log.read(after, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
+        return state.seated()
+                        && after > 0
+                        && log.read(after, FeedServer.SPAN_BYTES) instanceof ReplicatedLog.Entries span
                 ? span
                 : new ReplicatedLog.Entries(List.of(), after);
     }

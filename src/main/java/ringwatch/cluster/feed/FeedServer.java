@@ -175,7 +175,9 @@ public final class FeedServer {
         LongFunction<News> newsAfter = after -> read.computeIfAbsent(after, _ -> new News(after, read(after, state)));
         streams.entrySet().removeIf(stream -> !push(stream.getKey(), stream.getValue(), newsAfter, state));
         if (state.counts()) {
-            watches.entrySet().removeIf(watch -> turnsAway(watch.getKey(), watch.getValue().after) || tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
+            watches.entrySet()
+                    .removeIf(watch -> turnsAway(watch.getKey(), watch.getValue().after)
+                            || tell(watch.getKey(), newsAfter.apply(watch.getValue().after)));
         }
         readers = streams.entrySet().stream()
                 .filter(stream -> stream.getValue().hasRoom())

@@ -254,7 +254,8 @@ final class FeedSource {
 
     private void ask(boolean isChoosy) {
         askedNanos = loop.nowNanos();
-        var members = new IntArrayList(askedInSilence > 0 ? feeders.known() : ledger.placement().seats());
+        var members = new IntArrayList(
+                askedInSilence > 0 ? feeders.known() : ledger.placement().seats());
         members.removeIf(node -> node == mesh.self() || (isChoosy && (node == source || node == leader)));
         mesh.send(members.getInt(Math.floorMod(turn++, members.size())), new FeedServer.Watch(through.getAsLong()));
     }

@@ -49,6 +49,9 @@ final class Candidacy {
     private long strandedNanos;
     private long contentNanos;
 
+    /** For how long more this member doubts what it hears, because it may have been cut off together with those who complain. */
+    private long doubtNanos;
+
     void hear(int node, @Nullable Opinion opinion, long nowNanos) {
         heard.put(node, new Heard(nowNanos, opinion));
     }
@@ -74,9 +77,13 @@ final class Candidacy {
             strandedNanos = 0;
             contentNanos = 0;
         }
+        long heardJustNow = heard.values().stream()
+                .filter(node -> nowNanos - node.nanos <= staleNanos / 2)
+                .count();
+        doubtNanos = 2 * heardJustNow > nodes ? Math.max(0, doubtNanos - stepNanos) : staleNanos;
         var tally = tally();
         // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
-        boolean isWanted = 2 * reach() > nodes && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
+        boolean isWanted = doubtNanos == 0 && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
         int pace = isLate ? LATE_HASTE : 1;
         evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
         strandedNanos = isWanted && 4 * tally.stranded > reach() ? strandedNanos + stepNanos : 0;

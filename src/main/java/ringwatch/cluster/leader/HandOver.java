@@ -63,7 +63,8 @@ public final class HandOver {
             Ledger ledger,
             Presence presence,
             LeaderPoll poll,
-            BooleanSupplier isBackedUp, BooleanSupplier isCatchingUp) {
+            BooleanSupplier isBackedUp,
+            BooleanSupplier isCatchingUp) {
         this.loop = loop;
         this.self = mesh.self();
         this.log = log;

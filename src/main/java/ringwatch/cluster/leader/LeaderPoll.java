@@ -1,11 +1,11 @@
 package ringwatch.cluster.leader;
 
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -82,7 +82,10 @@ public final class LeaderPoll {
 
         /** An answer that is overdue already shows that the member is at least that slow. */
         long costNanos(long nowNanos) {
-            return diskNanos + Math.max(MEETINGS_PER_TRIP * (roundTripNanos - distanceNanos), owesAnswer ? nowNanos - askedNanos : 0);
+            return diskNanos
+                    + Math.max(
+                            MEETINGS_PER_TRIP * (roundTripNanos - distanceNanos),
+                            owesAnswer ? nowNanos - askedNanos : 0);
         }
 
         /** What it would cost over a longer time. */
@@ -213,7 +216,8 @@ public final class LeaderPoll {
         long roundTripNanos = Math.clamp(loop.nowNanos() - pong.sentNanos, 0, LONGEST_ROUND_TRIP_NANOS);
         member.roundTripNanos += (roundTripNanos - member.roundTripNanos) / 4;
         member.usualRoundTripNanos += (roundTripNanos - member.distanceNanos - member.usualRoundTripNanos) / 100;
-        member.leastRoundTripNanos = Math.min(roundTripNanos, member.leastRoundTripNanos + (roundTripNanos - member.leastRoundTripNanos) / 16);
+        member.leastRoundTripNanos = Math.min(
+                roundTripNanos, member.leastRoundTripNanos + (roundTripNanos - member.leastRoundTripNanos) / 16);
         member.diskNanos = pong.diskNanos;
         member.reach = pong.reach;
         member.caution = pong.caution;

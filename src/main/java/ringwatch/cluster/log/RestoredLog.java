@@ -33,7 +33,7 @@ public final class RestoredLog implements ReplicatedLog {
 
     @Override
     public long committed() {
-return beneath.committed() + BACKUP_INDEX;
+        return beneath.committed() + BACKUP_INDEX;
     }
 
     @Override

@@ -32,7 +32,8 @@ final class SeatOffers {
         dueNanos.keySet().removeIf(node -> !named.contains(node) || seated.contains(node));
         named.stream()
                 .filter(node -> !seated.contains(node))
-                .forEach(node -> dueNanos.putIfAbsent(node, nowNanos + PATIENCE_NANOS + logEntries * PATIENCE_NANOS_PER_ENTRY));
+                .forEach(node ->
+                        dueNanos.putIfAbsent(node, nowNanos + PATIENCE_NANOS + logEntries * PATIENCE_NANOS_PER_ENTRY));
         failedNanos.values().removeIf(failed -> nowNanos - failed > NEXT_TRY_NANOS);
         for (int node : named) {
             if (hasLapsed(node)) {

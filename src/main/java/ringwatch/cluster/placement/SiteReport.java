@@ -91,8 +91,7 @@ public final class SiteReport {
         }
         return sites.warning()
                 .orElseGet(() -> mayFail() > 0
-                        ? "Any one site may be lost, and nothing saved with it. "
-                                + outlook(diskHoursLeft)
+                        ? "Any one site may be lost, and nothing saved with it. " + outlook(diskHoursLeft)
                         : "Not every site may be lost now: nodes are down, or copies or seats have yet to move.");
     }
 

@@ -21,7 +21,8 @@ public final class Rebuilder {
     private static final int AT_ONCE = 4;
 
     /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. No page is asked for while {@code awaitsRoom}. */
-    public record Loops(Loop write, Loop upkeep, Loop fetch, Router background, BooleanSupplier awaitsRoom, RebuildPace pace) {}
+    public record Loops(
+            Loop write, Loop upkeep, Loop fetch, Router background, BooleanSupplier awaitsRoom, RebuildPace pace) {}
 
     private final GraphWriter.Stores stores;
     private final @Nullable Loops loops;

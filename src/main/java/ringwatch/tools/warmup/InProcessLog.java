@@ -39,7 +39,9 @@ final class InProcessLog implements ReplicatedLog {
 
     @Override
     public long committed() {
-synchronized (entries) { return entries.size(); }
+        synchronized (entries) {
+            return entries.size();
+        }
     }
 
     @Override

@@ -292,13 +292,13 @@ class FollowerTest {
         @Override
         public void append(byte[] entry) {}
 
-    @Override
-    public long committed() {
-return 0;
-    }
+        @Override
+        public long committed() {
+            return 0;
+        }
 
-    @Override
-    public void trim(long throughIndex) {}
+        @Override
+        public void trim(long throughIndex) {}
 
         @Override
         public void seat(List<Member> seats, Sites sites) {}

@@ -1,6 +1,5 @@
 package ringwatch.node.machine;
 
-import ringwatch.pipeline.write.RebuildPace;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +46,7 @@ import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.Checkpointer;
 import ringwatch.pipeline.write.GraphWriter;
+import ringwatch.pipeline.write.RebuildPace;
 import ringwatch.pipeline.write.Rebuilder;
 import ringwatch.pipeline.write.WriteQueue;
 import ringwatch.store.disk.FactFolder;

@@ -51,7 +51,11 @@ class RebuildPaceTest {
         for (int milli = 0; milli < 1000 * seconds; milli++) {
             nowNanos += Nanos.millis(1);
             transfers += transfersPerMilli;
-            pace.tick(nowNanos, (int) (transfersPerMilli * owedMillisAtRate.applyAsDouble(bytesPerSecond)), transfers, true);
+            pace.tick(
+                    nowNanos,
+                    (int) (transfersPerMilli * owedMillisAtRate.applyAsDouble(bytesPerSecond)),
+                    transfers,
+                    true);
             bytesPerSecond *= 0.99;
             if (pace.takeTurn(nowNanos)) {
                 pace.onPage(PAGE_BYTES);

@@ -1,6 +1,5 @@
 package ringwatch.cluster.log.ratis;
 
-import ringwatch.cluster.log.ReplicatedLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import ringwatch.cluster.log.ReplicatedLog;
 
 /**
  * The leader's stream to one follower, for one term. It only carries: Ratis orders the entries, compares the logs and
@@ -299,7 +299,9 @@ final class Appender extends LogAppenderBase {
     private List<LogEntryProto> read(long first, int enoughWeight, long leastEntries) {
         var entries = new ArrayList<LogEntryProto>();
         try {
-            for (long weight = 0; weight < (entries.size() < leastEntries ? MESSAGE_WEIGHT : enoughWeight); weight += weight(entries.getLast())) {
+            for (long weight = 0;
+                    weight < (entries.size() < leastEntries ? MESSAGE_WEIGHT : enoughWeight);
+                    weight += weight(entries.getLast())) {
                 var entry = Replica.entryAboveTrimPoint(getRaftLog(), first + entries.size());
                 if (entry == null) {
                     break;

@@ -50,7 +50,8 @@ final class LeaderDuties {
                 .filter(follower -> wanted == ReplicatedLog.NOBODY || wanted == Seat.node(follower.getId()))
                 .filter(follower ->
                         follower.getLastRpcResponseTime().elapsedTimeMs() < Settings.ELECTION_MAX.toMillis())
-                .filter(follower -> !Appender.isFarBehind(follower, replica.log().getLastCommittedIndex()))
+                .filter(follower ->
+                        !Appender.isFarBehind(follower, replica.log().getLastCommittedIndex()))
                 .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))
                 .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));

@@ -186,8 +186,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public long committed() {
-var running = keeper.replica();
-return running == null ? 0 : running.log().getLastCommittedIndex();
+        var running = keeper.replica();
+        return running == null ? 0 : running.log().getLastCommittedIndex();
     }
 
     @Override

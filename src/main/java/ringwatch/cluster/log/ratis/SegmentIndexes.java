@@ -97,9 +97,11 @@ final class SegmentIndexes {
         }
 
         @Override
-        public @Nullable Object invoke(Object map, Method method, Object[] arguments) throws ReflectiveOperationException {
+        public @Nullable Object invoke(Object map, Method method, Object[] arguments)
+                throws ReflectiveOperationException {
             return switch (method.getName()) {
-                case "get" -> arguments[0] instanceof Long at && !isCleared && at >= from && at <= through ? recordAt(at) : null;
+                case "get" ->
+                    arguments[0] instanceof Long at && !isCleared && at >= from && at <= through ? recordAt(at) : null;
                 case "firstEntry" -> isCleared ? null : Map.entry(from, recordAt(from));
                 case "lastEntry" -> isCleared ? null : Map.entry(through, recordAt(through));
                 case "size" -> isCleared ? 0 : (int) (through - from + 1);
@@ -112,7 +114,8 @@ final class SegmentIndexes {
         }
 
         private Object recordAt(long at) throws ReflectiveOperationException {
-            return newRecord.newInstance(-1L, LogEntryProto.newBuilder().setTerm(term).setIndex(at).build());
+            return newRecord.newInstance(
+                    -1L, LogEntryProto.newBuilder().setTerm(term).setIndex(at).build());
         }
     }
 

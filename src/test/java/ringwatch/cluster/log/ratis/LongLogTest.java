@@ -24,7 +24,9 @@ class LongLogTest extends OnMembers {
         members.fill(List.of(a, b, c));
         members.heal();
 
-        members.await("the two have caught up", () -> members.texts(d).containsAll(texts) && members.texts(e).containsAll(texts));
+        members.await(
+                "the two have caught up",
+                () -> members.texts(d).containsAll(texts) && members.texts(e).containsAll(texts));
         members.await("the indexes are gone", () -> recordsOnTheHeap() < before + ENTRIES / 10);
     }
 
@@ -36,7 +38,8 @@ class LongLogTest extends OnMembers {
                             "gcClassHistogram",
                             new Object[] {new String[0]},
                             new String[] {String[].class.getName()});
-            return histogram.lines()
+            return histogram
+                    .lines()
                     .filter(line -> line.endsWith("LogSegment$LogRecord"))
                     .mapToLong(line -> Long.parseLong(line.strip().split(" +", -1)[1]))
                     .sum();
