@@ -1,4 +1,4 @@
-"""Delays the packets that are routed to the device `far`, as the line between two sites would. Many kernels lack netem."""
+"""Delays the packets that are routed to one device, as a line between sites would. Many kernels lack netem."""
 
 import fcntl
 import os
