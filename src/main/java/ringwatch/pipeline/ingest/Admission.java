@@ -67,7 +67,7 @@ public final class Admission {
         this.broadcast = broadcast;
         this.searches = searches;
         inFlight = new InFlight(ledger, searches);
-        limiter = new Limiter(loop, inFlight, cluster, overload);
+        limiter = new Limiter(self, loop, inFlight, cluster, overload);
         periodStartNanos = loop.nowNanos();
         reportsUntilNanos = periodStartNanos;
         loggedNanos = periodStartNanos;

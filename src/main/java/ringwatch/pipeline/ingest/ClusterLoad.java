@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToIntFunction;
@@ -18,14 +19,24 @@ final class ClusterLoad {
     /** In a large cluster some node always has a few waiting. What is decided in this time is no queue of the cluster's. */
     private static final long FEW_NANOS = Nanos.millis(2);
 
-    private record Heard(Load.Queued queued, boolean isBusy, int hard, long atNanos) {}
+    /** A decision takes so many trips through the log. */
+    private static final int TRIPS = 3;
+
+    /** A pause makes the trips of fewer periods long. */
+    private static final int LASTING_PERIODS = 4;
+
+    /** {@code offered} is a sum that fades. */
+    private record Heard(Load.Queued queued, double offered, boolean isBusy, int hard, long atNanos) {}
 
     private final Map<Integer, Heard> nodes = new HashMap<>();
     private final Throughput throughput = new Throughput(Nanos.seconds(20));
+    private final long[] tripNanos = new long[LASTING_PERIODS];
+    private int oldestTrip;
     private double answers;
     private double slow;
     private double late;
     private double sumNanos;
+    private double savingNanos;
     private double baseSumNanos;
     private double targetSumNanos;
     private boolean hasNews;
@@ -33,7 +44,9 @@ final class ClusterLoad {
     private int overdue;
 
     void hear(int node, Load load, long nowNanos) {
-        nodes.put(node, new Heard(load.queued(), !load.demands().isEmpty(), load.hard(), nowNanos));
+        double offered = offeredTo(node) / 2
+                + load.demands().stream().mapToInt(Load.Demand::offered).sum();
+        nodes.put(node, new Heard(load.queued(), offered, !load.demands().isEmpty(), load.hard(), nowNanos));
         overdue = sum(Load.Queued::overdue);
         int count = load.answers().count();
         hasNews |= count > 0;
@@ -41,6 +54,7 @@ final class ClusterLoad {
         slow += load.answers().slow();
         late += load.answers().late();
         sumNanos += (double) load.answers().sumNanos();
+        savingNanos += (double) load.answers().savingNanos();
         baseSumNanos += count * (double) load.levels().baseNanos();
         targetSumNanos += count * (double) load.levels().targetNanos();
         shed += load.shed();
@@ -50,10 +64,15 @@ final class ClusterLoad {
     void endPeriod(long nowNanos) {
         nodes.values().removeIf(heard -> nowNanos - heard.atNanos > STALE_NANOS);
         throughput.endPeriod((1 - KEPT) * (answers - late));
+        if (hasNews) {
+            tripNanos[oldestTrip] = (long) (savingNanos / answers);
+            oldestTrip = (oldestTrip + 1) % LASTING_PERIODS;
+        }
         answers *= KEPT;
         slow *= KEPT;
         late *= KEPT;
         sumNanos *= KEPT;
+        savingNanos *= KEPT;
         baseSumNanos *= KEPT;
         targetSumNanos *= KEPT;
         shed = 0;
@@ -74,12 +93,27 @@ final class ClusterLoad {
         return (long) (sumNanos / answers);
     }
 
+    /** How long the log alone makes a decision take, pauses apart. */
+    long logNanos() {
+        return TRIPS * Arrays.stream(tripNanos).min().orElseThrow();
+    }
+
+    /** A node's part of all that is being sent. */
+    double partOfferedTo(int node) {
+        return offeredTo(node)
+                / (1 + nodes.values().stream().mapToDouble(Heard::offered).sum());
+    }
+
     double slowShare() {
         return slow / answers;
     }
 
     double lateShare() {
         return late / answers;
+    }
+
+    double latePerPeriod() {
+        return (1 - KEPT) * late;
     }
 
     /** The nodes' mean, by their answers. */
@@ -119,6 +153,11 @@ final class ClusterLoad {
 
     int overdueRequests() {
         return sum(Load.Queued::overdueRequests);
+    }
+
+    private double offeredTo(int node) {
+        var heard = nodes.get(node);
+        return heard == null ? 0 : heard.offered;
     }
 
     private int sum(ToIntFunction<Load.Queued> part) {

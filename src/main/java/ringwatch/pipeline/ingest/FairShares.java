@@ -36,11 +36,14 @@ final class FairShares {
 
     private static final double LEAST_FITTING_PART = 1.0 / 64;
 
-    /** In a flood the senders want over so many times the total. */
+    /** In a flood the senders want over so many times the highest total, of so long that no stall or cut makes one. */
     private static final double FLOOD = 1.75;
+
+    private static final long FLOOD_MEMORY_NANOS = Nanos.seconds(20);
 
     private final Map<String, Sender> senders = new ConcurrentHashMap<>();
     private double total;
+    private double highestTotal;
     private boolean isFlooded;
     private volatile double sparedBelow = LEAST_TOTAL;
 
@@ -91,7 +94,8 @@ final class FairShares {
         double sum = Arrays.stream(given).sum();
         double transfers = all.stream().mapToDouble(Sender::given).sorted().sum();
         total = Math.max(sum, total * Math.exp(-(double) elapsedNanos / PEAK_MEMORY_NANOS));
-        isFlooded = Arrays.stream(wanted).sum() > FLOOD * total;
+        highestTotal = Math.max(sum, highestTotal * Math.exp(-(double) elapsedNanos / FLOOD_MEMORY_NANOS));
+        isFlooded = Arrays.stream(wanted).sum() > FLOOD * highestTotal;
         double share = waterLevel(wanted, Math.max(LEAST_TOTAL, total));
         double highestPrice = all.stream()
                 .filter(sender -> sender.workWanted() > share)

@@ -37,6 +37,7 @@ final class InFlight {
     private int slow;
     private int late;
     private long sumNanos;
+    private long savingNanos;
 
     InFlight(Ledger ledger, SearchCosts searches) {
         this.ledger = ledger;
@@ -100,11 +101,12 @@ final class InFlight {
 
     /** Since the last call. */
     Load.Answers takeAnswers() {
-        var taken = new Load.Answers(answers, slow, late, sumNanos);
+        var taken = new Load.Answers(answers, slow, late, sumNanos, savingNanos);
         answers = 0;
         slow = 0;
         late = 0;
         sumNanos = 0;
+        savingNanos = 0;
         return taken;
     }
 
@@ -126,5 +128,6 @@ final class InFlight {
     private void time(Ticket ticket, long nowNanos) {
         answers++;
         sumNanos += Math.min(nowNanos - ticket.letInNanos, DEADLINE_NANOS);
+        savingNanos += Math.min(ticket.savingNanos, DEADLINE_NANOS);
     }
 }

@@ -31,6 +31,7 @@ final class LatencyTarget {
     private static final double LEAST_OF_BASE = 1.2;
 
     private static final double QUEUE_NANOS = 30e6;
+    private static final double NOISE_OF_BASE = 0.75;
 
     /** A quick cluster may have this much, and a slow one no more than that. */
     private static final double AMPLE_NANOS = 45e6;
@@ -69,7 +70,8 @@ final class LatencyTarget {
 
     /** The base, and room for its noise. Only in a flood is the target less. */
     long roomyNanos() {
-        return (long) Math.clamp(baseNanos + Math.min(baseNanos, QUEUE_NANOS), QUEUE_NANOS, HIGHEST_NANOS);
+        return (long)
+                Math.clamp(baseNanos + Math.min(NOISE_OF_BASE * baseNanos, QUEUE_NANOS), QUEUE_NANOS, HIGHEST_NANOS);
     }
 
     /** An answer that is quicker than this met no queue to speak of. */
@@ -92,7 +94,7 @@ final class LatencyTarget {
         baseNanos = (double) load.levels().baseNanos();
         targetNanos = (double) load.levels().targetNanos();
         if (load.lateShare() < LATE_IN_STALL) {
-            learnBase(load, isHolding, isFlooded);
+            learnBase(load, isHolding);
         }
         if (load.lateShare() < LATE_IN_STALL || isHolding) {
             targetNanos += STEP_NANOS * Math.max(-MOST_STEPS_DOWN, steps(load, isHolding));
@@ -107,7 +109,7 @@ final class LatencyTarget {
                 : Math.min(OPEN.margin(load), targetNanos < restingNanos() ? 1 : -1);
     }
 
-    private void learnBase(ClusterLoad load, boolean isHolding, boolean isFlooded) {
+    private void learnBase(ClusterLoad load, boolean isHolding) {
         double latency = (double) load.latencyNanos();
         periodsAbove = latency > targetNanos ? periodsAbove + 1 : 0;
         boolean isCalm = !isHolding && !load.hasQueue() && load.lateShare() < OPEN.late / 2;
@@ -121,9 +123,6 @@ final class LatencyTarget {
             moveBase(latency, PERIODS_WHEN_WRONG);
         } else if (isCalm || (periodsAbove >= FUTILE_PERIODS && load.lateShare() < HOLDING.late)) {
             moveBase(latency, PERIODS_UP);
-        } else if (load.lateShare() > OPEN.late && isFlooded && targetNanos < leastNanos() + STEP_NANOS) {
-            // The base may be too high, which only a lower latency can show.
-            baseNanos *= 1 - Math.min(load.lateShare(), 0.2) / 4;
         }
     }
 

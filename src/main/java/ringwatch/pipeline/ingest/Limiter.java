@@ -18,8 +18,9 @@ final class Limiter {
      */
     private static final long FLOOR_NANOS = Nanos.millis(30);
 
-    private static final long FLOOR_AFTER_PAUSE_NANOS = Nanos.millis(90);
+    private static final long PAUSE_NANOS = Nanos.millis(60);
     private static final long FLOOR_MEMORY_NANOS = Nanos.seconds(25);
+    private static final double ROOM_OF_LOG = 1.7;
     private static final int LEAST_LIMIT = 4;
     private static final int SMALLEST_CLUSTER = 5;
 
@@ -40,6 +41,7 @@ final class Limiter {
     /** It is less still when answers take most of the deadline, but enough to see some room freed. */
     private static final long LEAST_PATIENCE_NANOS = Nanos.millis(8);
 
+    private final int self;
     private final Loop loop;
     private final InFlight inFlight;
     private final ClusterLoad cluster;
@@ -57,7 +59,10 @@ final class Limiter {
     /** Of the request that a transfer has lately come in. */
     private double requestSize = 1;
 
-    Limiter(Loop loop, InFlight inFlight, ClusterLoad cluster, Overload overload) {
+    private boolean isFlooded;
+
+    Limiter(int self, Loop loop, InFlight inFlight, ClusterLoad cluster, Overload overload) {
+        this.self = self;
         this.loop = loop;
         this.inFlight = inFlight;
         this.cluster = cluster;
@@ -107,7 +112,7 @@ final class Limiter {
 
     /** It waits while many timed-out checks do. Unless it is urgent, it leaves a fifth of the limit to those that are yet to come. */
     int roomForOverdue(Submission submission, boolean isUrgent) {
-        if (inFlight.unchecked() > LIMIT_FOR_CROWD + throughput.in(FLOOR_AFTER_PAUSE_NANOS)) {
+        if (inFlight.unchecked() > LIMIT_FOR_CROWD + throughput.in(FLOOR_NANOS + PAUSE_NANOS)) {
             return 0;
         }
         return roomBeside(inFlight() + (isUrgent ? 0 : limit() / 5), submission);
@@ -160,12 +165,13 @@ final class Limiter {
 
     /** {@code own} are this node's answers in the period, which the cluster's sums must include by now. */
     void endPeriod(Load.Answers own, boolean hasBulk, boolean isFlooded) {
+        this.isFlooded = isFlooded;
         throughput.endPeriod(own.count() - own.late());
-        overload.endPeriod(cluster, latencyNanos > target.nanos(), loop.nowNanos());
+        overload.endPeriod(cluster, latencyNanos > Math.max(target.nanos(), roomNanos()), loop.nowNanos());
         if (cluster.hasAnswers()) {
             latencyNanos = cluster.latencyNanos();
             target.endPeriod(cluster, overload.isShedding() || hasBulk, isFlooded);
-            provenRate.endPeriod(cluster, overload.isShedding() || cluster.hasQueue(), isFlooded);
+            provenRate.endPeriod(cluster, overload.isShedding(), isFlooded);
             limit.steer(latencyNanos, target.nanos(), cluster.lateShare());
         } else if (inFlight() == 0 && !cluster.hasQueue()) {
             latencyNanos = ownLatencyNanos = target.levels().baseNanos();
@@ -178,13 +184,14 @@ final class Limiter {
         return String.format(
                 Locale.ROOT,
                 "%d in flight here, limit %d, floor %.0f. The cluster decides %.0f a second of %.0f proven, in %.0f ms"
-                        + " (base %.0f, target %.0f), %.1f%% late, with %d overdue",
+                        + " (log %.0f, base %.0f, target %.0f), %.1f%% late, with %d overdue",
                 inFlight(),
                 limit(),
                 floor(),
                 cluster.throughput().lately() * (double) Nanos.seconds(1) / Admission.PERIOD_NANOS,
                 provenRate.in(Nanos.seconds(1)),
                 latencyNanos / 1e6,
+                cluster.logNanos() / 1e6,
                 target.levels().baseNanos() / 1e6,
                 target.nanos() / 1e6,
                 100 * cluster.lateShare(),
@@ -233,14 +240,18 @@ final class Limiter {
         if (overload.isYoung()) {
             // Two requests often meet by chance.
             double pair = Math.min(2 * requestSize, throughput.in(Nanos.seconds(1)));
-            proven = Math.max(overload.isSaturated() ? proven : throughput.in(FLOOR_AFTER_PAUSE_NANOS), pair);
+            proven = Math.max(overload.isSaturated() ? proven : throughput.in(roomNanos() + PAUSE_NANOS), pair);
         }
-        return Math.max(Math.max(LEAST_LIMIT, least), Math.max(proven, ownPart() * provenRate.in(target.roomyNanos())));
+        return Math.max(Math.max(LEAST_LIMIT, least), Math.max(proven, ownPart() * provenRate.in(roomNanos())));
     }
 
     /** Of the cluster's transfers, and at least an equal one. */
     private double ownPart() {
-        double all = cluster.throughput().in(Admission.PERIOD_NANOS);
-        return Math.clamp(throughput.in(Admission.PERIOD_NANOS) / (all + 1), 1.0 / cluster.busyNodes(), 1);
+        return Math.max(1.0 / cluster.busyNodes(), isFlooded ? 0 : cluster.partOfferedTo(self));
+    }
+
+    /** Answers that take so long say nothing against the load. A log that is far away or short of a core is no quicker under less. */
+    private long roomNanos() {
+        return Math.max(target.roomyNanos(), isFlooded ? 0 : (long) (ROOM_OF_LOG * (double) cluster.logNanos()));
     }
 }

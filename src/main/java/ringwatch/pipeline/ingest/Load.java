@@ -12,8 +12,8 @@ import ringwatch.base.wire.WireId;
  */
 @WireId(300)
 record Load(Answers answers, Queued queued, int shed, int hard, LatencyTarget.Levels levels, List<Demand> demands) {
-    /** Of the transfers that it let in while they could be in time: how many were answered, how many of those nearly late or worse, how many late, and in what time together. */
-    record Answers(int count, int slow, int late, long sumNanos) {}
+    /** Of the transfers that it let in while they could be in time: how many were answered, how many of those nearly late or worse, how many late, in what time together, and how much of that went into saving them. */
+    record Answers(int count, int slow, int late, long sumNanos, long savingNanos) {}
 
     /** How many transfers wait there now, how many of those can no longer be in time, and in how many requests. */
     record Queued(int all, int overdue, int overdueRequests) {}

@@ -40,13 +40,10 @@ final class Overload {
     /** An overload ends so long after the last was shed, and sooner if that was few. */
     private static final long CALM_NANOS = Nanos.seconds(1);
 
-    /** It ends so many times sooner while the cluster clearly does less than it can, unless most is shed. */
-    private static final int HASTE = 3;
-
-    private static final double SLACK_SPEED = 0.9;
-
-    /** A pause sheds some at any load, which must not keep an overload going. It takes this share of all, on average. */
+    /** A pause sheds some at any load, which must not keep an overload going. It takes this share, and a period earns only so many more. */
     private static final double LEAST_SHED = 0.02;
+
+    private static final int MOST_GAINED = 2;
 
     private volatile boolean isShedding;
     private double sheddingLeftNanos;
@@ -101,9 +98,7 @@ final class Overload {
      * @param isSlow the latency is over its target, which is how a slight excess begins
      */
     void endPeriod(ClusterLoad load, boolean isSlow, long nowNanos) {
-        boolean hasSlack = load.throughput().speed() < SLACK_SPEED;
-        double gainedNanos = Admission.PERIOD_NANOS
-                * (hasSlack ? HASTE * (load.shedPerAnswer() - 1) : load.shedPerAnswer() / LEAST_SHED - 1);
+        double gainedNanos = Admission.PERIOD_NANOS * Math.min(MOST_GAINED, load.shedPerAnswer() / LEAST_SHED - 1);
         sheddingLeftNanos = stands(load, isSlow, nowNanos)
                 ? CALM_NANOS
                 : Math.clamp(sheddingLeftNanos + gainedNanos, 0, (double) CALM_NANOS);
@@ -122,7 +117,8 @@ final class Overload {
             return false;
         }
         overdueNanos = load.hasOverdue() || isSlow ? nowNanos : overdueNanos;
-        ageNanos += Admission.PERIOD_NANOS;
+        // Until the limits have caught up with a jump of the load, the queue is their doing.
+        ageNanos += load.throughput().isRising() && !isSlow ? 0 : Admission.PERIOD_NANOS;
         stalledNanos += load.throughput().speed() < STALLED_SPEED ? Admission.PERIOD_NANOS : 0;
         double least = Math.max(LEAST_STANDING, load.throughput().in(LEAST_STANDING_NANOS));
         boolean isLong = overdue > least / (isSaturated() ? 5 : 1)

@@ -19,7 +19,7 @@ final class ProvenRate {
 
     private double perPeriod;
 
-    /** From 0 to 1. It falls while most periods have too many late, as when the cluster has lost capacity. */
+    /** From 0 to 1. It falls while most periods of an overload have too many late, as when the cluster has lost capacity. */
     private double trust = 1;
 
     /** How many it decides in this time. */
@@ -28,13 +28,15 @@ final class ProvenRate {
     }
 
     /** For a period with answers. While load is held back, a lower rate may be the limits' own doing, and so proves nothing. */
-    void endPeriod(ClusterLoad load, boolean isHolding, boolean isFlooded) {
+    void endPeriod(ClusterLoad load, boolean isShedding, boolean isFlooded) {
         double best = load.throughput().in(Admission.PERIOD_NANOS);
         double rate = isFlooded ? OF_FLOOD * best : Math.min(load.throughput().lately(), best);
         boolean isLate = load.lateShare() > MOST_LATE;
-        if (rate > perPeriod || !(isHolding || isLate)) {
+        if (rate > perPeriod || !(isShedding || load.hasQueue() || isLate)) {
             perPeriod += (rate - perPeriod) / PERIODS;
         }
-        trust = Math.clamp(trust + (isLate ? -TRUST_STEP : TRUST_STEP), 0, 1);
+        // By their number, since the few answers of a stall are all late.
+        boolean hasFailed = isShedding && load.latePerPeriod() > MOST_LATE * trust * perPeriod;
+        trust = Math.clamp(trust + (hasFailed ? -TRUST_STEP : TRUST_STEP), 0, 1);
     }
 }

@@ -48,6 +48,7 @@ final class Replies {
     void onSaved(Ticket ticket, long position) {
         if (!ticket.answered) {
             ticket.position = position;
+            ticket.savingNanos = loop.nowNanos() - ticket.letInNanos;
             byPosition.put(position, ticket);
         }
     }

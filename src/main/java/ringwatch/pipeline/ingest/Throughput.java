@@ -10,6 +10,8 @@ final class Throughput {
     /** The highest rate begins to fade only after so many, since a pause hides it for that long. */
     private static final int HELD_PERIODS = 2 * LASTING_PERIODS;
 
+    private static final double RISE = 1.15;
+
     private final double peakKept;
     private final double[] earlier = new double[LASTING_PERIODS];
     private final double[] lastFew = new double[LASTING_PERIODS / 2];
@@ -17,6 +19,7 @@ final class Throughput {
     private int periodsSincePeak;
     private double lately;
     private double peak;
+    private boolean isRising;
 
     /** The highest rate is remembered for about so long. */
     Throughput(long memoryNanos) {
@@ -24,6 +27,7 @@ final class Throughput {
     }
 
     void endPeriod(double inTime) {
+        isRising = inTime > RISE * Math.max(lately, peak);
         lately += (inTime - lately) / 3;
         lastFew[oldest % lastFew.length] = inTime;
         double rate = Arrays.stream(lastFew).average().orElseThrow();
@@ -47,6 +51,11 @@ final class Throughput {
     /** In a period. */
     double lately() {
         return lately;
+    }
+
+    /** Whether the last period was clearly the best so far. */
+    boolean isRising() {
+        return isRising;
     }
 
     /** The present rate as a share of that one. */

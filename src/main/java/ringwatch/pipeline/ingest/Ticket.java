@@ -21,6 +21,9 @@ final class Ticket {
     /** Where it was saved, or 0 until that is known. */
     long position;
 
+    /** How long that took, from being let in. */
+    long savingNanos;
+
     /** The position of the first transfer with its id, once that is known to be this one or its like. Else 0. */
     long firstPosition;
 
