@@ -143,12 +143,12 @@ final class Host {
     }
 
     /** A counter's value in the process that runs now, or 0 if none does. */
-    long count(String counter, String label, String value) {
+    long count(String counter, String label, @Nullable String value) {
         return Stream.ofNullable(service)
                 .flatMap(node -> node.metrics().scrape(counter::equals).stream())
                 .filter(snapshot -> snapshot.getMetadata().getName().equals(counter))
                 .flatMap(snapshot -> ((CounterSnapshot) snapshot).getDataPoints().stream())
-                .filter(point -> value.equals(point.getLabels().get(label)))
+                .filter(point -> Objects.equals(value, point.getLabels().get(label)))
                 .mapToLong(point -> (long) point.getValue())
                 .sum();
     }

@@ -8,11 +8,15 @@ import java.util.stream.LongStream;
  *
  * @param wantedEdgesMicros as the operator gave it, so that it holds again once the records are kept for long enough
  * @param floorMicros see {@link #shortestEdgesMicros}, but 0 for none
+ * @param historyByTime whether imported transfers leave the graph by their own times, and so not all at once. It is off by default, since
+ *     it trusts those times and the wall clock with what cannot be undone. Set it for history that was imported in order of time. See
+ *     {@code journal/aging-history.md}
  */
 public record Retention(
         long wantedEdgesMicros,
         long recordsMicros,
-        @Since(4) long floorMicros) {
+        @Since(4) long floorMicros,
+        @Since(4) boolean historyByTime) {
     public static final long FOREVER = Long.MAX_VALUE;
     public static final Retention KEEP_ALL = new Retention(FOREVER, FOREVER);
 
@@ -23,7 +27,7 @@ public record Retention(
     }
 
     public Retention(long wantedEdgesMicros, long recordsMicros) {
-        this(wantedEdgesMicros, recordsMicros, 0);
+        this(wantedEdgesMicros, recordsMicros, 0, false);
     }
 
     /**
@@ -36,19 +40,25 @@ public record Retention(
     }
 
     public Retention withShortestEdges(long micros) {
-        return new Retention(wantedEdgesMicros, recordsMicros, micros == FOREVER ? 0 : micros);
+        return new Retention(wantedEdgesMicros, recordsMicros, micros == FOREVER ? 0 : micros, historyByTime);
     }
 
-    /** What tells it from another. Without a floor, that is what earlier formats compared. */
+    public Retention withHistoryByTime(boolean byTime) {
+        return new Retention(wantedEdgesMicros, recordsMicros, floorMicros, byTime);
+    }
+
+    /** What tells it from another. Without the settings of format 4, that is what earlier formats compared. */
     public LongStream values() {
-        return LongStream.of(wantedEdgesMicros, recordsMicros, floorMicros).filter(micros -> micros != 0);
+        return LongStream.of(wantedEdgesMicros, recordsMicros, floorMicros, historyByTime ? -1 : 0)
+                .filter(micros -> micros != 0);
     }
 
     /** Whether it keeps anything for less time, now or once the records are kept for longer. */
     public boolean isShorterThan(Retention other) {
         return wantedEdgesMicros < other.wantedEdgesMicros
                 || recordsMicros < other.recordsMicros
-                || shortestEdgesMicros() < other.shortestEdgesMicros();
+                || shortestEdgesMicros() < other.shortestEdgesMicros()
+                || (historyByTime && !other.historyByTime);
     }
 
     /** An edge cannot outlast its transfer's record. */

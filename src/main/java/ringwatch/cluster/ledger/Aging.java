@@ -1,10 +1,11 @@
 package ringwatch.cluster.ledger;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Since;
 
@@ -20,9 +21,6 @@ public final class Aging {
     private static final long LONGEST_WALL_STEP_MICROS = 120_000_000;
 
     private static final long MARK_EVERY_MICROS = 250_000;
-
-    /** Marks lie apart by at most this part of their age, which bounds both their number and how late forgetting comes. */
-    private static final int PRECISION = 16;
 
     /** Every transfer through a position had its row and its alerts, of which there were so many in all. */
     public record Progress(long position, long rows, long alerts) {
@@ -42,11 +40,16 @@ public final class Aging {
             long clockMicros,
             long leaderMicros,
             List<Mark> marks,
-            @Since(4) long earlyThrough) {
-        static final State FIRST = new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)), 0);
+            @Since(4) long earlyThrough,
+            @Since(4) HistoryDates.@Nullable State dates) {
+        static final State FIRST = new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)), 0, null);
     }
 
-    private final List<Mark> marks;
+    private final Marks marks;
+
+    /** Null until format 4 is in force. */
+    private @Nullable HistoryDates dates;
+
     private Retention retention;
     private long clockMicros;
     private long leaderMicros;
@@ -57,7 +60,8 @@ public final class Aging {
         clockMicros = state.clockMicros;
         leaderMicros = state.leaderMicros;
         earlyThrough = state.earlyThrough;
-        marks = new ArrayList<>(state.marks);
+        marks = new Marks(state.marks);
+        dates = state.dates == null ? null : new HistoryDates(state.dates);
     }
 
     public Retention retention() {
@@ -66,7 +70,7 @@ public final class Aging {
 
     /** The cutoff that a retention calls for now, if it is beyond the one in force. It would be saved at {@code position}. */
     public Optional<Cutoff> beyond(Cutoff inForce, Retention wanted, long position) {
-        long edges = Math.max(inForce.edges(), progressAtAge(wanted.edgesMicros()).position);
+        long edges = Math.max(inForce.edges(), edgesAtAge(wanted, wanted.edgesMicros()));
         var old = progressAtAge(wanted.recordsMicros());
         long records = Math.max(inForce.records(), old.position);
         long rows = Math.max(inForce.rows(), old.rows);
@@ -113,7 +117,39 @@ public final class Aging {
 
     /** The position through which edges may be forgotten early. */
     public long mostToForget() {
-        return progressAtAge(retention.shortestEdgesMicros()).position;
+        return edgesAtAge(retention, retention.shortestEdgesMicros());
+    }
+
+    private long edgesAtAge(Retention rules, long micros) {
+        long byTime = rules.historyByTime() && dates != null ? dates.positionAt(clockMicros - micros) : 0;
+        return Math.max(progressAtAge(micros).position, Math.min(byTime, marks.last().progress.position));
+    }
+
+    /** After {@link #onEntry}, with the position before the entry. */
+    void date(Envelope.Opened entry, Agreement agreement, long lastPosition) {
+        if (dates == null && entry.format() >= 4) {
+            dates = new HistoryDates();
+            if (lastPosition > 0) {
+                dates.onUndated(clockMicros);
+            }
+        }
+        if (dates != null && agreement == Agreement.AGREED) {
+            dates.onAgreedTime(entry.wallMicros(), clockMicros);
+        }
+    }
+
+    /** For each batch that may have transfers. */
+    void onSaved(Events events, long lastPosition) {
+        if (dates == null || events.size() == 0) {
+            return;
+        }
+        switch (events) {
+            case Events.History rows -> dates.onChunk(lastPosition, rows.newestMicros(), clockMicros);
+            case Events.Parcelled handle -> dates.onChunk(lastPosition, handle.newestMicros(), clockMicros);
+            case Events.Accounts _, Events.Identifiers _ -> {}
+            case Events.Plain(var plain) when plain.stream().noneMatch(Event.Payment.class::isInstance) -> {}
+            default -> dates.onUndated(clockMicros);
+        }
     }
 
     long leaderMicros() {
@@ -133,34 +169,21 @@ public final class Aging {
                 uptime.map(known -> known.isServing() ? LONGEST_STEP_MICROS : 0).orElse(LONGEST_WALL_STEP_MICROS);
         clockMicros += hasNewLeader ? 0 : Math.clamp(entryMicros - leaderMicros, 0, longestMicros);
         leaderMicros = entryMicros;
-        if (clockMicros - marks.getLast().clockMicros >= MARK_EVERY_MICROS) {
+        if (clockMicros - marks.last().clockMicros >= MARK_EVERY_MICROS) {
             var mark = new Mark(before, progress.get());
-            if (!mark.progress.equals(marks.getLast().progress)) {
-                marks.add(mark);
-                thinOut();
+            if (!mark.progress.equals(marks.last().progress)) {
+                marks.add(mark, clockMicros);
             }
         }
     }
 
     State state() {
-        return new State(retention, clockMicros, leaderMicros, List.copyOf(marks), earlyThrough);
-    }
-
-    private void thinOut() {
-        for (int i = marks.size() - 2; i > 0; i--) {
-            long newer = marks.get(i + 1).clockMicros;
-            if (newer - marks.get(i - 1).clockMicros <= (clockMicros - newer) / PRECISION) {
-                marks.remove(i);
-            }
-        }
+        return new State(
+                retention, clockMicros, leaderMicros, marks.all(), earlyThrough, dates == null ? null : dates.state());
     }
 
     /** How far the ledger had come so long ago, or a little earlier. */
     public Progress progressAtAge(long micros) {
-        var progress = Progress.NONE;
-        for (int i = 0; i < marks.size() && clockMicros - marks.get(i).clockMicros >= micros; i++) {
-            progress = marks.get(i).progress;
-        }
-        return progress;
+        return marks.at(clockMicros - micros);
     }
 }

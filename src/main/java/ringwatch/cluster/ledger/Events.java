@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
@@ -148,6 +149,11 @@ public sealed interface Events {
                 System.arraycopy(ofAccounts, 2 * i, all, LiveBatches.NAMES * i + 1, 2);
             }
             return all;
+        }
+
+        /** The latest of their times. */
+        public long newestMicros() {
+            return IntStream.range(0, size).mapToLong(times::get).max().orElse(0);
         }
 
         /** The rows whose ids may be UUIDs in mixed case. */
@@ -325,9 +331,15 @@ public sealed interface Events {
      * @param chunk its number in the parcel
      * @param bytes about what it takes there
      * @param shown the rows that every node must see: those of all who were mules at some time through {@code mulesThrough}
+     * @param newestMicros no transfer of the chunk has a later time
      */
     @Since(4)
-    record Parcelled(Parcel parcel, int chunk, int bytes, long mulesThrough, Portion shown) implements Events {
+    record Parcelled(Parcel parcel, int chunk, int bytes, long mulesThrough, Portion shown, long newestMicros)
+            implements Events {
+        public Parcelled(Parcel parcel, int chunk, int bytes, long mulesThrough, Portion shown) {
+            this(parcel, chunk, bytes, mulesThrough, shown, Transfer.MAX_TIME_MICROS);
+        }
+
         @Override
         public int size() {
             return shown.size;

@@ -133,6 +133,7 @@ public final class Ledger {
         long wallMicros = entry.wallMicros();
         var agreement = entry.uptime().map(Proposal.Uptime::agreement).orElse(Agreement.UNCHECKED);
         stamps.onEntry(wallMicros, agreement);
+        aging.date(entry, agreement, lastPosition);
         if (agreement != Agreement.UNHEARD && !ending.isReached(lastPosition)) {
             endTokens(wallMicros, changes);
         }
@@ -459,6 +460,7 @@ public final class Ledger {
             owed.add(new Block(lastPosition + 1, transfers, policy), BatchId.ANY);
             unannounced.add(events);
             lastPosition += events.size();
+            aging.onSaved(transfers.events, lastPosition);
         }
         changes.add(new Change.Accepted(
                 senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events, unstamped));
@@ -484,6 +486,7 @@ public final class Ledger {
         var events = SavedEvents.of(lastPosition + 1, taken);
         repeats.trails().note(taken, batch.chunk(), lastPosition);
         lastPosition += events.size();
+        aging.onSaved(taken, lastPosition);
         events.forEachHandle((handle, last) -> parcels.onSaved(handle.parcel(), last));
         preconditions.note(writes.apply(taken), batch.chunk(), events, lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));

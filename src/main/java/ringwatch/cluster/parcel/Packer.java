@@ -131,7 +131,8 @@ public final class Packer {
         for (var chunk : chunks) {
             long[] names = chunk.rows.keys(node.keys);
             var shown = SortedChunk.touching(chunk.rows, names, node.mules::mayBeMule);
-            handles.add(new Events.Parcelled(parcel, sorted.size(), chunk.rows.bytes(), mulesThrough, shown));
+            handles.add(new Events.Parcelled(
+                    parcel, sorted.size(), chunk.rows.bytes(), mulesThrough, shown, chunk.rows.newestMicros()));
             sorted.add(new SortedChunk(chunk.rows, node.keys, names));
         }
         server.hold(parcel, sorted);

@@ -112,13 +112,15 @@ record ChangeViews(Currency currency) {
             case Event.RetentionChanged(var kept) ->
                 new What(
                         "retention",
-                        texts(
-                                "edges",
-                                RuleValues.window(kept.edgesMicros()),
-                                "records",
-                                RuleValues.window(kept.recordsMicros()),
-                                "shortest_edges",
-                                RuleValues.window(kept.shortestEdgesMicros())));
+                        both(
+                                texts(
+                                        "edges",
+                                        RuleValues.window(kept.edgesMicros()),
+                                        "records",
+                                        RuleValues.window(kept.recordsMicros()),
+                                        "shortest_edges",
+                                        RuleValues.window(kept.shortestEdgesMicros())),
+                                json -> json.writeBooleanProperty("history_by_time", kept.historyByTime())));
             case Event.Acted(var action) -> new What("action", action(action));
             case Event.TokenGranted(var grant) -> new What("token", both(texts("action", "create"), grant(grant)));
             case Event.TokenEnabled(var hash) -> new What("token", texts("action", "enable", "id", Grant.idOf(hash)));

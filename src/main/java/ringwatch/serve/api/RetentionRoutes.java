@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import java.util.Currency;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
 import java.util.function.UnaryOperator;
@@ -18,10 +19,16 @@ final class RetentionRoutes {
 
     /** A time that is absent stays as it is. */
     private record Wish(
-            OptionalLong edges, OptionalLong records, OptionalLong shortestEdges, boolean dryRun, boolean confirmed) {
+            OptionalLong edges,
+            OptionalLong records,
+            OptionalLong shortestEdges,
+            Optional<Boolean> historyByTime,
+            boolean dryRun,
+            boolean confirmed) {
         Retention applyTo(Retention inForce) {
             return new Retention(edges.orElse(inForce.wantedEdgesMicros()), records.orElse(inForce.recordsMicros()))
-                    .withShortestEdges(shortestEdges.orElse(inForce.shortestEdgesMicros()));
+                    .withShortestEdges(shortestEdges.orElse(inForce.shortestEdgesMicros()))
+                    .withHistoryByTime(historyByTime.orElse(inForce.historyByTime()));
         }
     }
 
@@ -44,15 +51,19 @@ final class RetentionRoutes {
 
     private CompletionStage<Reply> change(Call call) {
         var row = call.json();
-        row.requireOnly(List.of("edges", "records", "shortest_edges", "dry_run", "confirm"));
+        row.requireOnly(List.of("edges", "records", "shortest_edges", "history_by_time", "dry_run", "confirm"));
         var wish = new Wish(
                 micros(row, "edges"),
                 micros(row, "records"),
                 micros(row, "shortest_edges"),
+                Optional.ofNullable(row.bool("history_by_time")),
                 Boolean.TRUE.equals(row.bool("dry_run")),
                 Boolean.TRUE.equals(row.bool("confirm")));
-        if (wish.edges.isEmpty() && wish.records.isEmpty() && wish.shortestEdges.isEmpty()) {
-            throw new Problem(400, "edges, records, shortest_edges: got none, expected one or more");
+        if (wish.edges.isEmpty()
+                && wish.records.isEmpty()
+                && wish.shortestEdges.isEmpty()
+                && wish.historyByTime.isEmpty()) {
+            throw new Problem(400, "edges, records, shortest_edges, history_by_time: got none, expected one or more");
         }
         // If the retention changes after this read, that change is one that the caller has not seen.
         return call.read(service.controls().retention(wish::applyTo), planned -> planned)
@@ -111,6 +122,7 @@ final class RetentionRoutes {
                     "records", RuleValues.window(forgetting.retention().recordsMicros()));
             json.writeStringProperty(
                     "shortest_edges", RuleValues.window(forgetting.retention().shortestEdgesMicros()));
+            json.writeBooleanProperty("history_by_time", forgetting.retention().historyByTime());
             json.writeNumberProperty("edges_forgotten_through", cutoff.edges());
             json.writeNumberProperty("edges_forgotten_early_through", forgetting.earlyThrough());
             json.writeNumberProperty("records_forgotten_through", cutoff.records());

@@ -39,6 +39,13 @@ final class RetentionCommand extends Printing implements Runnable {
             description = "Lets a nearly full cluster forget edges down to this age before it refuses. Default: off.")
     private @Nullable String shortestEdges;
 
+    @Option(
+            names = "--history-by-time",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Lets imported transfers leave the graph by their own times. Default: false.")
+    private @Nullable Boolean historyByTime;
+
     @Option(names = "--confirm", description = "Needed for a change that forgets something at once.")
     private boolean confirm;
 
@@ -48,6 +55,9 @@ final class RetentionCommand extends Printing implements Runnable {
         put(change, "edges", edges);
         put(change, "records", records);
         put(change, "shortest_edges", "off".equals(shortestEdges) ? FOREVER : shortestEdges);
+        if (historyByTime != null) {
+            change.put("history_by_time", historyByTime);
+        }
         try (var client = dir.connect()) {
             var shown = client.get(PATH).join().orThrow();
             if (!change.isEmpty()) {
@@ -59,6 +69,9 @@ final class RetentionCommand extends Printing implements Runnable {
             print(shown.json(), "edges");
             print(shown.json(), "records");
             printFloor(shown.json());
+            if (shown.json().path("history_by_time").asBoolean(false)) {
+                out().println("Imported transfers leave the graph by their own times");
+            }
         }
     }
 
