@@ -17,7 +17,7 @@ import ringwatch.store.Fetch;
  * Likewise it fetches together what they will need from the disk.
  */
 final class Prefetch {
-    private static final int LINE_BYTES = 64;
+    static final int LINE_BYTES = 64;
     private static final int USUAL_LINES = 8;
 
     /** No processor has more misses under way at once. */

@@ -47,10 +47,15 @@ final class Run extends SortedEdges implements Source {
             return zonesOffset + zoneOffset(Math.ceilDiv(edges, ZONE_EDGES));
         }
 
+        /** From the start of a line of the processor's cache, so that a copy has the same lines. */
+        long indexBytes() {
+            return offset() - (directory.offset() & -Prefetch.LINE_BYTES);
+        }
+
         long memoryBytes(Form form) {
             return switch (form) {
                 case BARE -> 0;
-                case COLD -> offset() - directory.offset() + ColdEntries.memoryBytes(new EntryLayout(room), edges);
+                case COLD -> indexBytes() + ColdEntries.memoryBytes(new EntryLayout(room), edges);
                 case WHOLE -> offset();
             };
         }
@@ -65,6 +70,7 @@ final class Run extends SortedEdges implements Source {
     private final CheckedBytes indexBytes;
 
     private final @Nullable ColdEntries cold;
+    private final Form form;
     private final EdgeBounds bounds;
     private final EntryLayout layout;
     private final Directory directory;
@@ -77,6 +83,7 @@ final class Run extends SortedEdges implements Source {
     private Run(Footer footer, CheckedBytes bytes, CheckedBytes indexBytes, @Nullable ColdEntries cold) {
         this.indexBytes = indexBytes;
         this.cold = cold;
+        this.form = cold != null ? Form.COLD : bytes.isInMemory() ? Form.WHOLE : Form.BARE;
         this.footer = footer;
         this.bytes = bytes;
         bounds = footer.bounds();
@@ -96,7 +103,7 @@ final class Run extends SortedEdges implements Source {
     /** Reads and verifies the whole file of a bare run. */
     Run asCold(Memory memory, BlockCache cache) {
         var room = memory.allocate(footer.memoryBytes(Form.COLD));
-        long indexSize = footer.offset() - footer.directory().offset();
+        long indexSize = footer.indexBytes();
         var stream = bytes.stream();
         var index = stream.endIn(room.asSlice(0, indexSize));
         long zones = Math.ceilDiv(size(), ZONE_EDGES);
@@ -139,7 +146,7 @@ final class Run extends SortedEdges implements Source {
     }
 
     Form form() {
-        return cold != null ? Form.COLD : bytes.isInMemory() ? Form.WHOLE : Form.BARE;
+        return form;
     }
 
     long memoryBytes() {
