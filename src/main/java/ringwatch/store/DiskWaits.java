@@ -16,7 +16,9 @@ public final class DiskWaits {
 
     /** Makes the fetches, unless waits are refused. */
     public static void await(List<Fetch> fetches) {
-        if (!fetches.isEmpty() && areRefused()) {
+        if (fetches.isEmpty()) {
+            return;
+        } else if (areRefused()) {
             throw new WouldWait(fetches);
         }
         Fetch.all(fetches);

@@ -58,6 +58,11 @@ public final class FactFolder extends SplitFactStore implements AutoCloseable {
         return rocks.owedBytes();
     }
 
+    /** The memory of RocksDB's filters and indexes, which grows with the facts and has no limit. */
+    public long nativeIndexBytes() {
+        return rocks.indexBytes();
+    }
+
     /** Until it is closed, the indexes of blocks count in the account, as large as they were at the last flush. Call it once. */
     public synchronized void drawOn(HeapAccount heap) {
         memory = new HeapAccount.Holding(heap);

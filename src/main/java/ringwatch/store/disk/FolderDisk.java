@@ -1,5 +1,6 @@
 package ringwatch.store.disk;
 
+import java.util.function.LongSupplier;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -53,6 +54,7 @@ public final class FolderDisk implements Disk {
 
     private final FileMemory memory;
     private final long memoryBytes;
+    private volatile LongSupplier takenBytes = () -> 0;
 
     /** Creates the folder if need be. */
     public FolderDisk(Path folder) {
@@ -124,7 +126,12 @@ public final class FolderDisk implements Disk {
 
     @Override
     public long memoryBytes() {
-        return memoryBytes - memoryBytes / MERGE_SHARE_DIVISOR;
+        return Math.max(0, memoryBytes - memoryBytes / MERGE_SHARE_DIVISOR - takenBytes.getAsLong());
+    }
+
+    /** So much of its memory is taken by something that cannot give it back. */
+    public void deduct(LongSupplier bytes) {
+        takenBytes = bytes;
     }
 
     @Override

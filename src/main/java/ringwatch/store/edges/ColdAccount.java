@@ -28,14 +28,14 @@ final class ColdAccount {
         inEnd = directory.end(slot, Direction.IN);
     }
 
-    /** Takes all of a list. */
-    ColdAccount take(Direction direction) {
+    /** Gives all of a list. */
+    void give(Direction direction, Source.Parts reader) {
         keep(start(direction), end(direction));
-        return this;
+        parts.forEach(part -> part.giveTo(reader));
     }
 
-    /** Takes the parts outside which no edge can lie in the band. Mostly there are none. */
-    ColdAccount take(Band band) {
+    /** The parts outside which no edge can lie in the band. Mostly there are none. */
+    List<ColdPart> candidates(Band band) {
         int from = start(band.direction());
         int to = end(band.direction());
         if (to - from <= SortedEdges.ZONE_EDGES) {
@@ -43,7 +43,7 @@ final class ColdAccount {
         } else {
             addBuckets(band, from, to);
         }
-        return this;
+        return parts;
     }
 
     List<ColdPart> parts() {

@@ -234,7 +234,7 @@ final class Run extends SortedEdges implements Source {
         if (cold == null || slot == directory.slots() || directory.key(slot) != band.account()) {
             return List.of();
         }
-        return new ColdAccount(this, cold, directory, slot).take(band).parts();
+        return new ColdAccount(this, cold, directory, slot).candidates(band);
     }
 
     /** What is not in memory is read in long stretches, past the cache. */
@@ -310,7 +310,7 @@ final class Run extends SortedEdges implements Source {
         int from = directory.start(slot, direction);
         int to = directory.end(slot, direction);
         if (cold != null) {
-            new ColdAccount(this, cold, directory, slot).take(direction).parts().forEach(part -> part.giveTo(parts));
+            new ColdAccount(this, cold, directory, slot).give(direction, parts);
         } else if (from < to) {
             parts.accept(this, from, to);
         }
