@@ -74,6 +74,7 @@ import ringwatch.serve.backtest.Backtester;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.Pulse;
 import ringwatch.serve.casework.Readers;
+import ringwatch.serve.metrics.EdgeMetrics;
 import ringwatch.serve.metrics.Failures;
 import ringwatch.serve.metrics.Gauges;
 import ringwatch.serve.metrics.HardCheckMetrics;
@@ -167,6 +168,7 @@ final class Parts {
                 hardSearches,
                 machine.heap());
         var lists = new ListCache(keys, machine.cacheLimits());
+        stores.edges().leaveMemory(lists::bytes);
         var suite = new Checks(keys, stores.edges(), kept, hardSearches, lists, mules);
         var rings = suite.rings();
         var allChecks = suite.all().stream().map(fitting).toList();
@@ -300,6 +302,7 @@ final class Parts {
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);
         HardCheckMetrics.show(metrics, hardSearches::status, hardSearches::totals);
         ListCacheMetrics.show(metrics, lists);
+        EdgeMetrics.show(metrics, stores.edges()::memory);
         ReadMetrics.show(metrics, shards);
         machine.showCosts(metrics);
         gauges.watch(ingest);

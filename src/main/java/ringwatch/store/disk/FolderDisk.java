@@ -1,6 +1,5 @@
 package ringwatch.store.disk;
 
-import java.util.function.LongSupplier;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.StoredFile;
 import ringwatch.base.files.Unreadable;

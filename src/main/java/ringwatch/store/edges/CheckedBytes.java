@@ -102,9 +102,7 @@ final class CheckedBytes implements Words {
 
     /** Of use only to bring it into the processor's cache. An offset past the end counts as the last. */
     byte peek(long offset) {
-        return copies == null
-                ? bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset - start, bytes.byteSize() - 1))
-                : 0;
+        return copies == null ? bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset - start, bytes.byteSize() - 1)) : 0;
     }
 
     /** Fills the room from the file. */

@@ -1,14 +1,16 @@
 package ringwatch.tools.cli;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Real nodes start again with a third of the memory that their edges take. */
 class ColdEdgesIT {
     private static final int NODES = 5;
@@ -31,7 +33,8 @@ class ColdEdgesIT {
             cluster.restart();
 
             zeroRuns(Path.of(cluster.status().get(ROTTEN).data(), "graph", "edges"));
-            var bench = cluster.run("bench", "--seed", SEED, "--scale", SCALE, "--rate", 300, "--warm-up", 10, "--seconds", 5);
+            var bench = cluster.run(
+                    "bench", "--seed", SEED, "--scale", SCALE, "--rate", 300, "--warm-up", 10, "--seconds", 5);
             cluster.awaitReady(ROTTEN);
 
             assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings alerted", " wrong=0 ");
@@ -39,8 +42,10 @@ class ColdEdgesIT {
             assertThat(Files.readString(rotten.out()) + Files.readString(rotten.err()))
                     .contains("Wrong checksum in edges-", "copies are set aside")
                     .doesNotContain("Stopping at once");
-            assertThat(LocalCluster.metric(cluster.clientOf(0), "ringwatch_edge_disk_reads_total")).isPositive();
-            assertThat(LocalCluster.metric(cluster.clientOf(ROTTEN), "ringwatch_edge_memory_bytes")).isLessThan(8.0 * edges);
+            assertThat(LocalCluster.metric(cluster.clientOf(0), "ringwatch_edge_disk_reads_total"))
+                    .isPositive();
+            assertThat(LocalCluster.metric(cluster.clientOf(ROTTEN), "ringwatch_edge_memory_bytes"))
+                    .isLessThan(8.0 * edges);
             cluster.run("audit", "--sample", 1_000).succeeded();
         }
     }
