@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * How far a target has come in each feed. A feed that it has not begun has no mark.
  *
- * @param format of the tables, to which an earlier exporter must not write: 2 brought transfers and resolutions, 3 strength
+ * @param format of the tables, to which an earlier exporter must not write: 2 brought transfers and resolutions, 3 strength, 4 outcomes and changes
  * @param backfillThrough the cursor of decisions through which rows were written in an earlier format
  */
 record Bookmark(
@@ -22,7 +22,7 @@ record Bookmark(
         Map<String, Mark> feeds,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String backfillThrough) {
     private static final int FIRST_FORMAT = 1;
-    static final int FORMAT = 3;
+    static final int FORMAT = 4;
     static final Bookmark START = new Bookmark(FIRST_FORMAT, Map.of(), null);
 
     /**

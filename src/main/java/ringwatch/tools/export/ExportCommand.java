@@ -10,9 +10,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ringwatch export}. Secrets come only from files. */
-@Command(name = "export", description = "Copies decisions, alerts and cases to PostgreSQL or Kafka, each exactly once.")
+@Command(
+        name = "export",
+        description = "Copies results, outcomes and changes to PostgreSQL or Kafka, each exactly once.")
 public final class ExportCommand {
-    @Command(name = "postgres", description = "Follows the results into four tables.")
+    @Command(name = "postgres", description = "Follows the results into tables.")
     void postgres(
             @Mixin ExportOptions options,
             @Option(
@@ -31,10 +33,10 @@ public final class ExportCommand {
                     String schema)
             throws IOException, InterruptedException {
         var password = passwordFile.isPresent() ? ExportOptions.secret(passwordFile.get()) : null;
-        options.exportTo(new PostgresTarget(url, Optional.ofNullable(password), schema));
+        options.exportTo(new PostgresTarget(url, Optional.ofNullable(password), schema, options.furtherFeeds()));
     }
 
-    @Command(name = "kafka", description = "Follows the results into three topics.")
+    @Command(name = "kafka", description = "Follows the results into topics.")
     void kafka(
             @Mixin ExportOptions options,
             @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT,...", description = "Any of them.")
@@ -60,6 +62,6 @@ public final class ExportCommand {
                 properties.load(reader);
             }
         }
-        options.exportTo(new KafkaTarget(brokers, properties, prefix, copies));
+        options.exportTo(new KafkaTarget(brokers, properties, prefix, copies, options.furtherFeeds()));
     }
 }

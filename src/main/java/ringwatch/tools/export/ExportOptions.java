@@ -41,6 +41,25 @@ final class ExportOptions {
     @Option(names = "--once", description = "Stop when all that existed at the start is written.")
     private boolean once;
 
+    @Option(
+            names = "--with",
+            split = ",",
+            paramLabel = "FEED",
+            description =
+                    "Further feeds: changes, which needs an admin's token, and for Kafka resolutions and outcomes.")
+    private List<Further> with = List.of();
+
+    /** They need rights that an exporter of an earlier release was never given, so it would stop if they came unasked. */
+    enum Further {
+        RESOLUTIONS,
+        OUTCOMES,
+        CHANGES
+    }
+
+    Feed[] furtherFeeds() {
+        return with.stream().map(feed -> Feed.valueOf(feed.name())).toArray(Feed[]::new);
+    }
+
     void exportTo(Target target) throws IOException, InterruptedException {
         var folder = dir == null ? null : new ClusterFolder(dir);
         var settings = settings(folder).withRetryFor(RETRY_FOR);

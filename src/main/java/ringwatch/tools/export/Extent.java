@@ -16,7 +16,7 @@ import ringwatch.tools.command.Failure;
  * @param ends for each partition, the offset after its last record. Expiry and compaction never lower it
  */
 record Extent(String topic, String id, List<Long> ends) {
-    private static final String CURE = "To export all anew, give a new --prefix, or delete all four topics";
+    private static final String CURE = "To export all anew, give a new --prefix, or delete all its topics";
 
     static Extent require(Map<String, Extent> present, String topic) {
         return Optional.ofNullable(present.get(topic)).orElseThrow(() -> deleted(topic));

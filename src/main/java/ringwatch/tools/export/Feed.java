@@ -11,7 +11,9 @@ enum Feed {
     BACKFILL("backfill", "decided-transfers", "decided_at", 10_000),
     ALERTS("alerts", "alerts", "made_at", 2_500),
     CASES("cases", "cases", "opened_at", 1_500),
-    RESOLUTIONS("resolutions", "resolutions", "at", 2_500);
+    RESOLUTIONS("resolutions", "resolutions", "at", 2_500),
+    OUTCOMES("outcomes", "outcomes", "at", 10_000),
+    CHANGES("changes", "changes", "at", 5_000);
 
     private final String label;
     private final String path;
@@ -39,9 +41,23 @@ enum Feed {
         return pageSize;
     }
 
+    /** Its cursors are positions, which have gaps. Those of the others count their items. */
+    boolean goesByPosition() {
+        return this == RESOLUTIONS || this == OUTCOMES || this == CHANGES;
+    }
+
+    /** Items with one key keep their order in a topic. */
+    String keyOf(JsonNode item) {
+        var field = switch (this) {
+            case OUTCOMES -> "transfer";
+            case CHANGES -> "kind";
+            default -> "id";
+        };
+        return item.required(field).asString();
+    }
+
     /** Tells an item from any of another cluster, which would have to record the same id in the same microsecond. */
     String fingerprint(JsonNode item) {
-        return item.required("id").asString() + " at "
-                + item.required(timeField).asString();
+        return keyOf(item) + " at " + item.required(timeField).asString();
     }
 }

@@ -1,14 +1,16 @@
 package ringwatch.tools.export;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /** All that the feeds held when a single run began. It outlives setbacks, since a rival may reach it meanwhile. */
 final class Goal {
     private final long decisions;
     private final long alerts;
 
-    /** No total tells where this feed ends, so the first page that reaches its end does. */
-    private long resolutions = Long.MAX_VALUE;
+    /** No total tells where the feeds that go by position end, so the first page that reaches the end does. */
+    private final Map<Feed, Long> ends = new EnumMap<>(Feed.class);
 
     Goal(long decisions, long alerts) {
         this.decisions = decisions;
@@ -17,8 +19,8 @@ final class Goal {
 
     void onRead(List<Page> pages) {
         pages.stream()
-                .filter(page -> page.feed() == Feed.RESOLUTIONS && !page.isFull())
-                .forEach(page -> resolutions = Math.min(resolutions, Long.parseLong(page.next())));
+                .filter(page -> page.feed().goesByPosition() && !page.isFull())
+                .forEach(page -> ends.putIfAbsent(page.feed(), Long.parseLong(page.next())));
     }
 
     boolean isMetBy(Bookmark bookmark, List<Feed> feeds) {
@@ -31,7 +33,7 @@ final class Goal {
         return switch (feed) {
             case DECISIONS, DECIDED_TRANSFERS, BACKFILL -> decisions;
             case ALERTS, CASES -> alerts;
-            case RESOLUTIONS -> resolutions;
+            case RESOLUTIONS, OUTCOMES, CHANGES -> ends.getOrDefault(feed, Long.MAX_VALUE);
         };
     }
 }

@@ -1,8 +1,10 @@
 package ringwatch.tools.export;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,6 +35,9 @@ final class KafkaSession implements Target.Session {
 
     /** How far each topic is known to have reached, by its name. */
     private final Map<String, Extent> extents = new TreeMap<>();
+
+    /** Those of the topics that earlier runs wrote to, and this one does not. */
+    private List<Extent> resting = List.of();
 
     private Bookmark first = Bookmark.START;
 
@@ -65,7 +70,7 @@ final class KafkaSession implements Target.Session {
             var found = reader.lastValue(bookmarks, claim + 1, BOOKMARK);
             first = found.map(Bookmark::parse).orElse(Bookmark.START);
             // A topic that has had results is never made again: its readers would miss them.
-            topics.createMissing(KafkaTarget.FEEDS.stream()
+            topics.createMissing(target.feeds().stream()
                     .filter(feed -> first.written(feed) == 0)
                     .map(feed -> KafkaTopics.Topic.ofResults(target.topic(feed)))
                     .toList());
@@ -88,7 +93,7 @@ final class KafkaSession implements Target.Session {
 
     /** A bookmark is committed before any result is sent, so records in topics that have none are someone else's. */
     private void adopt() {
-        for (var feed : KafkaTarget.FEEDS) {
+        for (var feed : target.feeds()) {
             if (extentOf(target.topic(feed)).ends().stream().anyMatch(end -> end > 0)) {
                 throw unaccounted(target.topic(feed));
             }
@@ -98,9 +103,20 @@ final class KafkaSession implements Target.Session {
 
     /** The topics must hold what the bookmark says, and no more. */
     private void resume(KafkaReader reader, String json) {
-        var stored = JsonMapper.shared().readValue(json, Stored.class).extents();
-        var known = stored != null ? stored : target.countedOnce(json, () -> count(reader));
-        for (var feed : KafkaTarget.FEEDS) {
+        List<Extent> stored = Objects.requireNonNullElse(
+                JsonMapper.shared().readValue(json, Stored.class).extents(), List.of());
+        resting = stored.stream()
+                .filter(extent -> !extents.containsKey(extent.topic()))
+                .toList();
+        var uncounted = target.feeds().stream()
+                .filter(feed ->
+                        stored.stream().noneMatch(extent -> extent.topic().equals(target.topic(feed))))
+                .toList();
+        var known = new ArrayList<>(stored);
+        if (!uncounted.isEmpty()) {
+            known.addAll(target.countedOnce(json, () -> count(reader, uncounted)));
+        }
+        for (var feed : target.feeds()) {
             var now = extentOf(target.topic(feed));
             for (var then : known) {
                 if (then.topic().equals(now.topic())) {
@@ -111,14 +127,14 @@ final class KafkaSession implements Target.Session {
                 }
             }
         }
-        if (stored == null) {
+        if (!uncounted.isEmpty()) {
             write(List.of(), first);
         }
     }
 
-    /** Gives extents to a bookmark that has only counts, if the topics bear those out. It reads all their records. */
-    private List<Extent> count(KafkaReader reader) {
-        for (var feed : KafkaTarget.FEEDS) {
+    /** Gives extents to the feeds of which a bookmark has only counts, if the topics bear those out. It reads all their records. */
+    private List<Extent> count(KafkaReader reader, List<Feed> feeds) {
+        for (var feed : feeds) {
             var now = extentOf(target.topic(feed));
             long kept = now.partitions().stream()
                     .mapToLong(partition -> reader.count(partition, 0, now.end(partition.partition())))
@@ -129,11 +145,11 @@ final class KafkaSession implements Target.Session {
                 throw Extent.lost(now.topic());
             }
         }
-        return extentsOfResults();
+        return extentsOf(feeds).toList();
     }
 
-    private List<Extent> extentsOfResults() {
-        return KafkaTarget.FEEDS.stream().map(target::topic).map(this::extentOf).toList();
+    private Stream<Extent> extentsOf(List<Feed> feeds) {
+        return feeds.stream().map(target::topic).map(this::extentOf);
     }
 
     /** Aborted transactions take offsets too, so only reading tells whether a newer bookmark was lost. */
@@ -202,7 +218,9 @@ final class KafkaSession implements Target.Session {
 
     private String withExtents(Bookmark bookmark) {
         ObjectNode json = JsonMapper.shared().valueToTree(bookmark);
-        ObjectNode beside = JsonMapper.shared().valueToTree(new Stored(extentsOfResults()));
+        ObjectNode beside = JsonMapper.shared()
+                .valueToTree(new Stored(Stream.concat(extentsOf(target.feeds()), resting.stream())
+                        .toList()));
         return json.setAll(beside).toString();
     }
 

@@ -39,13 +39,15 @@ final class KafkaTarget implements Target {
     private static final Pattern LASTING = Pattern.compile(
             "will not attempt further retries|Malformed JWT|transaction timeout is larger|Failed to load (PEM )?SSL keystore|No LoginModule found");
 
+    private final List<Feed> feeds;
     private final String prefix;
     private final Optional<Integer> copies;
     private final Map<String, Object> settings = new HashMap<>();
     private final Map<String, List<Extent>> counted = new HashMap<>();
 
     /** The user's properties replace the tuning, but not the settings on which exactly-once rests. */
-    KafkaTarget(String brokers, Properties properties, String prefix, Optional<Integer> copies) {
+    KafkaTarget(String brokers, Properties properties, String prefix, Optional<Integer> copies, Feed... further) {
+        feeds = Stream.concat(FEEDS.stream(), Stream.of(further)).distinct().toList();
         if (!PREFIX.matcher(prefix).matches()) {
             throw new Failure("--prefix: expected up to 200 letters, digits, dots, _ and -");
         }
@@ -87,7 +89,7 @@ final class KafkaTarget implements Target {
 
     @Override
     public List<Feed> feeds() {
-        return FEEDS;
+        return feeds;
     }
 
     @Override
@@ -135,7 +137,7 @@ final class KafkaTarget implements Target {
     private List<KafkaTopics.Topic> wanted() {
         return Stream.concat(
                         Stream.of(KafkaTopics.Topic.ofBookmarks(bookmarkTopic())),
-                        FEEDS.stream().map(this::topic).map(KafkaTopics.Topic::ofResults))
+                        feeds.stream().map(this::topic).map(KafkaTopics.Topic::ofResults))
                 .toList();
     }
 

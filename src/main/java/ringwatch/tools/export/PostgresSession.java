@@ -137,8 +137,9 @@ final class PostgresSession implements Target.Session {
     /** An analyst's reason may hold the one character that PostgreSQL's text cannot. */
     private static String jsonOf(Page page) {
         for (var item : page.items()) {
-            if (item instanceof ObjectNode fields && item.has("why")) {
-                fields.put("why", item.required("why").asString().replace('\0', '\uFFFD'));
+            for (var fields : item.findParents("why")) {
+                ((ObjectNode) fields)
+                        .put("why", fields.required("why").asString().replace('\0', '\uFFFD'));
             }
         }
         return JsonMapper.shared().writeValueAsString(page.items());

@@ -32,6 +32,15 @@ final class PostgresTables {
             ALTER TABLE alerts ADD strength text NOT NULL DEFAULT 'strong', ALTER case_id DROP NOT NULL;
             ALTER TABLE resolutions ADD approved_by text""";
 
+    private static final String ADD_OUTCOMES = """
+            CREATE TABLE outcomes (
+                transfer text COLLATE "C", position bigint, transfer_position bigint NOT NULL, outcome text NOT NULL,
+                return_id text, amount numeric, reason text, told_by text NOT NULL, told_at timestamptz NOT NULL,
+                PRIMARY KEY (transfer, position));
+            CREATE TABLE changes (
+                position bigint PRIMARY KEY, changed_at timestamptz NOT NULL, who text NOT NULL, token_id text,
+                approved_by text, kind text NOT NULL, what jsonb NOT NULL)""";
+
     /** A node that is yet to be upgraded names no strength, and all its findings are strong. */
     private static final String INSERT_DECISIONS = """
             INSERT INTO decisions (
@@ -57,6 +66,17 @@ final class PostgresTables {
             SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
                 id text, position bigint, action text, "by" text, why text, "at" timestamptz, approved_by text)""";
 
+    private static final String INSERT_OUTCOMES = """
+            INSERT INTO outcomes (transfer, position, transfer_position, outcome, return_id, amount, reason, told_by, told_at)
+            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
+                transfer text, position bigint, transfer_position bigint, outcome text, id text, amount numeric,
+                reason text, "by" text, "at" timestamptz)""";
+
+    private static final String INSERT_CHANGES = """
+            INSERT INTO changes (position, changed_at, who, token_id, approved_by, kind, what)
+            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
+                position bigint, "at" timestamptz, who text, token_id text, approved_by text, kind text, what jsonb)""";
+
     private static final String INSERT_ALERTS = """
             INSERT INTO alerts (
                 id, kind, transfer, transfers, accounts, links, case_id, announced_through, made_at, strength)
@@ -75,7 +95,7 @@ final class PostgresTables {
 
     /** New tables begin in the first format too. No step rewrites a row, so the lock is brief. */
     static List<String> upgradesFrom(int format) {
-        return List.of(ADD_TRANSFERS, ADD_STRENGTH).subList(format - 1, Bookmark.FORMAT - 1);
+        return List.of(ADD_TRANSFERS, ADD_STRENGTH, ADD_OUTCOMES).subList(format - 1, Bookmark.FORMAT - 1);
     }
 
     static String insertInto(Feed feed) {
@@ -83,6 +103,8 @@ final class PostgresTables {
             case DECISIONS, DECIDED_TRANSFERS -> INSERT_DECISIONS;
             case BACKFILL -> FILL_DECISIONS;
             case RESOLUTIONS -> INSERT_RESOLUTIONS;
+            case OUTCOMES -> INSERT_OUTCOMES;
+            case CHANGES -> INSERT_CHANGES;
             case ALERTS -> INSERT_ALERTS;
             case CASES -> INSERT_CASES;
         };

@@ -18,6 +18,8 @@ import ringwatch.tools.command.Failure;
 
 /** A schema in a PostgreSQL database: how to reach it, and which of its errors pass. */
 final class PostgresTarget implements Target {
+    private static final List<Feed> FEEDS =
+            List.of(Feed.DECIDED_TRANSFERS, Feed.ALERTS, Feed.CASES, Feed.RESOLUTIONS, Feed.OUTCOMES);
     private static final Pattern HAS_PASSWORD = Pattern.compile("(?i)^[^?]*@|[?&](ssl)?password=");
     private static final Pattern SCHEMA = Pattern.compile("[a-z_][a-z0-9_]{0,62}");
 
@@ -36,10 +38,12 @@ final class PostgresTarget implements Target {
     /** One for each host, since of several the driver reports only the last one's error. */
     private final List<String> urls;
 
+    private final List<Feed> feeds;
     private final String schema;
     private final Properties properties = new Properties();
 
-    PostgresTarget(String url, Optional<String> password, String schema) {
+    PostgresTarget(String url, Optional<String> password, String schema, Feed... further) {
+        feeds = Stream.concat(FEEDS.stream(), Stream.of(further)).distinct().toList();
         if (HAS_PASSWORD.matcher(url).find()) {
             throw new Failure("--url: every user of this machine can read a command line. Give the user as ?user=NAME,"
                     + " and the password in --password-file or ~/.pgpass");
@@ -67,7 +71,7 @@ final class PostgresTarget implements Target {
 
     @Override
     public List<Feed> feeds() {
-        return List.of(Feed.DECIDED_TRANSFERS, Feed.ALERTS, Feed.CASES, Feed.RESOLUTIONS);
+        return feeds;
     }
 
     @Override

@@ -155,19 +155,35 @@ final class Source {
             }
         }
         var reply = reply(client.plainPage(feed.path(), after, limit));
+        var nothing = new Page(feed, after, List.of(), Objects.requireNonNullElse(after, BEFORE_FIRST));
+        if (feed == Feed.OUTCOMES && reply.status() == 404) {
+            // A cluster that is yet to be upgraded takes no outcomes.
+            return nothing;
+        }
         // A backfill that the retention has overtaken goes on with the oldest that is kept.
-        return pageOf(
+        var page = pageOf(
                 feed,
                 feed == Feed.BACKFILL && reply.status() == 410
                         ? reply(client.plainPage(feed.path(), null, limit))
                         : reply);
+        if (feed == Feed.OUTCOMES && after == null && page.items().isEmpty()) {
+            return new Page(feed, null, List.of(), beforeOldestOutcome());
+        }
+        return feed.goesByPosition() && page.items().isEmpty() ? nothing : page;
     }
 
-    /** The resolutions' own cursor runs ahead of their items, perhaps beyond what a restored cluster has. */
+    private String beforeOldestOutcome() {
+        long forgotten = answer(reply(client.get("/v1/retention")), Feed.OUTCOMES)
+                .required("records_forgotten_through")
+                .asLong();
+        return forgotten == 0 ? BEFORE_FIRST : Long.toString(forgotten);
+    }
+
+    /** A cursor that is a position runs ahead of its items, perhaps beyond what a restored cluster has. */
     private static Page pageOf(Feed feed, Reply reply) {
         var json = answer(reply, feed);
         var items = json.required("items").valueStream().toList();
-        var next = feed != Feed.RESOLUTIONS
+        var next = !feed.goesByPosition()
                 ? json.required("next").asString()
                 : items.isEmpty()
                         ? BEFORE_FIRST

@@ -49,6 +49,7 @@ class EarlierExportsIT {
         postgres = new PostgresStore();
         cluster = LocalCluster.up(folder, 5, "--restore", folder.resolve("backup"));
         Payments.sendWeakRing(cluster.client());
+        Payments.tellOutcomes(cluster.client());
         cluster.await("the weak alert", () -> !cluster.feed("alerts").getLast().has("case"));
     }
 
@@ -113,6 +114,10 @@ class EarlierExportsIT {
                 .contains(cluster.feed("decisions").getLast());
         assertThat(kafka.read(place, Feed.ALERTS))
                 .contains(cluster.feed("alerts").getLast());
+
+        cluster.run("export kafka", "--brokers", kafka.address, "--prefix", place, "--once", "--with=outcomes")
+                .succeeded();
+        kafka.assertHolds(List.of(Feed.OUTCOMES), place, cluster);
     }
 
     private static List<ObjectNode> commonPartOf(List<JsonNode> items) {

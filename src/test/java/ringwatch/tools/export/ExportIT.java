@@ -58,6 +58,7 @@ class ExportIT {
         awaitAllChecks();
         resolve("release", "fine");
         resolve("reject", "a mule");
+        Payments.tellOutcomes(cluster.client());
     }
 
     @AfterAll
@@ -120,6 +121,27 @@ class ExportIT {
             assertThat(log(exporter)).doesNotContain(postgres.server.password());
             exporter.process().destroyForcibly();
         }
+    }
+
+    @ParameterizedTest(autoCloseArguments = false)
+    @MethodSource("stores")
+    void furtherFeedsMayBeAddedLeftOutAndTakenUpAgain(Store store) throws Exception {
+        var all = "--with=resolutions,outcomes,changes";
+        for (var options : List.of(new String[0], new String[] {all}, new String[0], new String[] {all})) {
+            resolve("reject", "once more");
+            exportOnce(store.arguments("further"), options).succeeded();
+        }
+
+        store.assertHolds(List.of(Feed.ALERTS, Feed.RESOLUTIONS, Feed.OUTCOMES), "further", cluster);
+        assertThat(withoutNulls(store.read("further", Feed.CHANGES)))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(withoutNulls(cluster.feed("changes")));
+        assertRefused(exportOnce(store.arguments("further"), all, tokenOption("analyst")), "403");
+    }
+
+    private static List<JsonNode> withoutNulls(List<JsonNode> changes) {
+        changes.forEach(change -> ((ObjectNode) change).removeNulls());
+        return changes;
     }
 
     @Test
@@ -280,13 +302,13 @@ class ExportIT {
     void oneRoundEndsUnderSteadyTrafficWithAllThatWasThereAtItsStart() throws Exception {
         try (var _ = new Payments(cluster.client(), "steady")) {
             var feeds = postgres.target("steady").feeds();
-            var atStart = feeds.stream().collect(toMap(feed -> feed, feed -> ids(cluster.feed(feed.path()))));
+            var atStart = feeds.stream().collect(toMap(feed -> feed, feed -> keys(feed, cluster.feed(feed.path()))));
 
             exportOnce(postgres.arguments("steady")).succeeded();
 
             for (var feed : feeds) {
                 var missing = new HashSet<>(atStart.get(feed));
-                missing.removeAll(ids(postgres.read("steady", feed)));
+                missing.removeAll(keys(feed, postgres.read("steady", feed)));
                 assertThat(missing).as("missing %s", feed).isEmpty();
             }
             int exported = postgres.read("steady", Feed.DECISIONS).size();
@@ -322,7 +344,7 @@ class ExportIT {
 
     /** Resolves the transfer of the first alert that still waits. */
     private void resolve(String action, String why) {
-        var done = ids(cluster.feed("resolutions"));
+        var done = keys(Feed.RESOLUTIONS, cluster.feed("resolutions"));
         var id = cluster.feed("alerts").stream()
                 .filter(alert -> alert.has("case"))
                 .map(alert -> alert.required("transfer").asString())
@@ -336,8 +358,8 @@ class ExportIT {
                 .orThrow();
     }
 
-    private static Set<String> ids(List<JsonNode> items) {
-        return items.stream().map(item -> item.required("id").asString()).collect(toSet());
+    private static Set<String> keys(Feed feed, List<JsonNode> items) {
+        return items.stream().map(feed::keyOf).collect(toSet());
     }
 
     private static void assertRefused(LocalCluster.Result result, String cause) {

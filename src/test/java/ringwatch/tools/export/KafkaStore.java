@@ -92,7 +92,11 @@ final class KafkaStore implements Store {
         var items = new ArrayList<JsonNode>();
         for (var record : records(place + "." + feed.label())) {
             items.add(JsonMapper.shared().readTree(record.value()));
-            assertThat(record.key()).isEqualTo(items.getLast().required("id").asString());
+            assertThat(record.key())
+                    .isEqualTo(items.getLast()
+                            .required(Map.of(Feed.OUTCOMES, "transfer", Feed.CHANGES, "kind")
+                                    .getOrDefault(feed, "id"))
+                            .asString());
         }
         return items;
     }

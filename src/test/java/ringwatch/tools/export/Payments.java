@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import ringwatch.client.FollowUps;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -48,6 +49,18 @@ final class Payments implements AutoCloseable {
     }
 
     /** Sets a floor that the other payments reach, and sends a ring below it, which the transfer {@code weak2} closes. */
+    /** Settles the first transfer that was decided, and returns a cent of it. */
+    static void tellOutcomes(RingwatchClient client) {
+        var id = client.page("decisions", null, 1)
+                .join()
+                .orThrow()
+                .json()
+                .at("/items/0/id")
+                .asString();
+        new FollowUps(client).settled(id).join().orThrow();
+        new FollowUps(client).returned(id, "R1", "0.01").join().orThrow();
+    }
+
     static void sendWeakRing(RingwatchClient client) {
         client.post("/v1/rules", "{\"policy\":\"graded\",\"strong_min_amount\":10}")
                 .join()

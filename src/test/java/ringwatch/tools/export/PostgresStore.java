@@ -13,8 +13,21 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 final class PostgresStore implements Store {
-    private static final Map<String, String> FIELDS =
-            Map.of("case_id", "case", "resolved_by", "by", "resolved_at", "at");
+    private static final Map<String, String> FIELDS = Map.of(
+            "case_id",
+            "case",
+            "resolved_by",
+            "by",
+            "resolved_at",
+            "at",
+            "return_id",
+            "id",
+            "told_by",
+            "by",
+            "told_at",
+            "at",
+            "changed_at",
+            "at");
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'").withZone(ZoneOffset.UTC);
 

@@ -30,9 +30,13 @@ interface Store extends AutoCloseable {
     void close();
 
     default void assertHoldsTheFeeds(String place, LocalCluster cluster) throws Exception {
-        var byId = Comparator.<JsonNode, String>comparing(
-                item -> item.required("id").asString());
-        for (var feed : target(place).feeds()) {
+        assertHolds(target(place).feeds(), place, cluster);
+    }
+
+    default void assertHolds(List<Feed> feeds, String place, LocalCluster cluster) throws Exception {
+        for (var feed : feeds) {
+            var byId = Comparator.comparing(feed::fingerprint)
+                    .thenComparing(item -> item.path("position").asLong(0));
             var expected = cluster.feed(feed.path());
             expected.forEach(item ->
                     ((ObjectNode) item).remove(List.of("alerts", "alerts_next", "counts", "transfer_position")));
