@@ -22,7 +22,8 @@ import ringwatch.tools.command.NodeReport;
 final class Lifetime {
     private static final double DISK_BYTES_PER_COPY = 205;
     private static final double USABLE_DISK = 0.8;
-    private static final double MEMORY_BYTES_PER_COPY = 50;
+    private static final double MEMORY_BYTES_PER_COPY = 13;
+    private static final double FULL_SPEED_MEMORY_BYTES_PER_COPY = 50;
     private static final double USABLE_MEMORY = 0.5;
     private static final int QUIET_RATE = 200;
     private static final int PEAK_RATE = 30_000;
@@ -49,13 +50,14 @@ final class Lifetime {
         return String.format(
                 Locale.ROOT,
                 """
-                If the hosts are like this machine, their disks (%,.0f GB free) hold about %,.0f million transfers, and their memory (%,d GiB) %,.0f million.
+                If the hosts are like this machine, their disks (%,.0f GB free) hold about %,.0f million transfers, and their memory (%,d GiB) %,.0f million, or %,.0f million at full speed.
                 So the cluster is full after %s at %,d transfers a second, or %s at %,d, and then refuses them.
                 `retention` prevents that, and `status` says how long it lasts at your pace.""",
                 diskBytes / 1e9,
                 onDisk / 1e6,
                 memoryBytes >> 30,
                 inMemory / 1e6,
+inMemory / 1e6 * MEMORY_BYTES_PER_COPY / FULL_SPEED_MEMORY_BYTES_PER_COPY,
                 span(hoursAtOneASecond / QUIET_RATE),
                 QUIET_RATE,
                 span(hoursAtOneASecond / PEAK_RATE),

@@ -47,7 +47,7 @@ class SignInIT extends ConsoleStory {
         browser.sees("Case " + id, "cy");
         assertThat(browser.address()).doesNotContain("code=");
         browser.enter("[type=search]", "big");
-        browser.sees("Transfer big");
+        browser.sees("Follow the money");
         browser.act("Release", "the customer confirmed it");
         browser.sees("it waits for a second approval");
 
