@@ -57,7 +57,7 @@ final class Lifetime {
                 onDisk / 1e6,
                 memoryBytes >> 30,
                 inMemory / 1e6,
-inMemory / 1e6 * MEMORY_BYTES_PER_COPY / FULL_SPEED_MEMORY_BYTES_PER_COPY,
+                inMemory / 1e6 * MEMORY_BYTES_PER_COPY / FULL_SPEED_MEMORY_BYTES_PER_COPY,
                 span(hoursAtOneASecond / QUIET_RATE),
                 QUIET_RATE,
                 span(hoursAtOneASecond / PEAK_RATE),

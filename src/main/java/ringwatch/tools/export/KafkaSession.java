@@ -196,7 +196,7 @@ final class KafkaSession implements Target.Session {
     private Stream<ProducerRecord<String, String>> recordsOf(Page page) {
         var topic = target.topic(page.feed());
         return page.items().stream()
-                .map(item -> new ProducerRecord<>(topic, item.required("id").asString(), item.toString()));
+                .map(item -> new ProducerRecord<>(topic, page.feed().keyOf(item), item.toString()));
     }
 
     private void append(List<ProducerRecord<String, String>> records) {

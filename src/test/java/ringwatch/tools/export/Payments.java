@@ -48,7 +48,6 @@ final class Payments implements AutoCloseable {
         client.submitLines(lines).join().orThrow();
     }
 
-    /** Sets a floor that the other payments reach, and sends a ring below it, which the transfer {@code weak2} closes. */
     /** Settles the first transfer that was decided, and returns a cent of it. */
     static void tellOutcomes(RingwatchClient client) {
         var id = client.page("decisions", null, 1)
@@ -61,6 +60,7 @@ final class Payments implements AutoCloseable {
         new FollowUps(client).returned(id, "R1", "0.01").join().orThrow();
     }
 
+    /** Sets a floor that the other payments reach, and sends a ring below it, which the transfer {@code weak2} closes. */
     static void sendWeakRing(RingwatchClient client) {
         client.post("/v1/rules", "{\"policy\":\"graded\",\"strong_min_amount\":10}")
                 .join()

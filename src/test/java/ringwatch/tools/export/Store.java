@@ -36,10 +36,12 @@ interface Store extends AutoCloseable {
     default void assertHolds(List<Feed> feeds, String place, LocalCluster cluster) throws Exception {
         for (var feed : feeds) {
             var byId = Comparator.comparing(feed::fingerprint)
-                    .thenComparing(item -> item.path("position").asLong(0));
+                    .thenComparingLong(item -> item.path("position").asLong(0));
             var expected = cluster.feed(feed.path());
-            expected.forEach(item ->
-                    ((ObjectNode) item).remove(List.of("alerts", "alerts_next", "counts", "transfer_position")));
+            expected.forEach(item -> ((ObjectNode) item).remove(List.of("alerts", "alerts_next")));
+            if (feed == Feed.RESOLUTIONS && this instanceof PostgresStore) {
+                expected.forEach(item -> ((ObjectNode) item).remove(List.of("counts", "transfer_position")));
+            }
             assertThat(read(place, feed).stream().sorted(byId).toList())
                     .as("%s in %s", feed, this)
                     .isNotEmpty()
