@@ -55,7 +55,8 @@ final class MoneyFlow {
     private final Payments payments;
     private final int hops;
     private final Int2ObjectMap<Holder> holders = new Int2ObjectLinkedOpenHashMap<>();
-    private final PriorityQueue<Next.Paid> due = new PriorityQueue<>(Comparator.comparing(Next.Paid::place));
+    private final PriorityQueue<Next.Paid> due =
+            new PriorityQueue<>((one, other) -> one.place().compareTo(other.place()));
     private final List<Next.Unread> unread = new ArrayList<>();
     private final LongSet withoutDetails = new LongLinkedOpenHashSet();
     private final List<Trace.Leg> legs = new ArrayList<>();

@@ -73,7 +73,7 @@ final class Payments {
     }
 
     /** What an edge's transfer adds to it. */
-    record Details(Transfer transfer, Account payee, boolean isUndone) {}
+    record Details(Transfer transfer, Account payer, Account payee, boolean isUndone) {}
 
     /** What an account paid next. */
     sealed interface Next {
@@ -100,7 +100,7 @@ final class Payments {
     }
 
     void add(long ref, Transfer transfer, boolean isUndone) {
-        byRef.put(ref, new Details(transfer, account(transfer.payee()), isUndone));
+        byRef.put(ref, new Details(transfer, account(transfer.payer()), account(transfer.payee()), isUndone));
     }
 
     int transfersRead() {
@@ -131,8 +131,7 @@ final class Payments {
         for (int i = stretch.firstAfter(after); i < stretch.size(); i++) {
             var place = stretch.place(i);
             var details = byRef.get(place.ref);
-            if (details == null
-                    || (!details.isUndone && details.transfer.payer().equals(account.name))) {
+            if (details == null || (!details.isUndone && details.payer.number == account.number)) {
                 return new Next.Paid(account, place, stretch.edges[i * STRIDE + 1], details);
             }
         }
