@@ -91,3 +91,7 @@ This time every node's metrics are saved every two seconds, with its log. The sa
 - Half of the timeouts at 60,000 came from three moments in which a whole machine stood still.
 - The site's loss timed out 43,000 transfers in 15 s, and its return 32,000. A member that was 45 s behind asked for the lead.
 - Nothing moved the lead under live load, so the six moves before were not reproduced. It moved twice during the import.
+
+## The fourth question
+
+Four cures came of that, each shown only in a model or on one machine: for the import, for shedding, for starved machines and for a site's return. Do they hold where steal and tunnels are real? The same runs are repeated before full size is loaded.
