@@ -36,13 +36,13 @@ public final class ArchiveReader {
         var block = before == null ? null : before.next();
         if (block == null && !unread.isEmpty()) {
             var name = unread.remove();
-            if (before != null && (last == null || last.index() != Segment.afterIndexOf(name))) {
+            if (before != null && readThrough() != Segment.afterIndexOf(name)) {
                 throw lacks(Segment.afterIndexOf(name));
             }
             segment = new Segment(shelf, name);
             return next();
         } else if (block == null) {
-            if (label.lastIndex() > (last == null ? 0 : last.index())) {
+            if (label.lastIndex() > readThrough()) {
                 throw lacks(label.lastIndex());
             }
             return null;
@@ -61,11 +61,17 @@ public final class ArchiveReader {
         return new IOException("The archive " + shelf.where() + " has a gap: " + how);
     }
 
+    private long readThrough() {
+        if (last != null) {
+            return last.index();
+        }
+        return segment == null ? 0 : Segment.afterIndexOf(segment.name);
+    }
+
     private IOException lacks(long throughIndex) {
         if (segment != null && !segment.isAtEnd()) {
             return Label.damaged(shelf, segment.name + " fails its checksum after byte " + segment.soundBytes());
         }
-        return gap("no file has the entries " + (last == null ? "" : "after " + last.index() + " and ") + "through "
-                + throughIndex);
+        return gap("no file has the entries after " + readThrough() + " and through " + throughIndex);
     }
 }

@@ -33,6 +33,7 @@ class ArchiveFilesTest {
                     assertThatThrownBy(() -> fill(writer, next, next)).hasMessageContaining("No space");
                     torn.tears = null;
                     assertThat(indexesOn(torn, 1)).isEqualTo(range(1, whole));
+                    assertThat(indexesOn(torn, next)).as("for a newer backup").doesNotContain(next);
 
                     fill(restarts ? writerOn(torn) : writer, next, 12);
 
