@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import ringwatch.base.loop.Nanos;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -81,6 +82,17 @@ class ClocksTest {
         assertThat(hub.witness.placement().seats()).contains(5, 6);
         assertThat(errors.stream().mapToLong(error -> error).max().orElseThrow())
                 .isLessThan(100_000L);
+    }
+
+    @Test
+    void aNodeThatWakesAfterARefusalOfStampsHasEndedDoesNotRepeatIt() {
+        long stamp = stampWhileAllClocksAreAheadBy(3_000_000);
+        var sleeper = cluster.followers().getFirst();
+        cluster.runUntil("the refusal is about to end", () -> sleeper.wallMicros() > stamp - 600_000);
+        assertRefused(Refusal.AHEAD);
+        faults.stall(sleeper, "front", Nanos.millis(200));
+
+        assertThat(cluster.submit(sleeper, bare())).isInstanceOf(Outcome.Decided.class);
     }
 
     @Test

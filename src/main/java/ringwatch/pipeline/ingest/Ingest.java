@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.cluster.ledger.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -259,13 +260,19 @@ public final class Ingest implements Intake {
             if (!ticket.lacksStamp(
                     ticket.submission.unstamped != null
                             ? ticket.submission.unstamped
-                            : ledger.stamps().refusal())) {
+                            : expectedRefusal(ticket.submission, tickets))) {
                 transfers.add(ticket.transfer);
             }
             earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
         }
         // Even an empty batch leaves, so that a resend among those held back is looked up in a current ledger.
         outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, fate -> onLogged(tickets, fate));
+    }
+
+    /** This node's ledger may be behind. So the log judges a request that leaves whole, whose lines cannot overtake each other. */
+    private Stamps.@Nullable Refusal expectedRefusal(Submission submission, List<Ticket> leaving) {
+        var refusal = ledger.stamps().refusal();
+        return refusal == null || leaving.stream().filter(ticket -> ticket.submission.equals(submission)).count() == submission.transfers.size() ? null : refusal;
     }
 
     private void onLogged(List<Ticket> tickets, Outbox.Fate fate) {
