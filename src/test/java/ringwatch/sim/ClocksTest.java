@@ -1,6 +1,5 @@
 package ringwatch.sim;
 
-import ringwatch.base.loop.Nanos;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Stamps.Refusal;

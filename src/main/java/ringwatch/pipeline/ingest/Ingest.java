@@ -1,6 +1,5 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.cluster.ledger.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -14,6 +13,7 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Stamps;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.check.Timeline;
 import ringwatch.pipeline.sink.TransferLookup;
@@ -272,7 +272,13 @@ public final class Ingest implements Intake {
     /** This node's ledger may be behind. So the log judges a request that leaves whole, whose lines cannot overtake each other. */
     private Stamps.@Nullable Refusal expectedRefusal(Submission submission, List<Ticket> leaving) {
         var refusal = ledger.stamps().refusal();
-        return refusal == null || leaving.stream().filter(ticket -> ticket.submission.equals(submission)).count() == submission.transfers.size() ? null : refusal;
+        return refusal == null
+                        || leaving.stream()
+                                        .filter(ticket -> ticket.submission.equals(submission))
+                                        .count()
+                                == submission.transfers.size()
+                ? null
+                : refusal;
     }
 
     private void onLogged(List<Ticket> tickets, Outbox.Fate fate) {

@@ -104,7 +104,8 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
             out().println("The archive in " + to + " has the log through "
                     + Instant.EPOCH.plus(own.atMicros(), ChronoUnit.MICROS));
             if (!continuesBackup) {
-                say("A restore needs a backup that was taken after this archive began. Take one now");
+                say(
+                        "A restore needs a backup that was taken after this archive began. Take one now, unless one is under way");
             }
             if (once) {
                 loop.exitStatus.complete(0);
