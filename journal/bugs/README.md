@@ -232,6 +232,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 - [A clock that stepped back and forth made a retention forget early](time/a-flapping-clock-forgot-early.md)
 - [A shorter retention needed room before it gave any](time/a-retention-needed-room-first.md)
+- [A node that woke repeated a refusal of stamps that had ended](time/a-woken-node-repeated-a-refusal.md)
 - [An outage in which the log kept its leader counted as age](time/an-outage-counted-as-age.md)
 - [Correcting a short `records` left `edges` short](time/edges-stayed-short.md)
 - [One clock that was ahead for a moment moved all later stamps](time/one-clock-moved-all-stamps.md)
