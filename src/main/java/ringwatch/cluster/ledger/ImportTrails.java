@@ -23,6 +23,7 @@ final class ImportTrails {
 
     private final LastWriters ofAccounts = new LastWriters();
     private final LastWriters ofIdentifiers = new LastWriters();
+    private final LastWriters ofFlags = new LastWriters();
     private long bytes;
 
     ImportTrails(LedgerState.Seen seen) {
@@ -67,8 +68,10 @@ final class ImportTrails {
 
     /** True only if nobody else has saved a row of the same kind as these since their file's import began. */
     boolean isAlone(String digest, Events rows) {
-        var writers = rows instanceof Events.Accounts ? ofAccounts : ofIdentifiers;
-        return rows instanceof ReferenceRows
+        var writers = rows instanceof Events.Accounts
+                ? ofAccounts
+                : rows instanceof Events.Identifiers ? ofIdentifiers : ofFlags;
+        return (rows instanceof ReferenceRows || rows.asList().stream().allMatch(Event.Flagged.class::isInstance))
                 && of(digest)
                         .filter(trail -> writers.isAloneAbove(trail.began(), digest))
                         .isPresent();
@@ -83,12 +86,14 @@ final class ImportTrails {
     private void noteWriters(Events events, @Nullable String file, long before) {
         ofAccounts.onBatch(before);
         ofIdentifiers.onBatch(before);
+        ofFlags.onBatch(before);
         // A chunk in columns has one kind of row.
         int telling = events.isHistory() ? 0 : events instanceof ReferenceRows ? 1 : events.size();
         for (int i = 0; i < telling; i++) {
             switch (events.get(i)) {
                 case Event.Account _ -> ofAccounts.onRows(file, before + events.size());
                 case Event.Identifier _ -> ofIdentifiers.onRows(file, before + events.size());
+                case Event.Flagged _ -> ofFlags.onRows(file, before + events.size());
                 default -> {}
             }
         }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -83,7 +84,7 @@ final class RocksSettings implements AutoCloseable {
                 .setWriteBufferManager(own(new WriteBufferManager(memoryBytes / 2, cache)))
                 .setMaxBackgroundJobs(3)
                 // An import ends with one large compaction, and waits for it.
-                .setMaxSubcompactions(2)
+                .setMaxSubcompactions(4)
                 .setBytesPerSync(MIB)
                 .setAllowFAllocate(false)
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -104,11 +105,13 @@ final class RocksSettings implements AutoCloseable {
             families.add(new ColumnFamilyDescriptor(family.storedName(), options));
             ofFiles.put(family, own(new Options(own(new DBOptions()), options)));
         }
+        // Files of ids are about to be compacted, and all that repeats in them is runs of zeros.
+        Objects.requireNonNull(ofFiles.get(Family.IDS)).setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
         families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, own(new ColumnFamilyOptions())));
         return families;
     }
 
-    /** After {@link #families}. Its file is compressed as the last level is, where it may land. */
+    /** After {@link #families}.  */
     SstFileWriter fileWriter(Family family) {
         return new SstFileWriter(files, ofFiles.get(family));
     }

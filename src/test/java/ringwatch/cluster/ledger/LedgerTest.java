@@ -64,6 +64,20 @@ class LedgerTest {
     }
 
     @Test
+    void aFileOfFlagsIsAloneUntilSomeoneElseChangesAFlag() {
+        var flag = List.<Event>of(new Event.Flagged(Name.of("A"), Flag.MULE, false));
+        var country = List.<Event>of(new Event.HighRisk("IR", false));
+        apply(
+                new Proposal.Batch(new BatchId(1, 1), null, List.of(new Event.ImportBegan("file", 0, null))),
+                new Proposal.Batch(new BatchId(1, 2), new Chunk("file", 0), flag));
+        assertThat(ledger.isAloneIn("file", Events.packed(flag))).isTrue();
+        assertThat(ledger.isAloneIn("file", Events.packed(country))).isFalse();
+
+        apply(new Proposal.Batch(new BatchId(1, 3), null, List.of(new Event.Flagged(Name.of("A"), Flag.MULE, true))));
+        assertThat(ledger.isAloneIn("file", Events.packed(flag))).isFalse();
+    }
+
+    @Test
     void stampsRiseWhenTheLeadersClockGoesBack() {
         apply(batch(1, "T1", "T2"));
         wallMicros = 5;
