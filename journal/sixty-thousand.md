@@ -95,3 +95,25 @@ This time every node's metrics are saved every two seconds, with its log. The sa
 ## The fourth question
 
 Four cures came of that, each shown only in a model or on one machine: for the import, for shedding, for starved machines and for a site's return. Do they hold where steal and tunnels are real? The same runs are repeated before full size is loaded.
+
+The data was the same, on other machines, with a mean steal of 0.25 to 0.50. The build was `6dcefb62` with the trial of the new routing.
+
+| Run | Before | Now |
+| --- | --- | --- |
+| Loading | 245 s | 171 s |
+| 60,000 a second | 0.037% timeouts | 0.012%, over 80 s |
+| 75,000 a second | | About 0.15%, and one burst of 25,000 that we could not explain |
+| Three members of the log stand still for 2 s, at 75,000 | | Shedding ended after 12 s, but with 240,000 timeouts: the backlog had been learnt as the usual latency |
+| Far too much: 90,000 before, and now 160,000 | 80,000 decided a second, 0.6% timeouts | Between 71,000 and 109,000, with 4.2% |
+| The leader's site is lost | 43,000 timeouts, and refusals | 5,600, and none. A move of the lead 30 s later cost 13,000 |
+| It returns | 32,000 timeouts | Unnoticed, in the 19 s that the run still lasted |
+
+### Compiling without traps: lost
+
+After every hiccup the optimising compiler worked three times as hard on all nodes, since rare paths had thrown its code away. We guessed that this turns a hiccup into seconds of timeouts.
+So every other node ran with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, in one run at 60,000 a second with two stalls of the log of 250 ms.
+Those nodes took 5 to 20% more processor in each loop, while clients gave them a tenth fewer transfers. After the first stall they still compiled 70% as much as the others, their checks queued longer, 2.7 ms against 2.1, and they timed out as many.
+
+## The fifth question
+
+Does full size now load in ten minutes, sustain 60,000 a second for ten more, and lose a site? The same machines answer that, on a new seed.
