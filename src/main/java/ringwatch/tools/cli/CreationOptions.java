@@ -93,8 +93,12 @@ final class CreationOptions {
         Stream.concat(
                         backup.snapshot().ledger().grants().stream(),
                         Stream.of(backup.snapshot().adminGrant()))
+                .filter(grant -> !grant.isSession())
                 .forEach(grant -> err.printf(
                         "  %s  %-7s  %s%n", grant.id(), grant.role().name().toLowerCase(Locale.ROOT), grant.name()));
+        if (backup.snapshot().ledger().signIns() != null) {
+            err.println("Likewise, nobody can sign in through the provider until you run `provider on`.");
+        }
         return folder.config();
     }
 

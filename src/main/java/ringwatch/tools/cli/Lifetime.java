@@ -22,7 +22,7 @@ import ringwatch.tools.command.NodeReport;
 final class Lifetime {
     private static final double DISK_BYTES_PER_COPY = 205;
     private static final double USABLE_DISK = 0.8;
-    private static final double MEMORY_BYTES_PER_COPY = 13;
+    private static final double MEMORY_BYTES_PER_COPY = 14;
     private static final double FULL_SPEED_MEMORY_BYTES_PER_COPY = 50;
     private static final double USABLE_MEMORY = 0.5;
     private static final int QUIET_RATE = 200;
