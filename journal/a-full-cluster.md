@@ -19,6 +19,8 @@ Free room is not in the log, so the ledger cannot decide by itself. Only the las
 A step is a sixteenth of what is kept, and what came in the last two minutes, but at most half. Without the second part a small, busy cluster fills faster than steps follow each other.
 Nodes already tell each other whether they have room for further copies, so no message changed.
 
+Five real nodes shared a volume that another file had filled 26 MiB into their reserve. With a floor of a second they took transfers again after about a minute and two steps.
+
 ## Readiness
 
 Only `/readyz` changed. If a full node were unready to its peers, they would rebuild its shards onto disks that are as full, and `up` would never return. `?for=reads` is for a load balancer in front of people, who need the cluster most just then.

@@ -25,8 +25,24 @@ What a payment carries depends on all that reached its payer before, from any br
 | In the order of time, asking for each account as it is reached | Right, but a round trip for each of up to 10,000 accounts |
 | Play it on what is known, read all that was missing at once, and play it again | Chosen. The last play lacks nothing, and so is exact |
 
-A stretch begins at 8 payments and grows fourfold, so an ordinary account costs little, and a hub is read only where it held the money. At a bound, the answer is played up to the first gap and no further.
+A stretch begins at 8 payments and grows eightfold, so an ordinary account costs little, and a hub is read only where it held the money. At a bound, the answer is played up to the first gap and no further.
 `TraceTest` compares it with a walk through all transfers, one minor unit at a time.
+
+## Long traces
+
+The first version read the transfer of every edge in a stretch, with two scans for whether it is undone. Most accounts pass their money on in one or two payments, so most of that was wasted, and a bound ended wide traces at about 6,900 legs.
+Now the flow is played on the edges' amounts, and a transfer is read once its edge has carried money. That lands in "casework: read only the transfers that carry a trace's money".
+
+| `bench/follow_ups.py`, seed 9, scale 0.001, six shared cores, one run each: median and worst, ms | Before | After |
+| --- | --- | --- |
+| A large payment through a hub, 90 days, 133 legs | 152, 677 | 94, 148 |
+| 20 million through a hub, 7 days, 4,100 legs | 586, 763 | 517, 637 |
+| The same, 90 days | 1,813, 2,543, for 6,900 legs | 1,136, 1,454, for 10,000 |
+
+So a trace that reaches 10,000 legs still takes about a second. On the asking node, replaying the flow is 37% of the query loop and the scans for undoings 24%. A play that resumes at its first gap would save most of the former.
+
+Both runs had 1.9% timeouts, and the guess was that the traces caused them. The second run's figures by the second showed them in one stall of a second, after the traces had ended.
+Making each other call by itself then gave 49 timeouts once, all waiting for the log, while feeds were read. Two runs on seed 23 had no such stall. The disk was shared with other work, but the cause is not known.
 
 ## A bank's alerts
 

@@ -33,3 +33,10 @@ That left [transfers with no such digest](bugs/files/a-bare-txid-matched-another
 One public sample shows the cost: a rejection that has a payment's UETR, names another message and says nothing else is taken to be about that payment.
 
 A return with no amount means the whole transfer, and not the rest. After a partial return it gets 409, where "the rest" would have guessed.
+
+## Their feed
+
+Outcomes lie under their transfer's position, so an export could not follow them. Each is now stored a second time under its own. A pointer would have been smaller, but it would dangle once the transfer is forgotten, which can be a moment after a late return, and end an exporter that had kept up.
+Positions have gaps, so a cursor below the cutoff need not have missed anything. Each shard keeps its last forgotten outcome, and only a reader that meets one gets 410.
+
+Changes need an admin's token, and a new topic needs rights in Kafka. A running exporter has neither, so those feeds come only with `--with`.

@@ -39,3 +39,5 @@ Treating a sign-out as a revocation would have ended the person's waiting reques
 
 Nimbus' SDK builds the requests and checks the ID token. `vertx-auth-oauth2` would have run on the threads that read transfers. Requests go through the JDK's client, since the SDK's sender limits each read and not the whole answer.
 Keys are not cached: one more request for each sign-in is nothing, and a cache needs rules for rotation and withdrawal.
+
+The tests use NAV's mock-oauth2-server. One sign-in by the command was also tried against Keycloak 26.7.3, with a certificate of its own, a client secret, and groups only in the UserInfo.
