@@ -94,7 +94,9 @@ class Machines:
             run = [str(self.launcher), "node", f"--dir={self.cluster}", f"--id={node}", f"--data={self.data(node)}"]
             env = self.share() | self.environments.get(node, {})
             with (self._folder / f"node-{node}.log").open("ab") as log:
-                self._running[node] = subprocess.Popen(enter + run, stdout=log, stderr=log, env=env)
+                self._running[node] = subprocess.Popen(
+                    enter + run, stdout=log, stderr=log, env=env, start_new_session=True
+                )
 
     def command(self, *words: str | Path, seconds: float = 300) -> None:
         """Runs one of the operator's commands, on this cluster unless the words name a folder."""
@@ -133,7 +135,9 @@ class Machines:
 
     def move_sites_apart(self, round_trip_ms: float) -> None:
         self._line = subprocess.Popen(
-            [sys.executable, distance.__file__, str(round_trip_ms / 2000)], stdout=subprocess.PIPE
+            [sys.executable, distance.__file__, str(round_trip_ms / 2000)],
+            stdout=subprocess.PIPE,
+            start_new_session=True,
         )
         assert self._line.stdout
         self._line.stdout.readline()
