@@ -42,6 +42,20 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is nearly full"}
+      - alert: RingwatchSiteAway
+        expr: max(ringwatch_sites_away and ringwatch_ready == 1) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "A whole site is down, or cut off from another. `ringwatch status` says which, and for how long service goes on"}
+      - alert: RingwatchSiteFlaps
+        expr: max(changes(ringwatch_sites_away[30m])) >= 4
+        labels: {severity: ticket}
+        annotations: {summary: "A site keeps going and coming back. Check the lines between the sites"}
+      - alert: RingwatchLittleTimeWithoutASite
+        expr: min(ringwatch_hours_without_a_site and ringwatch_ready == 1) < 8 and max(ringwatch_sites) >= 3
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Without one of the sites, the log would fill a disk in {{ $value }} hours"}
       - alert: RingwatchNodeDown
         expr: up{job="ringwatch"} == 0 or ringwatch_ready == 0
         for: 5m

@@ -49,4 +49,4 @@ Before each loss the seats were 2, 2 and 1, and all 60 shards lay in three sites
 `SiteRuleTest` plays 300 seeded histories of 150 steps on paper, `AnySiteMayBeLost` watches the simulator, and `SitesIT` uses real processes.
 With the test for crowding taken out, 6 of the 13 cases of the first fail, and so does the simulated loss of each site after two rebuilds.
 
-We have not measured delay between sites, nor a site's loss at peak.
+[Delay between sites](round-trips-between-sites.md), and [a site's loss and return at peak](a-site-returns.md), came later.

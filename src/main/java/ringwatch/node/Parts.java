@@ -307,7 +307,7 @@ final class Parts {
         machine.showCosts(metrics);
         gauges.watch(ingest);
         gauges.watch(clock, front::nowNanos);
-        gauges.watch(placementController);
+        gauges.watch(placementController, storage.room::outlook);
         archiveBound = new ArchiveBound(ledger, presence, sequencer::propose, machine.entriesForArchives());
         gauges.watch(archiveBound);
         Failures.show(metrics, shards.failureLog());

@@ -94,7 +94,7 @@ public final class Gauges {
                         clock.ownMicros() - clock.read(nowNanos.getAsLong()).micros())));
     }
 
-    public void watch(PlacementController placement) {
+    public void watch(PlacementController placement, Supplier<Outlook> outlook) {
         add(
                 "sites",
                 "Sites that are named and not declared lost",
@@ -103,6 +103,14 @@ public final class Gauges {
                 "sites_that_may_fail",
                 "How many sites could be lost now, whichever they are, with nothing saved lost and service going on",
                 () -> placement.siteReport().mayFail());
+        add(
+                "sites_away",
+                "Sites of which no node answers this one",
+                () -> placement.siteReport().away().size());
+        add(
+                "hours_without_a_site",
+                "How long service goes on at the present pace without the sites that are away, or else without any one",
+                () -> placement.siteReport().hoursWithoutASite(outlook.get().hoursToFullDisk()));
     }
 
     public void watch(ArchiveBound bound) {
