@@ -38,7 +38,8 @@ So the cluster's cost is within the noise. We left compression out: it would sha
 We first meant the leader to remember the archive's place. But a new leader, or a restart of all, would then trim before the archiver called again, and `--once` would never work.
 So the place is in the ledger, and the ledger shortens each trim. That also ends the race between a trim and a new archive, and the trimming code did not change.
 
-We had planned one bound, on bytes. But Ratis keeps an index of every untrimmed entry on the heap. We guessed 130 bytes for each, and a class histogram showed 200. That is 180 MB an hour at peak, hence the bound on entries.
+We had planned one bound, on bytes. But Ratis kept an index of every untrimmed entry on the heap. We guessed 130 bytes for each, and a class histogram showed 200. That is 180 MB an hour at peak, so entries were bounded by the heap.
+`SegmentIndexes` has since removed that cost. A fixed bound on entries remains, for an archive that is abandoned on an idle cluster.
 
 A first backup followed by a first `archive` is the natural order, and would often have left a gap of a few seconds that shows only at the restore. So a backup holds the log for five minutes if no archive runs.
 

@@ -71,7 +71,7 @@ public interface Machine {
 
     /** How many entries the log may keep for archives that are behind. */
     default long entriesForArchives() {
-        return HeapBudget.entriesForArchives(HeapBudget.HEAP_BYTES);
+        return 10_000_000;
     }
 
     /** How much heap the newest edges may take before a checkpoint is due. */

@@ -70,11 +70,6 @@ public enum HeapBudget {
         return Math.max(1 << 20, Math.min(heapBytes / 32, (heapBytes - FIXED_BYTES) / 22));
     }
 
-    /** How many entries a member of the log keeps for an archive. Each takes about 200 bytes, until it is trimmed. */
-    public static long entriesForArchives(long heapBytes) {
-        return Math.max(LEAST_HEAP_BYTES, heapBytes) / 16 / 200;
-    }
-
     /** How much the newest edges may take before a checkpoint is due. */
     public static long recentBytes(long heapBytes) {
         return Math.min(MOST_RECENT_BYTES, 3 * backlogBytes(heapBytes));

@@ -30,7 +30,7 @@ public final class ArchiveBound {
     private final long mostEntries;
     private long lookedNanos;
 
-    /** Each entry that a member keeps takes some of its heap too, hence {@code mostEntries}. */
+    /** An idle cluster makes many small entries, which would slow a start too, hence {@code mostEntries}. */
     public ArchiveBound(Ledger ledger, Presence presence, Consumer<Proposal> propose, long mostEntries) {
         this.ledger = ledger;
         this.presence = presence;
