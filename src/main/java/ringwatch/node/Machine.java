@@ -6,7 +6,6 @@ import java.util.List;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.memory.HeapAccount;
-import ringwatch.base.memory.HeapBudget;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.pipeline.check.lists.CacheLimits;
