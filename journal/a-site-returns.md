@@ -48,6 +48,16 @@ the site taking traffic again. Their times to ready are those of four nodes whos
 in which the leader's host starved it, until the lead moved. On one machine the log stood still for 1.5 s with no election and no wait for a core. We take that for the disk, which other work shared.
 Seating a fourth member within seconds might cure a slow follower, though not a slow leader. It would put the log on a graph node that already has half as much work again, and was not built.
 
+Each change by itself, in the simulator: 14 nodes at 500 transfers a second, a cut of 10 s, and three seeds.
+
+| | All changes | Without catching up by spans | Without the allowance for distance | With neither, nor the waits for readiness and the lead |
+| --- | --- | --- | --- | --- |
+| Timeouts at the return | 0, 0, 0 | 523, 570, 465 | 0, 0, 0 | 646, 427, 379 |
+| Changes of leader, the loss's included | 1, 1, 1 | 7, 8, 7 | 1, 1, 1 | 6, 5, 5 |
+
+So there the way of catching up is the whole gain. The allowance for distance saved one move in six earlier tries.
+Our first simulated return did no harm under the old code either, and so tested nothing. It gave each pair of sites a line of its own, so the survivors' line stayed free. Now all that leaves a site shares one.
+
 Three more runs on one machine are worthless, since other work had overloaded it before the fault. In one of them, in which the nodes got 2.7 of their 18 cores, the log stood still for 9 s.
 We blame the starved delay line, but did not show that.
 

@@ -48,8 +48,12 @@ class DistantSitesTest {
         var mend = hub.faults.cutOff(site, hub.hosts, Faults.Way.BOTH);
         hub.runFor(ofSeconds(10));
         long term = hub.log.term();
+        // A real seat needs a moment to get its entries, and meanwhile only the other sites' members have them.
+        var lags = site.stream().map(host -> hub.faults.lagInLog(host, Nanos.millis(500))).toList();
         mend.run();
-        hub.runFor(ofSeconds(4));
+        hub.runFor(ofMillis(500));
+        lags.forEach(Runnable::run);
+        hub.runFor(ofMillis(3500));
 
         assertThat(site).allMatch(Host::isReady);
         assertThat(hub.log.term()).isEqualTo(term);

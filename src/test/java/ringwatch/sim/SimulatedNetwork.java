@@ -30,7 +30,7 @@ final class SimulatedNetwork {
     private final long[] bytesFrom;
     private final long[] framesFrom;
     private final long[] extraNanos;
-    private final Map<String, Long> lineFreeNanos = new HashMap<>();
+    private final Map<Character, Long> lineFreeNanos = new HashMap<>();
     private String sites = "";
     private long farNanos;
     private long farNanosPerByte;
@@ -65,13 +65,13 @@ final class SimulatedNetwork {
                 link.held.add(frame);
             }
         } else if (!scheduler.chance(loss)) {
-            long leftNanos = isFar(from, to) ? crossSites(from, to, frame.length) : scheduler.now();
+            long leftNanos = isFar(from, to) ? crossSites(from, frame.length) : scheduler.now();
             link.lastArrivalNanos = Math.max(link.lastArrivalNanos, leftNanos + delayNanos() + extraNanos[from]);
             scheduler.at(link.lastArrivalNanos, () -> receivers[to].receive(from, frame));
         }
     }
 
-    /** From now on, all frames from one site to another queue for one line. The letters are a {@link Shape}'s. */
+    /** From now on, all frames that leave a site queue for one line. The letters are a {@link Shape}'s. */
     void moveApart(String letters, long oneWayNanos, long bytesPerSecond) {
         sites = letters;
         farNanos = oneWayNanos;
@@ -87,8 +87,8 @@ final class SimulatedNetwork {
         return !sites.isEmpty() && sites.charAt(from) != sites.charAt(to);
     }
 
-    private long crossSites(int from, int to, int bytes) {
-        var line = "" + sites.charAt(from) + sites.charAt(to);
+    private long crossSites(int from, int bytes) {
+        char line = sites.charAt(from);
         long sentNanos = Math.max(scheduler.now(), lineFreeNanos.getOrDefault(line, 0L)) + bytes * farNanosPerByte;
         lineFreeNanos.put(line, sentNanos);
         return sentNanos + farNanos;
