@@ -70,3 +70,15 @@ We blame the starved delay line, but did not show that.
 | Any node could be given that seat, whatever its disk | It needs four times the room that the log has grown by, and the time that `status` states counts its disk too |
 
 A member that starts still indexes its whole log before it can drop anything. No absence of over a minute was run on real processes.
+
+## Other faults
+
+One run of the eleven nodes at 6,000 a second, with the new admission. Nothing was refused, no checked answer was wrong, and the slowest alert took 1.7 s.
+
+| Fault | Timeouts | |
+| --- | --- | --- |
+| The leader's site is cut from one other | 433, all in the first second | The lead moved to the third site |
+| The leader's site is killed | 935, likewise | |
+| It starts again with empty disks | 2,800 until it was ready, after 32 s | Nearly all came while its nodes warmed up, on the others' cores. So this does not show what the rebuild cost |
+
+Another 2,600 came with no fault at work. The machine was busy.

@@ -49,7 +49,9 @@ class DistantSitesTest {
         hub.runFor(ofSeconds(10));
         long term = hub.log.term();
         // A real seat needs a moment to get its entries, and meanwhile only the other sites' members have them.
-        var lags = site.stream().map(host -> hub.faults.lagInLog(host, Nanos.millis(500))).toList();
+        var lags = site.stream()
+                .map(host -> hub.faults.lagInLog(host, Nanos.millis(500)))
+                .toList();
         mend.run();
         hub.runFor(ofMillis(500));
         lags.forEach(Runnable::run);
