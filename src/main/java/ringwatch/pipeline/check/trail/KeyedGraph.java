@@ -21,15 +21,12 @@ record KeyedGraph(Keys keys, Reader reader, Ends ends, boolean skipExempt) imple
 
     @Override
     public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
-        reader.list(wanted(probes), skipExempt, then);
-    }
-    List<Wanted> wanted(List<Probe> probes) {
         var wanted = new ArrayList<Wanted>(probes.size());
         for (var probe : probes) {
             var trail = probe.trail();
             var band = trail.band(trail.account).without(trail.cameFrom(ends));
             wanted.add(new Wanted(band, probe.limit(), trail.followedBy));
         }
-        return wanted;
+        reader.list(wanted, skipExempt, then);
     }
 }

@@ -60,7 +60,6 @@ final class KnownLegs {
         } else if (longer.isEmpty() || !isBusy(trail)) {
             return 0;
         }
-        if (X.FROZEN) return 0;
         int refusals = 0;
         for (int i = 0; i < longer.size() && refusals < mostRefusals; i++) {
             if (isBusy(longer.get(i)) && scope.sees(longer.get(i).ref)) {
@@ -75,7 +74,6 @@ final class KnownLegs {
 
     /** Counts the uses of a ring's legs from its first busy account to its last. It adds new ones only if they were hard to find. */
     void learn(Join ring, Scope scope, boolean hardToFind) {
-        if (X.FROZEN) return;
         var legs = ring.legs();
         int first = 0;
         int end = legs.size();

@@ -47,37 +47,28 @@ final class ProbeOrder {
 
     private final ArrayDeque<Grant> granted = new ArrayDeque<>();
     private long budget = FIRST_BUDGET;
-    private int plans; int passes; static final String[] B = {"b0","b1","b2","b3","b4","b5","b6","b7"};
+    private int plans;
     private boolean hasReadCache;
 
-    boolean news = true, isMain; int mainLeft; long cheap; final long[] flying = new long[2];
-    void onAnswered(Probe p) { if (p.trail().askedIn == 1 && --mainLeft == 0) news = true; p.trail().askedIn = -1; flying[p.trail().heading.ordinal()] -= p.trail().askedWork; }
     long budget() {
         return budget;
     }
 
     /** Returns whether the search is dear or old enough to try {@link Shortcuts} first. */
     boolean plan(Side forward, Side backward, KnownLegs known, Predicate<Trail> isCached) {
-        isMain = false; if (mainLeft == 0) news = true; if (!news && X.p("ahead", 0) == 0) return X.p("huntAhead", 0) > 0 && plans > 1;
         long forwardWork = forward.workLeft();
         long backwardWork = backward.workLeft();
         long cheapest = Math.min(forwardWork, backwardWork);
-        cheap = cheapest;
-        if (!isLate() && news) {
-            budget = Math.max(budget, X.p(B[plans], LEAST_BUDGETS[plans]));
+        if (!isLate()) {
+            budget = Math.max(budget, LEAST_BUDGETS[plans]);
         }
         plan(forward.open, forwardWork, Math.min(allowance(forwardWork, cheapest), MAX_ALLOWANCE));
         plan(backward.open, backwardWork, Math.min(allowance(backwardWork, cheapest), MAX_ALLOWANCE));
         boolean tight = cheapest > budget;
         boolean isWorthAHunt = tight || (plans >= THRIFTY_PLANS && Math.max(forwardWork, backwardWork) > FIRST_BUDGET);
-        isWorthAHunt &= news || X.p("huntAhead", 0) > 0;
         if (plans > 0 && grantsOnlyCached(isCached)) {
             return isWorthAHunt;
-        } else if (!news || granted.isEmpty()) {
-            return isWorthAHunt;
-        }
-        news = false; isMain = true;
-        if (plans++ == 0) {
+        } else if (plans++ == 0) {
             putOffTwins(known.isBusy(forward.open.getFirst()) && !known.isBusy(backward.open.getFirst()));
         }
         if (granted.size() >= MIN_PROBES_TO_SPARE) {
@@ -99,9 +90,9 @@ final class ProbeOrder {
         var unfinished = new ArrayList<Grant>();
         for (long work = 0; work < mostWork && !granted.isEmpty(); ) {
             var grant = granted.remove();
-            if (grant.trail.isOpen() && grant.trail.askedIn < 0) {
+            if (grant.trail.isOpen()) {
                 var probe = new Probe(grant.trail, Math.clamp(grant.edges, 1, Probe.MAX_LIMIT));
-                round.add(probe); grant.trail.askedIn = isMain ? 1 : 0; mainLeft += isMain ? 1 : 0; grant.trail.askedWork = probe.likelyWork(); flying[grant.trail.heading.ordinal()] += probe.likelyWork();
+                round.add(probe);
                 work += probe.likelyWork();
                 if (grant.edges > probe.limit()) {
                     unfinished.add(new Grant(grant.trail, grant.edges - probe.limit()));
@@ -121,7 +112,7 @@ final class ProbeOrder {
         for (var grant : granted) {
             cached += isCached.test(grant.trail) ? 1 : 0;
         }
-        hasReadCache = cached > 0 && passes < X.p("passes", 1); passes = hasReadCache ? passes + 1 : 0;
+        hasReadCache = cached > 0 && !hasReadCache;
         if (hasReadCache) {
             granted.removeIf(grant -> !isCached.test(grant.trail));
         } else if (cached > 0 && cached < granted.size()) {
@@ -166,27 +157,20 @@ final class ProbeOrder {
 
     /** How much of its work a side may do in this plan. */
     private long allowance(long work, long cheapest) {
-        if (plans > 0 && work == cheapest && cheapest > budget && cheapest <= budget * X.p("finish", 1)) {
-            return cheapest;
-        } else if (cheapest > budget) {
+        if (cheapest > budget) {
             return work > cheapest * LOPSIDED ? budget / LOPSIDED : budget;
         } else if (work == cheapest) {
             return budget;
         } else if (isLate()) {
             return work <= budget ? budget : 0;
-        } else if (cheapest > X.p("thin", FIRST_BUDGET)) {
+        } else if (cheapest > FIRST_BUDGET) {
             return Math.max(cheapest, budget / LOPSIDED);
         }
         // A thin side goes down a leg a round whatever the other does, and its rounds are quicker alone.
-        if (plans >= X.p("bothFrom", 2) && work <= X.p("both", 0)) return Math.max(work, FIRST_BUDGET);
-        if (plans >= X.p("wideFrom", 9)) return X.p("wide", 256);
         return work <= FIRST_BUDGET ? FIRST_BUDGET : 0;
     }
 
     private void plan(List<Trail> open, long work, long allowance) {
-        if (!news && (work > allowance || work > X.p("ahead", 0) || (work > cheap && X.p("bothAhead", 0) == 0))) return;
-        long fly = flying[open.getFirst().heading.ordinal()];
-        if (fly > 0) { open = open.stream().filter(t -> t.askedIn < 0).toList(); if (open.isEmpty()) return; if (work > allowance) allowance = news ? allowance - fly : 0; }
         if (work <= allowance) {
             long first = firstLimit(allowance, open.size());
             open.forEach(trail -> granted.add(new Grant(trail, trail.isProbed() ? 2 * Probe.workLeft(trail) : first)));
@@ -197,7 +181,7 @@ final class ProbeOrder {
 
     /** Few of many first probes meet a busy account, and a second slice would cost each of those a round. */
     private long firstLimit(long allowance, long probes) {
-        long limit = plans == 1 ? X.p("f1", 0) : plans == 0 ? X.p("f0", 0) : isLate() ? 0 : X.p("fx", 1) * allowance / 2 / (long) Math.sqrt((double) probes);
+        long limit = plans < 2 || isLate() ? 0 : allowance / 2 / (long) Math.sqrt((double) probes);
         return Math.clamp(limit, Probe.FIRST_LIMIT, MAX_FIRST_LIMIT);
     }
 

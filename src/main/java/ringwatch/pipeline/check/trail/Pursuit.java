@@ -27,7 +27,7 @@ final class Pursuit {
     private final Function<Graph, Search> searchIn;
     private final Consumer<Optional<Witness>> done;
     private @Nullable HardSearch claim;
-    private long workBefore; int inFlight, latest; boolean over, quorate; final List<Probe> gotProbes = new ArrayList<>(); final List<ringwatch.store.Edges.Slice> gotSlices = new ArrayList<>();
+    private long workBefore;
 
     Pursuit(
             Keys keys,
@@ -72,10 +72,7 @@ final class Pursuit {
     private void advance(Search search, Graph graph) {
         boolean isHard = claim != null && claim.isHard();
         var probes = search.nextRound(isHard ? HardSearches.STEP_WORK : Probe.MAX_ROUND_WORK, graph::isCached);
-        if (probes.isEmpty() && inFlight > 0 && !((RingSearch) search).ended) {
-            return;
-        } else if (probes.isEmpty()) {
-            over = true;
+        if (probes.isEmpty()) {
             end(search, graph);
         } else {
             askIfItMay(probes, search, graph);
@@ -99,21 +96,6 @@ final class Pursuit {
     }
 
     private void ask(List<Probe> probes, Search search, Graph graph) {
-        if (X.p("quorum", 100) < 100 && search instanceof RingSearch && graph instanceof KeyedGraph keyed && reader.trips() >= X.p("from", 1) && reader.saved()) {
-            int number = ++latest; quorate = false; inFlight += probes.size();
-            reader.listInParts(keyed.wanted(probes), (slots, slices, quorum) -> {
-                if (over) return;
-                inFlight -= slots.length;
-                for (int slot : slots) gotProbes.add(probes.get(slot));
-                gotSlices.addAll(slices);
-                quorate |= quorum && number == latest;
-                if (quorate || inFlight == 0 || inFlight + gotProbes.size() <= X.p("eager", 0)) {
-                    search.absorb(gotProbes, gotSlices); gotProbes.clear(); gotSlices.clear();
-                    advance(search, graph);
-                }
-            });
-            return;
-        }
         graph.list(probes, slices -> {
             if (mayGoOn(0, search, graph)) {
                 inTurn(() -> {
@@ -126,7 +108,7 @@ final class Pursuit {
 
     /** A transfer that may yet be void gets only the work that no sender is charged for, and less if a proof may end it. */
     private boolean needsNotice(long work) {
-        return work > X.p("free", 2048) || (work > SMALL_WORK && kind == Reason.RING && hard.rulesOut(subject));
+        return work > hard.limits.freeWork() || (work > SMALL_WORK && kind == Reason.RING && hard.rulesOut(subject));
     }
 
     /** If not, the search is dropped with all that it holds. It then starts afresh later, or ends by a proof. */

@@ -195,14 +195,6 @@ final class Reader {
         new Round(wanted, skipExempt ? null : cache, then).begin(skipExempt);
     }
 
-    interface Parts { void accept(int[] slots, List<Edges.Slice> slices, boolean quorum); }
-    int depthAnswered;
-    void listInParts(List<Wanted> wanted, Parts parts) {
-        work += (long) Probe.LOOKUP_WORK * wanted.size();
-        var r = new Round(wanted, cache, null); r.parts = parts; r.begin(false);
-    }
-    boolean saved() { return judged != UNSAVED; }
-    int trips() { return roundTrips; }
     /** Whether a probe of this list would probably need no question. */
     boolean isCached(long account, Direction direction, boolean onwardOnly) {
         return cache != null && cache.has(account, direction, position, isAnnounced && onwardOnly);
@@ -210,7 +202,6 @@ final class Reader {
 
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
         cue(GradingCues::onReadingTransfers);
-        if (X.p("noConfirm", 0) > 0) { then.accept(LongStream.of(refs).mapToObj(X.transfers).toList()); return; }
         var boxed = LongStream.of(refs).boxed().toList();
         reads.askAll(boxed, Ref::idShard, ref -> new ShardQuestions.TransferAt(Ref.position(ref), lane), then);
     }
@@ -242,7 +233,7 @@ final class Reader {
     }
 
     private void onRoundTrip() {
-        if (++roundTrips > X.p("unhurried", UNHURRIED_ROUNDS)) {
+        if (++roundTrips > UNHURRIED_ROUNDS) {
             reads.hurry();
         }
         cue(GradingCues::onRound);
@@ -256,7 +247,7 @@ final class Reader {
     }
 
     private void gradeIfDue() {
-        if (cues != null && (isAnnounced || (X.p("earlyWalk", 0) > 0 && judged != UNSAVED))) {
+        if (cues != null && isAnnounced) {
             var announced = asOfNotice != null ? asOfNotice : reads;
             cues.beginWhatIsDue(judged, lane == Lane.SLOW ? announced.inSlowLane() : announced);
         }
@@ -283,14 +274,7 @@ final class Reader {
         private final Consumer<List<Edges.Slice>> then;
         private final Edges.Slice[] slices;
         private final boolean mayThin = isAnnounced;
-        private int missing; Parts parts; int depth; int groups; int answered;
-        void part(int[] slots, boolean remote) {
-            if (remote) { answered++; depthAnswered = Math.max(depthAnswered, depth); }
-            if (parts == null) { onAnswered(slots.length); return; }
-            var w = new ArrayList<Wanted>(); var s = new Edges.Slice[slots.length];
-            for (int i = 0; i < slots.length; i++) { w.add(wanted.get(slots[i])); s[i] = slices[slots[i]]; }
-            parts.accept(slots, withRecent(w, s), answered * 100 >= groups * X.p("quorum", 100));
-        }
+        private int missing;
 
         Round(List<Wanted> wanted, @Nullable ListCache lists, Consumer<List<Edges.Slice>> then) {
             this.wanted = wanted;
@@ -314,7 +298,7 @@ final class Reader {
                 }
             }
             if (hits.size() < slices.length) {
-                depth = depthAnswered + 1; if (depth > roundTrips) onRoundTrip();
+                onRoundTrip();
                 ask(asked, slices.length - hits.size(), skipExempt);
             }
             if (!hits.isEmpty()) {
@@ -326,9 +310,9 @@ final class Reader {
             var shards = new int[count];
             Arrays.setAll(
                     shards, item -> keys.shard(wanted.get(slots[item]).band().account()));
-            reads.askGroups(shards, items -> { groups++; return listingOf(slots, items, skipExempt); }, (items, listed) -> {
+            reads.askGroups(shards, items -> listingOf(slots, items, skipExempt), (items, listed) -> {
                 listed.forEach((probe, slice) -> take(slots[items[probe]], slice));
-                part(Arrays.stream(items).map(i -> slots[i]).toArray(), true);
+                onAnswered(items.length);
             });
         }
 
@@ -352,7 +336,7 @@ final class Reader {
                     take(hit.slot, slice);
                 }
             }
-            part(hits.stream().mapToInt(h -> h.slot).toArray(), false);
+            onAnswered(hits.size());
         }
 
         private void take(int slot, Edges.Slice slice) {

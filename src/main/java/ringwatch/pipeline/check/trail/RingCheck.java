@@ -95,7 +95,7 @@ public final class RingCheck implements Check {
         Grading.StrongSearch strongSearch = (judged, agenda) ->
                 new StrongRingSearch(keys, lists, judged, nearest, agenda, hard.limits.maxTrails()).walk();
         var grading = new Grading(subject, hard, strongSearch, done);
-        reader.gradeBy(new GradingCues(keys, grading, X.p("grade", ROUNDS_BEFORE_GRADING), Weighing::asRing));
+        reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing));
         search(subject, reader, nearest, List.of(), grading::onOrdinarySearchEnded);
     }
 

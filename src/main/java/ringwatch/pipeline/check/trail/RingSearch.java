@@ -32,7 +32,6 @@ final class RingSearch implements Search {
     private final ProbeOrder schedule = new ProbeOrder();
     private @Nullable Shortcuts shortcuts;
     private @Nullable Overflow overflow;
-    boolean ended; Predicate<Trail> cachedTest;
     private int refusalsLeft = MOST_REFUSALS;
     private Optional<Join> join = Optional.empty();
 
@@ -50,17 +49,13 @@ final class RingSearch implements Search {
 
     @Override
     public List<Probe> nextRound(int mostWork, Predicate<Trail> isCached) {
-        cachedTest = isCached;
         var round = join.isEmpty() ? plannedRound(mostWork, isCached) : List.<Probe>of();
         join.ifPresent(ring -> known.learn(ring, scope, schedule.budget() >= HARD_BUDGET));
-        ended |= join.isPresent();
         return join.isEmpty() ? round : List.of();
     }
 
     @Override
     public void absorb(List<Probe> probes, List<Edges.Slice> slices) {
-        if (X.TRACE) X.round(probes, slices, forward.workLeft(), backward.workLeft());
-        probes.forEach(schedule::onAnswered);
         int ahead = edgesOf(forward, probes, slices);
         int behind = edgesOf(backward, probes, slices);
         var first = ahead <= behind ? forward : backward;
@@ -93,10 +88,9 @@ final class RingSearch implements Search {
         if (!round.isEmpty() || !narrowSides()) {
             return round;
         }
-        if (schedule.plan(forward, backward, known, isCached) || (X.p("inverse", 0) > 0 && forward.workLeft() + backward.workLeft() > 256)) {
+        if (schedule.plan(forward, backward, known, isCached)) {
             shortcuts = shortcuts == null ? new Shortcuts(known, scope, forward, backward) : shortcuts;
             join = shortcuts.hunt(schedule.budget());
-            if (X.TRACE) X.log.append(join.isPresent() ? " HUNTED" : " hunt");
         }
         return schedule.nextRound(mostWork);
     }
@@ -107,7 +101,6 @@ final class RingSearch implements Search {
         var larger = opposite(smaller);
         larger.narrow(smaller.bounds());
         smaller.narrow(larger.bounds());
-        ended |= smaller.open.isEmpty();
         return !smaller.open.isEmpty();
     }
 
@@ -133,8 +126,6 @@ final class RingSearch implements Search {
             return;
         }
         longer.removeIf(trail -> !side.isOfUse(trail));
-        int e = X.p("E", 0);
-        if (e > 0) longer.removeIf(t -> !side.hasTwin(t) && (e == 1 || cachedTest.test(t.parent)) && X.graph.slice(t.heading.band(t.account, t.heading.least(t.amount), t.heading.most(t.amount), t.time, -Heading.DAWN - 1), 1, scope.position() + 3400).edges().length == 0);
         if (overflow == null) {
             side.admit(longer);
         } else {
@@ -149,7 +140,6 @@ final class RingSearch implements Search {
             nearest.onFirstSlice(trail.heading, slice);
         }
         trail.onListed(slice);
-        if (trail.account == X.payroll && trail.followedBy != 0) { X.tag[0] = true; if (X.p("thinEst", 0) > 0 && slice.remaining() > 8192) trail.remaining = slice.remaining() / X.p("thinEst", 0); }
         long[] edges = slice.edges();
         boolean mayGoOn = edges.length > 0 && side.mayGoOnAfter(trail);
         int before = longer.size();

@@ -24,7 +24,7 @@ final class Shortcuts {
 
     private final KnownLegs known;
     private final Scope scope;
-    private final Half ahead; long spent, alone;
+    private final Half ahead;
     private final Half behind;
     private final LongArrayList found = new LongArrayList();
     private Optional<Join> join = Optional.empty();
@@ -45,15 +45,10 @@ final class Shortcuts {
             return join;
         }
         found.ensureCapacity(LegTable.MAX_ALIKE * STRIDE);
-        long left = X.p("hunt", LEAST_LEGS) + work / X.p("huntDiv", 1); long had = left;
+        long left = LEAST_LEGS + work;
         while (left > 0 && join.isEmpty() && !(ahead.waiting.isEmpty() && behind.waiting.isEmpty())) {
-            if ((ahead.waiting.isEmpty() || behind.waiting.isEmpty()) && alone >= X.p("lone", 1 << 30) + (long) X.p("ratio", 0) * (spent + had - left - alone)) break;
-            if (spent + had - left > X.p("most", 1 << 30)) break;
-            boolean a = ahead.waiting.isEmpty() || behind.waiting.isEmpty();
-            int c = ahead.step(behind) + behind.step(ahead); left -= c; alone += a ? c : 0;
+            left -= ahead.step(behind) + behind.step(ahead);
         }
-        int b = Math.max(0, 64 - Long.numberOfLeadingZeros(spent + had - left) - 6);
-        X.v.n[0] += had - left; X.v.n[1] += join.isPresent() ? 1 : 0; spent += had - left;
         return join;
     }
 
@@ -61,7 +56,7 @@ final class Shortcuts {
     private final class Half {
         private final Side side;
         private final Long2ObjectOpenHashMap<Trail> reached = new Long2ObjectOpenHashMap<>();
-        private final java.util.Queue<Trail> waiting = mk(); static java.util.Queue<Trail> mk() { return switch (X.p("order", 0)) { case 0 -> new ArrayDeque<>(); case 1 -> new java.util.PriorityQueue<>(java.util.Comparator.comparingLong(t -> t.time)); default -> { long k = X.p("order", 0) * 86400_000_000L; yield new java.util.PriorityQueue<>(java.util.Comparator.comparingLong(t -> t.time + t.legs * k)); } }; }
+        private final ArrayDeque<Trail> waiting = new ArrayDeque<>();
         private boolean hasMetBusy;
 
         Half(Side side) {
@@ -75,7 +70,7 @@ final class Shortcuts {
                     if (trail.stage != Trail.Stage.SEAM) {
                         join = opposite.join(trail);
                     }
-                    if (known.isBusy(trail) || X.p("inverse", 0) > 0) {
+                    if (known.isBusy(trail)) {
                         waiting.add(trail);
                         hasMetBusy = true;
                     }
@@ -90,8 +85,7 @@ final class Shortcuts {
                 return 1;
             }
             found.clear();
-            known.findNext(trail, found); X.v.n[2]++; X.v.n[3] += found.isEmpty() ? 1 : 0;
-            if (X.p("inverse", 0) > 0 && !known.isBusy(trail)) { var e = X.graph.slice(trail.band(trail.account), 256, scope.position()).edges(); for (int i = 0; i < e.length; i += 4) if (X.hubs.contains(e[i])) found.addElements(found.size(), e, i, 4); if (found.isEmpty()) return 0; }
+            known.findNext(trail, found);
             long[] edges = found.elements();
             for (int at = 0; at < found.size() && join.isEmpty(); at += STRIDE) {
                 var rivals = reached.get(edges[at]);

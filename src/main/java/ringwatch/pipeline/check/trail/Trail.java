@@ -73,9 +73,9 @@ final class Trail {
     boolean busy;
 
     /** {@link Shortcuts} has started from it. */
-    boolean recalled; int askedIn = -1; long askedWork;
+    boolean recalled;
 
-    long remaining = UNPROBED;
+    private long remaining = UNPROBED;
 
     private Trail(
             Heading heading, Stage stage, @Nullable Trail parent, long account, long amount, long time, long ref) {

@@ -18,7 +18,6 @@ final class CheckReport {
     record Outcome(Reason check, String finding, String lastWait, int rounds, double millis, Meter meter) {
         static Outcome of(Reason check, Optional<Evidence> found, Meter meter, double arrivedAt) {
             var finding = found.map(one -> one.weak() ? "weak" : "strong").orElse("none");
-            if (X.TRACE) { if (meter.now() - arrivedAt > 120) System.out.printf("TRACE %s %s %.0f ms%n     %s%n", check, finding, meter.now() - arrivedAt, meter.log); meter.log.setLength(0); meter.log.trimToSize(); }
             return new Outcome(check, finding, meter.cause, meter.rounds, meter.now() - arrivedAt, meter);
         }
 
@@ -42,16 +41,6 @@ final class CheckReport {
         return transfers.size();
     }
 
-    double mean(ToDoubleFunction<Meter> m) { return transfers.stream().mapToDouble(sum(m)).average().orElse(0); }
-    void line(X.V v) {
-        var t = transfers;
-        System.out.printf("V %-44s >70 %.2f >90 %.3f >110 %.3f | r>4 %.2f r>5 %.3f r>6 %.3f | q %.2f u %.2f p %.1f e %.0f B %.0f KB %.0f cpu %.0f | found %.3f | >90: pay %.3f none %.3f conf %.3f walk %.3f %s%n", v.name,
-            percent(t, o -> o.millis > 70), percent(t, o -> o.millis > 90), percent(t, o -> o.millis > 110), percent(t, o -> o.rounds > 4), percent(t, o -> o.rounds > 5), percent(t, o -> o.rounds > 6),
-            mean(m -> m.questions), mean(m -> m.urgentQuestions), mean(m -> m.probes), mean(m -> m.edges), mean(m -> m.wireBytes), mean(m -> m.allocatedBytes / 1e3), mean(m -> m.cpuNanos / 1e3), percent(t, o -> !o.finding.equals("none")),
-            percent(t, o -> o.millis > 90 && o.meter.tag[0]), percent(t, o -> o.millis > 90 && o.finding.equals("none")), percent(t, o -> o.millis > 90 && o.lastWait.equals("TransferAt")), percent(t, o -> o.millis > 90 && o.lastWait.equals("QuietLegs")),
-            Boolean.getBoolean("n") ? Arrays.toString(v.n) : "");
-        Arrays.fill(v.n, 0);
-    }
     void print() {
         System.out.printf("%d transfers. Cells are mean / p50 / p99 / p99.9 / p99.99 / max.%n", size());
         System.out.printf(
@@ -80,11 +69,8 @@ final class CheckReport {
     }
 
     private static void print(String name, List<List<Outcome>> some) {
-        if (some.isEmpty()) {
-            return;
-        }
         System.out.printf(
-                "%s: %d, %.2f%% found, %.3f%% strong; over 90 ms %.3f%%, over 110 %.3f%%, over 130 %.4f%%; over 4 rounds %.3f%%%n",
+                "%s: %d, %.2f%% found, %.3f%% strong; over 90 ms %.3f%%, over 110 %.3f%%, over 130 %.4f%%; over 8 rounds %.3f%%%n",
                 name,
                 some.size(),
                 percent(some, one -> !one.finding.equals("none")),
@@ -92,7 +78,7 @@ final class CheckReport {
                 percent(some, one -> one.millis > 90),
                 percent(some, one -> one.millis > 110),
                 percent(some, one -> one.millis > 130),
-                percent(some, one -> one.rounds > 4));
+                percent(some, one -> one.rounds > 8));
         row("modelled ms", some, all -> last(all, Outcome::millis).millis);
         row("rounds", some, all -> last(all, Outcome::rounds).rounds);
         row("questions", some, sum(meter -> meter.questions));

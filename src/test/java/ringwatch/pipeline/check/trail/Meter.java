@@ -26,8 +26,7 @@ final class Meter {
         }
     };
 
-    int probes; final X.V v = X.v; final boolean[] tag = {false};
-    final StringBuilder log = X.TRACE ? new StringBuilder() : null; String lastAsk = "";
+    int probes;
     int edges;
     int questions;
     int urgentQuestions;
@@ -67,8 +66,7 @@ final class Meter {
     void at(double at, int roundsBefore, String what, Runnable step) {
         time.at(at, () -> {
             rounds = roundsBefore;
-            cause = what; X.v = v; X.tag = tag;
-            if (X.TRACE) { X.log = log; if (what.equals("notice")) log.append(" NOTICE"); }
+            cause = what;
             allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
             cpuNanos -= THREADS.getCurrentThreadCpuTime();
             step.run();
@@ -97,7 +95,6 @@ final class Meter {
             int size = asked instanceof Listing listing ? listing.size() : 0;
             var kind = KINDS.get(asked.getClass());
             questions++;
-            if (X.TRACE) { var k = kind + (rounds + 1); log.append(k.equals(lastAsk) ? "." : " " + k); lastAsk = k; }
             probes += size;
             transfersRead += kind.equals("TransferAt") || kind.equals("LegAt") || kind.equals("Standing") ? 1 : 0;
             double age = isHurried ? Double.MAX_VALUE : now() - beganAt;

@@ -9,9 +9,9 @@ import java.util.SplittableRandom;
  * has no queues. It is a model, for comparing designs.
  */
 final class ModelledTime {
-    private static final double ROUND_TRIP = 5;
-    private static final double ROUND_TRIP_SIGMA = 0.75;
-    private static final double TRIP_THROUGH_LOG = 14;
+    private static final double ROUND_TRIP = 6;
+    private static final double ROUND_TRIP_SIGMA = 0.55;
+    private static final double TRIP_THROUGH_LOG = 15;
     private static final double TICK = 8;
     private static final double URGENT_AGE = 30;
 
@@ -51,7 +51,7 @@ final class ModelledTime {
 
         /** For a question of a job of this age. A young one waits for a tick each way. */
         double roundTrip(double age, int probes) {
-            double ticks = isUrgent(age) ? 0 : random.nextDouble(TICK);
+            double ticks = isUrgent(age) ? 0 : random.nextDouble(TICK) + random.nextDouble(TICK);
             double first = random.nextInt(HEDGED_ONE_IN) == 0 ? Double.MAX_VALUE : ticks + trip(probes);
             return Math.min(first, (age > OLD_AGE ? EARLY_HEDGE : HEDGE) + trip(probes));
         }

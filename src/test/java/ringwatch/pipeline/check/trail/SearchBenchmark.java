@@ -68,15 +68,13 @@ public final class SearchBenchmark {
     private final Checks checks;
     private final LogTail tail;
     private final CachingNode lists;
-    private static final boolean RINGS_ONLY = Boolean.getBoolean("ringsOnly");
-    private final java.util.Map<ringwatch.base.model.Reason, Check> chosen;
-    private int notices; final CheckReport[] reports = new CheckReport[X.VS.length];
+    private int notices;
     private double savedAt;
     private double announcedAt;
     private RecentLegs recent;
     private CheckReport stage = new CheckReport();
 
-    private SearchBenchmark(MeridianGraph graph, ringwatch.store.Facts facts, Path filterFolder) {
+    private SearchBenchmark(MeridianGraph graph, MeridianFacts facts, Path filterFolder) {
         long window = Long.getLong("windowMicros", Rules.NO_WINDOW);
         var rules = Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS;
         var countries = graph.meridian.events(Part.HIGH_RISK).map(event -> ((Event.HighRisk) event).country());
@@ -88,17 +86,14 @@ public final class SearchBenchmark {
         this.policy = new Policy(
                 rules.with(Rules.Field.RING_WINDOW, window).with(Rules.Field.FLOW_WINDOW, window), countries.toList());
         this.checks = new Checks(graph.keys, graph, facts, Bank.neverHard(graph.keys), lists.cache, mules);
-        this.chosen = RINGS_ONLY ? java.util.Map.of(ringwatch.base.model.Reason.RING, checks.rings()) : checks.byReason();
         lists.fillFrom(graph, checks.rings().thinner());
         this.tail = new LogTail(graph.keys);
-        chosen.values().forEach(check -> check.serve(node));
-        X.graph = graph; for (int h = 0; h < 9; h++) X.hubs.add(graph.keys.key(graph.meridian.account(h))); X.transfers = ref -> node.answer(ringwatch.store.Ref.idShard(ref), new ShardQuestions.TransferAt(ringwatch.store.Ref.position(ref), ringwatch.cluster.reads.Question.Lane.QUICK), _ -> {});
-        X.payroll = graph.keys.key(graph.meridian.account(0)); checks.rings().deadEnds.scan(new long[] {X.payroll});
+        checks.all().forEach(check -> check.serve(node));
         for (int notice = 0; notice < 2; notice++) {
             announce(graph.announced(), List.of());
             time.runUntil(Double.MAX_VALUE);
         }
-        if (!RINGS_ONLY) mules.save();
+        mules.save();
         lists.settle();
         savedAt = time.now() + LEAD_MILLIS;
     }
@@ -110,12 +105,16 @@ public final class SearchBenchmark {
         var own = Path.of(args[0], meridian.seed() + "-" + meridian.scale());
         var factFolder =
                 Path.of(System.getProperty("facts", own.resolve("facts").toString()));
-        try (var facts = RINGS_ONLY ? null : new MeridianFacts(graph, factFolder)) {
-            var benchmark = new SearchBenchmark(graph, RINGS_ONLY ? graph : facts, own.resolve("mules"));
-            X.load(benchmark.checks.rings().cache);
+        try (var facts = new MeridianFacts(graph, factFolder)) {
+            var benchmark = new SearchBenchmark(graph, facts, own.resolve("mules"));
             for (int stage = 3; stage < args.length; stage++) {
-                var r = benchmark.run(Integer.parseInt(args[stage])); if (!X.FROZEN) r.print(); for (int k = 0; k < X.VS.length; k++) benchmark.reports[k].line(X.VS[k]);
-                X.save(benchmark.checks.rings().cache);
+                long readsBefore = graph.diskReads();
+                var report = benchmark.run(Integer.parseInt(args[stage]));
+                report.print();
+                System.out.printf(
+                        "disk reads for each: %.3f; the first store has %s%n",
+                        (double) (graph.diskReads() - readsBefore) / report.size(),
+                        graph.memory().getFirst());
             }
         }
     }
@@ -123,7 +122,6 @@ public final class SearchBenchmark {
     private CheckReport run(int transfers) {
         var report = new CheckReport();
         stage = report;
-        java.util.Arrays.setAll(reports, k -> k == 0 ? report : new CheckReport());
         while (report.size() < transfers) {
             planEntry(report);
         }
@@ -144,7 +142,7 @@ public final class SearchBenchmark {
         time.at(announcedAt, () -> announce(through, events));
         for (var saved : events) {
             if (report != null && isOurs(saved)) {
-                for (int i = 0; i < X.VS.length; i++) { int k = (int) ((i + saved.position()) % X.VS.length); X.v = X.VS[k]; planChecks(saved, first - RECENT, k == 0 ? report : reports[k]); }
+                planChecks(saved, first - RECENT, report);
             }
         }
         time.runUntil(savedAt - LEAD_MILLIS);
@@ -152,7 +150,7 @@ public final class SearchBenchmark {
 
     /** By a hash, because plants have fixed places in the traffic. */
     private static boolean isOurs(Saved saved) {
-        return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(saved.position()), NODES) == 0 != X.WARM;
+        return Math.unsignedMultiplyHigh(HashCommon.murmurHash3(saved.position()), NODES) == 0;
     }
 
     private void save(long first, long last, List<Saved> events) {
@@ -163,7 +161,7 @@ public final class SearchBenchmark {
         events.forEach(saved -> entry.set((int) (saved.position() - first), saved));
         tail.onSaved(entry);
         recent = tail.reaches(first - RECENT) ? tail.above(first - RECENT) : null;
-        chosen.values().forEach(check -> check.onSaved(events));
+        checks.all().forEach(check -> check.onSaved(events));
     }
 
     private void announce(long through, List<Saved> events) {
@@ -172,8 +170,8 @@ public final class SearchBenchmark {
             stage.addBackground(meter);
             time.at(time.now(), () -> work.accept(meter.job(time.now())));
         };
-        chosen.values().forEach(check -> check.onNotice(through, events, background));
-        chosen.values().forEach(check -> check.onAnnounced(through, events, background));
+        checks.all().forEach(check -> check.onNotice(through, events, background));
+        checks.all().forEach(check -> check.onAnnounced(through, events, background));
         lists.onAnnounced(through, events);
         if (++notices % (1000 / ENTRY_MILLIS) == 0) {
             lists.step(Integer.MAX_VALUE);
@@ -185,11 +183,11 @@ public final class SearchBenchmark {
         var luck = new Luck(saved.position());
         double arrivedAt = savedAt - 1 - luck.tripThroughLog();
         var outcomes = new ArrayList<Outcome>();
-        chosen.forEach((reason, check) -> {
+        checks.byReason().forEach((reason, check) -> {
             var meter = new Meter(time, luck, node);
             plan(check, subject, base, arrivedAt, meter, found -> {
                 outcomes.add(Outcome.of(reason, found, meter, arrivedAt));
-                if (outcomes.size() == chosen.size()) {
+                if (outcomes.size() == checks.byReason().size()) {
                     report.add(outcomes);
                 }
             });
@@ -206,7 +204,7 @@ public final class SearchBenchmark {
         if (HEAD_START && tail.reaches(base)) {
             meter.at(arrivedAt, 0, "arrival", () -> start[0] = check.headStart(atBase, unsaved));
         }
-        meter.at(X.p("noHold", 0) > 0 ? arrivedAt + .001 : savedAt, 1, "saving", () -> {
+        meter.at(savedAt, 1, "saving", () -> {
             if (start[0] != null) {
                 start[0].onSaved(subject.position(), recent, early);
             }
