@@ -40,13 +40,9 @@ final class Shortcuts {
     Optional<Join> hunt(long work) {
         ahead.start(behind);
         behind.start(ahead);
-        if (!ahead.hasMetBusy || !behind.hasMetBusy) {
-            // Known legs run between busy accounts, so none leads to a side that has met no such account.
-            return join;
-        }
-        found.ensureCapacity(LegTable.MAX_ALIKE * STRIDE);
         long left = LEAST_LEGS + work;
-        while (left > 0 && join.isEmpty() && !(ahead.waiting.isEmpty() && behind.waiting.isEmpty())) {
+        // Once one half has run out, it has found nearly every known leg by which the other could come to it.
+        while (left > 0 && join.isEmpty() && !ahead.waiting.isEmpty() && !behind.waiting.isEmpty()) {
             left -= ahead.step(behind) + behind.step(ahead);
         }
         return join;
@@ -57,7 +53,6 @@ final class Shortcuts {
         private final Side side;
         private final Long2ObjectOpenHashMap<Trail> reached = new Long2ObjectOpenHashMap<>();
         private final ArrayDeque<Trail> waiting = new ArrayDeque<>();
-        private boolean hasMetBusy;
 
         Half(Side side) {
             this.side = side;
@@ -72,7 +67,6 @@ final class Shortcuts {
                     }
                     if (known.isBusy(trail)) {
                         waiting.add(trail);
-                        hasMetBusy = true;
                     }
                 }
             }
