@@ -14,6 +14,11 @@ interface Graph {
         return false;
     }
 
+    /** The same graph, for one search that never leaves this loop or the position that is read at. It may answer within the call. */
+    default Graph lookingAhead(Search search) {
+        return this;
+    }
+
     /** Answers the probes, in their order. */
     void list(List<Probe> probes, Consumer<List<Edges.Slice>> then);
 }

@@ -21,12 +21,21 @@ record KeyedGraph(Keys keys, Reader reader, Ends ends, boolean skipExempt) imple
 
     @Override
     public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
+        reader.list(wantedBy(probes), skipExempt, then);
+    }
+
+    @Override
+    public Graph lookingAhead(Search search) {
+        return new Lookahead(this, search);
+    }
+
+    List<Wanted> wantedBy(List<Probe> probes) {
         var wanted = new ArrayList<Wanted>(probes.size());
         for (var probe : probes) {
             var trail = probe.trail();
             var band = trail.band(trail.account).without(trail.cameFrom(ends));
             wanted.add(new Wanted(band, probe.limit(), trail.followedBy));
         }
-        reader.list(wanted, skipExempt, then);
+        return wanted;
     }
 }

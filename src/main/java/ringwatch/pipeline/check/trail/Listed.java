@@ -1,6 +1,7 @@
 package ringwatch.pipeline.check.trail;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import ringwatch.store.Edges;
 
@@ -28,6 +29,14 @@ record Listed(List<Found> found) {
 
     static boolean isNothing(Edges.Slice slice) {
         return slice.edges().length == 0 && slice.remaining() == 0;
+    }
+
+    /** One for each of so many probes. */
+    Edges.Slice[] slices(int probes) {
+        var slices = new Edges.Slice[probes];
+        Arrays.fill(slices, NOTHING);
+        forEach((probe, slice) -> slices[probe] = slice);
+        return slices;
     }
 
     /** Gives the slices of the probes that found something. */

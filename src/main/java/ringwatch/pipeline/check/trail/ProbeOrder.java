@@ -15,6 +15,9 @@ import ringwatch.base.model.Rules;
 final class ProbeOrder {
     private static final int FIRST_BUDGET = 128;
 
+    /** A side with no more work left is <em>thin</em>, and every plan probes all of it. */
+    static final int THIN_WORK = FIRST_BUDGET;
+
     /** Most searches end within so many plans. */
     private static final int THRIFTY_PLANS = 2;
 

@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.trail;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +29,9 @@ final class Pursuit {
     private final Consumer<Optional<Witness>> done;
     private @Nullable HardSearch claim;
     private long workBefore;
+
+    /** The graph of the last start. Unlike one that looks ahead, it holds no trails. */
+    private @Nullable Graph searched;
 
     Pursuit(
             Keys keys,
@@ -66,7 +70,13 @@ final class Pursuit {
 
     private void start(Graph graph) {
         workBefore = reader.work();
-        advance(searchIn.apply(graph), graph);
+        searched = graph;
+        var search = searchIn.apply(graph);
+        advance(search, claim == null && reader.isInTime() ? graph.lookingAhead(search) : graph);
+    }
+
+    private void startAfresh() {
+        start(Objects.requireNonNull(searched));
     }
 
     private void advance(Search search, Graph graph) {
@@ -86,7 +96,7 @@ final class Pursuit {
         }
         if (!reader.isAnnounced() && needsNotice(reader.work() - workBefore + likelyWork)) {
             reader.whenAnnounced(() -> askIfItMay(probes, search, graph));
-        } else if (!mayGoOn(likelyWork, search, graph)) {
+        } else if (!mayGoOn(likelyWork, search)) {
             return;
         } else if (reader.work() + likelyWork > SMALL_WORK && reader.isInTheWay()) {
             reader.slowly(() -> ask(probes, search, graph));
@@ -97,7 +107,7 @@ final class Pursuit {
 
     private void ask(List<Probe> probes, Search search, Graph graph) {
         graph.list(probes, slices -> {
-            if (mayGoOn(0, search, graph)) {
+            if (mayGoOn(0, search)) {
                 inTurn(() -> {
                     search.absorb(probes, slices);
                     advance(search, graph);
@@ -112,7 +122,7 @@ final class Pursuit {
     }
 
     /** If not, the search is dropped with all that it holds. It then starts afresh later, or ends by a proof. */
-    private boolean mayGoOn(long likelyWork, Search search, Graph graph) {
+    private boolean mayGoOn(long likelyWork, Search search) {
         long work = reader.work() - workBefore + likelyWork;
         if (!reader.isAnnounced()) {
             return true;
@@ -121,7 +131,7 @@ final class Pursuit {
             return false;
         } else if (claim == null && work > hard.limits.freeWork()) {
             var ends = kind == Reason.RING ? Ends.of(keys, judged()) : null;
-            claim = hard.open(subject.sender(), reader, ends, () -> start(graph), () -> done.accept(Optional.empty()));
+            claim = hard.open(subject.sender(), reader, ends, this::startAfresh, () -> done.accept(Optional.empty()));
         }
         return claim == null || hard.mayGoOn(claim, work, search::workLeft);
     }
@@ -157,7 +167,7 @@ final class Pursuit {
             boolean isVoid = found.stream().anyMatch(leg -> reader.isVoid(leg.ref()));
             reader.leaveBase();
             if (isVoid) {
-                start(graph);
+                startAfresh();
             } else {
                 confirm(found, graph);
             }

@@ -4,7 +4,6 @@ import static ringwatch.store.Edges.Slice.STRIDE;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,7 +13,6 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
-import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.RecentLegs;
@@ -22,7 +20,6 @@ import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
-import ringwatch.store.edges.CachedList;
 
 /**
  * One check's reads, which show the graph as it is at its transfer's position. It counts their work.
@@ -151,7 +148,7 @@ final class Reader {
         return recent != null && recent.isVoid(Ref.position(ref));
     }
 
-    /** Once announced, and with no answer outstanding: reads at the transfer's own position from now on. */
+    /** Once announced, and with no round under way: reads at the transfer's own position from now on. */
     void leaveBase() {
         if (asOfNotice != null) {
             reads = asOfNotice;
@@ -169,6 +166,11 @@ final class Reader {
     /** Whether it is still beside the checks that have a deadline, though it has missed its own. */
     boolean isInTheWay() {
         return lane == Lane.QUICK && reads.isLate();
+    }
+
+    /** Then only proving hard takes a search to another loop, and it starts afresh there. */
+    boolean isInTime() {
+        return lane == Lane.QUICK && !reads.isLate();
     }
 
     Reads reads() {
@@ -190,9 +192,26 @@ final class Reader {
 
     /** Asks each group of shards once, for what is not cached, and gives the slices in the order wanted. At least one must be. */
     void list(List<Wanted> wanted, boolean skipExempt, Consumer<List<Edges.Slice>> then) {
-        work += (long) Probe.LOOKUP_WORK * wanted.size();
+        var round = gather(wanted, then);
+        fetch(wanted, skipExempt, this::onRoundTrip, (items, slices) -> {
+            for (int i = 0; i < items.length; i++) {
+                round.accept(items[i], slices[i]);
+            }
+        });
+    }
+
+    /** The half of {@link #list} that asks. Its slices lack the recent legs, and may have forgotten ones. */
+    void fetch(List<Wanted> wanted, boolean skipExempt, Runnable beforeQuestions, Fetch.Receiver then) {
         // Only an account's shard knows whether it is exempt.
-        new Round(wanted, skipExempt ? null : cache, then).begin(skipExempt);
+        var lists = skipExempt ? null : cache;
+        new Fetch(keys, lists, forgottenThrough, position, judged, isAnnounced, skipExempt, lane)
+                .start(wanted, reads, beforeQuestions, then);
+    }
+
+    /** The other half, which takes each fetched slice once. */
+    Listed.Receiver gather(List<Wanted> wanted, Consumer<List<Edges.Slice>> then) {
+        work += (long) Probe.LOOKUP_WORK * wanted.size();
+        return new Round(wanted, then);
     }
 
     /** Whether a probe of this list would probably need no question. */
@@ -232,7 +251,8 @@ final class Reader {
         reads.askAll(accounts, keys::shard, account -> new ShardQuestions.Describe(account, position), then);
     }
 
-    private void onRoundTrip() {
+    /** For a round that the cached lists cannot answer, before its questions. */
+    void onRoundTrip() {
         if (++roundTrips > UNHURRIED_ROUNDS) {
             reads.hurry();
         }
@@ -265,102 +285,32 @@ final class Reader {
         return Arrays.asList(slices);
     }
 
-    /** One call of {@link #list}. The cache answers its part like one more group, in a task of its own after the questions. */
-    private final class Round {
-        private record Hit(int slot, CachedList.View list) {}
-
+    /** Gathers the slices of one round. */
+    private final class Round implements Listed.Receiver {
         private final List<Wanted> wanted;
-        private final @Nullable ListCache lists;
         private final Consumer<List<Edges.Slice>> then;
         private final Edges.Slice[] slices;
-        private final boolean mayThin = isAnnounced;
         private int missing;
 
-        Round(List<Wanted> wanted, @Nullable ListCache lists, Consumer<List<Edges.Slice>> then) {
+        Round(List<Wanted> wanted, Consumer<List<Edges.Slice>> then) {
             this.wanted = wanted;
-            this.lists = lists;
             this.then = then;
             slices = new Edges.Slice[wanted.size()];
             missing = slices.length;
-            Arrays.fill(slices, Listed.NOTHING);
         }
 
-        void begin(boolean skipExempt) {
-            var hits = new ArrayList<Hit>(0);
-            var asked = new int[slices.length];
-            for (int slot = 0; slot < slices.length; slot++) {
-                var one = wanted.get(slot);
-                var list = lists == null ? null : lists.find(one.band(), forgottenThrough, position, mayThin(one));
-                if (list == null) {
-                    asked[slot - hits.size()] = slot;
-                } else {
-                    hits.add(new Hit(slot, list));
-                }
-            }
-            if (hits.size() < slices.length) {
-                onRoundTrip();
-                ask(asked, slices.length - hits.size(), skipExempt);
-            }
-            if (!hits.isEmpty()) {
-                reads.after(0, _ -> read(hits));
-            }
-        }
-
-        private void ask(int[] slots, int count, boolean skipExempt) {
-            var shards = new int[count];
-            Arrays.setAll(
-                    shards, item -> keys.shard(wanted.get(slots[item]).band().account()));
-            reads.askGroups(shards, items -> listingOf(slots, items, skipExempt), (items, listed) -> {
-                listed.forEach((probe, slice) -> take(slots[items[probe]], slice));
-                onAnswered(items.length);
-            });
-        }
-
-        private Question<Listed> listingOf(int[] slots, int[] items, boolean skipExempt) {
-            var listing = new Listing(position, skipExempt, lane, new long[items.length * Listing.FIELDS]);
-            boolean onward = false;
-            for (int i = 0; i < items.length; i++) {
-                var one = wanted.get(slots[items[i]]);
-                listing.set(i, one);
-                onward |= one.onwardOnly();
-            }
-            return onward ? new Listing.Onward(listing, judged) : listing;
-        }
-
-        private void read(List<Hit> hits) {
-            var room = new AnswerRoom(lane);
-            for (var hit : hits) {
-                var one = wanted.get(hit.slot);
-                var slice = room.take(hit.list.slice(one.band(), room.limit(one.limit()), position));
-                if (!Listed.isNothing(slice)) {
-                    take(hit.slot, slice);
-                }
-            }
-            onAnswered(hits.size());
-        }
-
-        private void take(int slot, Edges.Slice slice) {
+        @Override
+        public void accept(int slot, Edges.Slice slice) {
             work += slice.edges().length / STRIDE;
             slices[slot] = slice.above(forgottenThrough);
             if (cues != null) {
                 cues.onSlice(slice);
             }
-            if (lists != null) {
-                lists.onListed(wanted.get(slot).band(), slice, mayThin(wanted.get(slot)));
-            }
-        }
-
-        private void onAnswered(int probes) {
-            missing -= probes;
-            if (missing == 0 && judged == UNSAVED) {
+            if (--missing == 0 && judged == UNSAVED) {
                 afterSaving = () -> then.accept(withRecent(wanted, slices));
             } else if (missing == 0) {
                 then.accept(withRecent(wanted, slices));
             }
-        }
-
-        private boolean mayThin(Wanted one) {
-            return mayThin && one.onwardOnly();
         }
     }
 }

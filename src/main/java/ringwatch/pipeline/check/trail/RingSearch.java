@@ -3,6 +3,7 @@ package ringwatch.pipeline.check.trail;
 import static ringwatch.store.Edges.Slice.STRIDE;
 
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -65,6 +66,17 @@ final class RingSearch implements Search {
             opposite(first).heed(first.bounds());
         }
         absorb(opposite(first), probes, slices);
+    }
+
+    /** A thin side goes on whatever the other does, unless the answers leave that nothing. */
+    @Override
+    public List<Probe> likelyAfter(List<Answer> answers) {
+        var likely = new ArrayList<Probe>(0);
+        if (overflow == null && !forward.likelyEndsWith(answers) && !backward.likelyEndsWith(answers)) {
+            forward.addLikelyIfThin(answers, likely);
+            backward.addLikelyIfThin(answers, likely);
+        }
+        return likely;
     }
 
     @Override

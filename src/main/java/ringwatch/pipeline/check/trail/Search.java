@@ -7,6 +7,8 @@ import ringwatch.store.Edges;
 
 /** A search as a series of rounds. It reads nothing itself, and is owned by one thread at a time. */
 interface Search {
+    record Answer(Trail trail, Edges.Slice slice) {}
+
     /**
      * The probes of the next round, of about this much likely work at most, or none once the search has ended.
      *
@@ -16,6 +18,11 @@ interface Search {
 
     /** Takes the answers to the last round's probes, in their order. */
     void absorb(List<Probe> probes, List<Edges.Slice> slices);
+
+    /** Probes that it is likely to make once it has taken these answers. The trails may be those of earlier guesses. It changes nothing. */
+    default List<Probe> likelyAfter(List<Answer> answers) {
+        return List.of();
+    }
 
     /** The likely work of the legs that it knows it must still list, if it is to find nothing. Those may lead to more. */
     long workLeft();

@@ -1,5 +1,7 @@
 package ringwatch.pipeline.check.trail;
 
+import static ringwatch.store.Edges.Slice.STRIDE;
+
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +13,8 @@ import ringwatch.pipeline.check.trail.Trail.Stage;
 final class Side {
     /** A ring's other accounts are the judged transfer's two and at most this many more. */
     static final int INNER_ACCOUNTS = Rules.MAX_LEGS - 2;
+
+    private static final int THIN_TRAILS = ProbeOrder.THIN_WORK / Probe.LOOKUP_WORK;
 
     final Heading heading;
 
@@ -120,6 +124,48 @@ final class Side {
             work += Probe.workLeft(trail);
         }
         return work;
+    }
+
+    /** Whether all of its trails have been answered with nothing. A backward twin counts only once the other side has gone on before the seam. */
+    boolean likelyEndsWith(List<Search.Answer> answers) {
+        int left = open.size();
+        boolean needsTwin = heading == Heading.FORWARD;
+        for (var answer : answers) {
+            boolean isNothing = Listed.isNothing(answer.slice());
+            if (answer.trail().heading != heading) {
+                needsTwin |= !isNothing && answer.trail().stage == Stage.NEAR;
+            } else if (isNothing && answer.trail().legs == 0) {
+                left--;
+            } else {
+                return false;
+            }
+        }
+        return left == 0 || (left == 1 && left < open.size() && !needsTwin && trailsHeld() == 2);
+    }
+
+    void addLikelyIfThin(List<Search.Answer> answers, List<Probe> likely) {
+        if (open.size() > THIN_TRAILS || workLeft() > ProbeOrder.THIN_WORK) {
+            return;
+        }
+        int before = likely.size();
+        long unlisted = 0;
+        for (var answer : answers) {
+            var trail = answer.trail();
+            if (trail.heading != heading) {
+                continue;
+            }
+            unlisted += answer.slice().remaining();
+            long[] edges = answer.slice().edges();
+            for (int at = 0; at < edges.length && unlisted == 0; at += STRIDE) {
+                var next = trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope);
+                if (trail.mayEnter(next.account, scope) && canGoOn(next) && allows(next)) {
+                    likely.add(new Probe(next, Probe.FIRST_LIMIT));
+                }
+            }
+        }
+        if (unlisted > 0 || likely.size() - before > THIN_TRAILS) {
+            likely.subList(before, likely.size()).clear();
+        }
     }
 
     private boolean mayBeOpen(Stage stage, int legs) {
