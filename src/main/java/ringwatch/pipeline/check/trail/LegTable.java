@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.trail;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.ObjIntConsumer;
 import ringwatch.store.Ref;
 
@@ -30,6 +31,9 @@ final class LegTable {
     final Heading heading;
 
     private final int maxSlots;
+
+    /** Tells {@link #find} of changes. All else takes this object's lock. */
+    private final StampedLock changing = new StampedLock();
 
     /** A few bits of each leg's {@link #hash}, so that a search reads few cells. */
     private short[] tags = {};
@@ -61,13 +65,25 @@ final class LegTable {
         return changes;
     }
 
-    /** Adds the legs under one hash that a trail awaits, as the edges of a slice. */
-    synchronized void find(Trail trail, long hash, LongArrayList edges) {
-        for (int step = 0, slot = home(hash); isTaken(step, slot); step++, slot = next(slot)) {
+    /** Adds the legs under one hash that a trail awaits, as the edges of a slice. It never waits, and adds none if the table changes meanwhile. */
+    void find(Trail trail, long hash, LongArrayList edges) {
+        long stamp = changing.tryOptimisticRead();
+        short[] seenTags = tags;
+        long[] seen = cells;
+        int before = edges.size();
+        int steps = seen.length == seenTags.length * STRIDE ? Math.min(REACH, seenTags.length) : 0;
+        short tag = tag(hash);
+        for (int step = 0; step < steps; step++) {
+            int slot = ((int) hash + step) & (seenTags.length - 1);
             int at = slot * STRIDE;
-            if (isAlike(slot, trail.account, hash) && trail.awaits(cells[at + AMOUNT], cells[at + TIME])) {
-                edges.addElements(edges.size(), cells, at + FAR_END, STRIDE - 1);
+            if (seenTags[slot] == FREE) {
+                break;
+            } else if (seenTags[slot] == tag && trail.awaits(seen[at + AMOUNT], seen[at + TIME]) && seen[at] == trail.account) {
+                edges.addElements(edges.size(), seen, at + FAR_END, STRIDE - 1);
             }
+        }
+        if (!changing.validate(stamp)) {
+            edges.size(before);
         }
     }
 
@@ -139,6 +155,7 @@ final class LegTable {
     }
 
     private void put(int slot, Leg leg, long hash, int timesUsed) {
+        long stamp = changing.writeLock();
         changes++;
         tags[slot] = tag(hash);
         uses[slot] = (byte) timesUsed;
@@ -148,6 +165,7 @@ final class LegTable {
         cells[at + AMOUNT] = leg.amount();
         cells[at + TIME] = leg.timeMicros();
         cells[at + REF] = leg.ref();
+        changing.unlockWrite(stamp);
     }
 
     private void rebuild(int slots) {
@@ -160,10 +178,12 @@ final class LegTable {
                 rebuilt.place(leg, hash(leg, heading), timesUsed);
             }
         });
+        long stamp = changing.writeLock();
         tags = rebuilt.tags;
         cells = rebuilt.cells;
         uses = rebuilt.uses;
         size = rebuilt.size;
+        changing.unlockWrite(stamp);
     }
 
     private int lessUsed(int slot, int other) {
