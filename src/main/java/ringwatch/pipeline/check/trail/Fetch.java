@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,13 +68,14 @@ record Fetch(
     }
 
     private Question<Listed> listingOf(List<Wanted> wanted, int[] asked, int[] some) {
-        var listing = new Listing(position, skipExempt, lane, new long[some.length * Listing.FIELDS]);
+        var probes = new ArrayList<Wanted>(some.length);
         boolean onward = false;
         for (int i = 0; i < some.length; i++) {
             var one = wanted.get(asked[some[i]]);
-            listing.set(i, one);
+            probes.add(one);
             onward |= one.onwardOnly();
         }
+        var listing = new Listing(position, skipExempt, lane, probes);
         return onward ? new Listing.Onward(listing, judged) : listing;
     }
 

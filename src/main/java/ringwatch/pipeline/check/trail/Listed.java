@@ -1,8 +1,13 @@
 package ringwatch.pipeline.check.trail;
 
+import static ringwatch.store.Edges.Slice.STRIDE;
+
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import ringwatch.base.wire.Encoder;
 import ringwatch.store.Edges;
 
 /** The answer to a {@link Listing}. Most probes of a large round find nothing, and those take no room here. */
@@ -11,7 +16,38 @@ record Listed(List<Found> found) {
 
     private static final Listed EMPTY = new Listed(List.of());
 
-    record Found(int probe, Edges.Slice slice) {}
+    /** A slice of so many edges, in about 21 bytes each. A byte costs the network more than packing it does. */
+    record Found(int probe, int edges, byte[] packed, Edges.Cut cut, long remaining) {
+        private static Found of(int probe, Edges.Slice slice) {
+            byte[] packed = Encoder.encode(slice.edges(), Found::pack);
+            return new Found(probe, slice.edges().length / STRIDE, packed, slice.cut(), slice.remaining());
+        }
+
+        private static void pack(Output out, long[] longs) {
+            long time = 0;
+            for (int at = 0; at < longs.length; at += STRIDE) {
+                out.writeLong(longs[at]);
+                out.writeVarLong(longs[at + 1], true);
+                out.writeVarLong(longs[at + 2] - time, false);
+                out.writeVarLong(longs[at + 3], true);
+                time = longs[at + 2];
+            }
+        }
+
+        private Edges.Slice unpack() {
+            var in = new Input(packed);
+            var longs = new long[edges * STRIDE];
+            long time = 0;
+            for (int at = 0; at < longs.length; at += STRIDE) {
+                longs[at] = in.readLong();
+                longs[at + 1] = in.readVarLong(true);
+                time += in.readVarLong(false);
+                longs[at + 2] = time;
+                longs[at + 3] = in.readVarLong(true);
+            }
+            return new Edges.Slice(longs, cut, remaining);
+        }
+    }
 
     interface Receiver {
         void accept(int probe, Edges.Slice slice);
@@ -21,7 +57,7 @@ record Listed(List<Found> found) {
         var found = new ArrayList<Found>(0);
         for (int probe = 0; probe < slices.length; probe++) {
             if (!isNothing(slices[probe])) {
-                found.add(new Found(probe, slices[probe]));
+                found.add(Found.of(probe, slices[probe]));
             }
         }
         return found.isEmpty() ? EMPTY : new Listed(found);
@@ -35,14 +71,9 @@ record Listed(List<Found> found) {
     Edges.Slice[] slices(int probes) {
         var slices = new Edges.Slice[probes];
         Arrays.fill(slices, NOTHING);
-        forEach((probe, slice) -> slices[probe] = slice);
-        return slices;
-    }
-
-    /** Gives the slices of the probes that found something. */
-    void forEach(Receiver receiver) {
         for (var one : found) {
-            receiver.accept(one.probe, one.slice);
+            slices[one.probe] = one.unpack();
         }
+        return slices;
     }
 }

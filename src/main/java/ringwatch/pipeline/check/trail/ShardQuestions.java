@@ -77,17 +77,18 @@ final class ShardQuestions {
     }
 
     private Listed list(Listing listing, @Nullable DeadEnds deadEnds) {
-        var bands = new Edges.Band[listing.size()];
-        Arrays.setAll(bands, listing::band);
+        var probes = listing.probes();
+        var bands = new Edges.Band[probes.size()];
+        Arrays.setAll(bands, i -> probes.get(i).band());
         var slices = new Edges.Slice[bands.length];
         var room = new AnswerRoom(listing.lane());
         for (int i = 0; i < bands.length; i++) {
             if (i % PREFETCHED == 0) {
                 edges.prefetch(Arrays.asList(bands).subList(i, Math.min(i + PREFETCHED, bands.length)));
             }
-            int limit = room.limit(listing.limit(i));
-            var slice = listing.followedBy(i) != 0 && deadEnds != null
-                    ? deadEnds.slice(new Wanted(bands[i], limit, listing.followedBy(i)), listing.position())
+            int limit = room.limit(probes.get(i).limit());
+            var slice = probes.get(i).onwardOnly() && deadEnds != null
+                    ? deadEnds.slice(new Wanted(bands[i], limit, probes.get(i).followedBy()), listing.position())
                     : edges.slice(bands[i], limit, listing.position());
             boolean skip = listing.skipExempt()
                     && !Listed.isNothing(slice)

@@ -134,13 +134,10 @@ final class StrongChainSearch {
 
     private void listAny(Trail trail, List<Trail> longer, Runnable then) {
         var probe = Probe.of(trail, MOST_READ_AT_ONCE * WIDENING);
-        var listing = new Listing(subject.position(), false, Lane.QUICK, new long[Listing.FIELDS]);
         var band = trail.band(trail.account).without(trail.cameFrom(Ends.of(keys, subject)));
-        listing.set(0, new Wanted(band, probe.limit()));
+        var listing = new Listing(subject.position(), false, Lane.QUICK, List.of(new Wanted(band, probe.limit())));
         agenda.ask(keys.shard(trail.account), listing, listed -> {
-            var slice = listed.found().isEmpty()
-                    ? Listed.NOTHING
-                    : listed.found().getFirst().slice();
+            var slice = listed.slices(1)[0];
             probe.extend(slice.above(subject.forgottenThrough()), scope, longer);
             longer.removeIf(next -> next.account == scope.payee());
             then.run();

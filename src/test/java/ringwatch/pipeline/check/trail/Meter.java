@@ -9,7 +9,6 @@ import java.util.function.Function;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.OneProcessReads;
-import ringwatch.store.Edges;
 
 /** Runs one check of one transfer, or some background work, in modelled time, and counts what it takes. */
 final class Meter {
@@ -92,7 +91,7 @@ final class Meter {
         @Override
         public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
             var asked = question instanceof Listing.Onward(var listing, var _) ? listing : question;
-            int size = asked instanceof Listing listing ? listing.size() : 0;
+            int size = asked instanceof Listing listing ? listing.probes().size() : 0;
             var kind = KINDS.get(asked.getClass());
             questions++;
             probes += size;
@@ -104,7 +103,7 @@ final class Meter {
                 var answer = node.answer(shard, question, bytes -> wireBytes += bytes);
                 int before = edges;
                 if (answer instanceof Listed listed) {
-                    listed.forEach((_, slice) -> edges += slice.edges().length / Edges.Slice.STRIDE);
+                    listed.found().forEach(one -> edges += one.edges());
                 }
                 busyUntil = now() + luck.absorbing(size, edges - before);
                 then.accept(answer);
