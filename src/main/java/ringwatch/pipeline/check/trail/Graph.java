@@ -14,7 +14,7 @@ interface Graph {
         return false;
     }
 
-    /** The same graph, for one search that never leaves this loop or the position that is read at. It may answer within the call. */
+    /** The same graph, for one search that begins before its transfer is saved. It may answer within the call. */
     default Graph lookingAhead(Search search) {
         return this;
     }

@@ -9,8 +9,8 @@ import ringwatch.base.model.Name;
 import ringwatch.store.Edges;
 
 /**
- * The stored graph, for one search that stays on its loop. While a round waits for its slowest answer, or for the transfer to be saved, this
- * asks what the search is likely to ask next, and what is likely after that. So a thin side goes down at the pace of its own answers.
+ * The stored graph, for one search with a head start. The search cannot take its first answers until the transfer is saved. Meanwhile this asks
+ * what the search is likely to ask next, and what is likely after that. So a slow trip through the log costs a thin side no time.
  *
  * <p>Why it is exact: the search is told nothing of it. A guess's answer is used only for a probe that it {@linkplain Wanted#covers covers},
  * and is first cut to that probe's band.
@@ -21,14 +21,23 @@ final class Lookahead implements Graph {
 
     private static final class Guess {
         final Wanted wanted;
-        Edges.@Nullable Slice slice;
-
-        /** Set if the search came to want it before it was answered. */
-        @Nullable
-        Consumer<Edges.Slice> taker;
+        private Edges.@Nullable Slice slice;
+        private Consumer<Edges.Slice> taker = _ -> {};
 
         Guess(Wanted wanted) {
             this.wanted = wanted;
+        }
+
+        void onAnswer(Edges.Slice answer) {
+            slice = answer;
+            taker.accept(answer);
+        }
+
+        void whenAnswered(Consumer<Edges.Slice> then) {
+            taker = then;
+            if (slice != null) {
+                then.accept(slice);
+            }
         }
     }
 
@@ -39,14 +48,7 @@ final class Lookahead implements Graph {
     /** Those that the search has not yet wanted, by their trails' last legs. */
     private final Long2ObjectOpenHashMap<Guess> guesses = new Long2ObjectOpenHashMap<>(0);
 
-    /** The answers that have not been guessed from. */
-    private final List<Search.Answer> news = new ArrayList<>(4);
-
     private int guessesLeft = MOST_GUESSES;
-    private boolean isWaiting;
-    private int rounds;
-    private int countedRound;
-    private int unanswered;
 
     Lookahead(KeyedGraph stored, Search search) {
         this.stored = stored;
@@ -67,73 +69,70 @@ final class Lookahead implements Graph {
     @Override
     public void list(List<Probe> probes, Consumer<List<Edges.Slice>> then) {
         var wanted = stored.wantedBy(probes);
-        var round = reader.gather(wanted, slices -> {
-            isWaiting = false;
-            news.clear();
-            then.accept(slices);
-        });
-        isWaiting = true;
-        rounds++;
-        unanswered = probes.size();
-        var ready = new ArrayList<Runnable>(0);
-        var slots = new int[probes.size()];
-        var unguessed = new ArrayList<Wanted>(probes.size());
-        for (int slot = 0; slot < slots.length; slot++) {
+        if (!reader.isSaved()) {
+            listFirst(probes, wanted, reader.gather(wanted, then));
+            return;
+        }
+        var covering = new Guess[probes.size()];
+        boolean isGuessed = false;
+        for (int slot = 0; slot < covering.length && !guesses.isEmpty(); slot++) {
             var guess = guesses.remove(keyOf(probes.get(slot).trail()));
             if (guess != null && guess.wanted.covers(wanted.get(slot))) {
-                use(guess, probes.get(slot).trail(), wanted.get(slot), round, slot, ready);
-            } else {
+                covering[slot] = guess;
+                isGuessed = true;
+            }
+        }
+        if (isGuessed) {
+            listGuessed(wanted, covering, reader.gather(wanted, then));
+        } else {
+            reader.list(wanted, stored.skipExempt(), then);
+        }
+    }
+
+    private void listFirst(List<Probe> probes, List<Wanted> wanted, Listed.Receiver round) {
+        var answers = new ArrayList<Search.Answer>(probes.size());
+        reader.fetch(wanted, stored.skipExempt(), reader::onRoundTrip, (items, slices) -> {
+            for (int i = 0; i < items.length; i++) {
+                answers.add(new Search.Answer(probes.get(items[i]).trail(), slices[i]));
+                round.accept(items[i], slices[i]);
+            }
+            if (answers.size() == probes.size()) {
+                guessFrom(answers);
+            }
+        });
+    }
+
+    private void listGuessed(List<Wanted> wanted, @Nullable Guess[] covering, Listed.Receiver round) {
+        // It may need none, but the search is just as likely to be a long one.
+        reader.onRoundTrip();
+        var slots = new int[covering.length];
+        var unguessed = new ArrayList<Wanted>();
+        for (int slot = 0; slot < covering.length; slot++) {
+            if (covering[slot] == null) {
                 slots[unguessed.size()] = slot;
                 unguessed.add(wanted.get(slot));
             }
         }
-        reader.fetch(unguessed, stored.skipExempt(), this::countRoundTrip, (items, slices) -> {
+        reader.fetch(unguessed, stored.skipExempt(), () -> {}, (items, slices) -> {
             for (int i = 0; i < items.length; i++) {
-                news.add(new Search.Answer(probes.get(slots[items[i]]).trail(), slices[i]));
-                unanswered--;
                 round.accept(slots[items[i]], slices[i]);
             }
-            guessOn();
         });
-        ready.forEach(Runnable::run);
-    }
-
-    private void use(Guess guess, Trail trail, Wanted wanted, Listed.Receiver round, int slot, List<Runnable> ready) {
-        countRoundTrip();
-        var answered = guess.slice;
-        if (answered != null) {
-            ready.add(() -> round.accept(slot, wanted.partOf(answered)));
-        } else {
-            guess.taker = slice -> {
-                var part = wanted.partOf(slice);
-                news.add(new Search.Answer(trail, part));
-                round.accept(slot, part);
-            };
+        for (int i = 0; i < covering.length; i++) {
+            int slot = i;
+            var guess = covering[slot];
+            if (guess != null) {
+                guess.whenAnswered(slice -> round.accept(slot, wanted.get(slot).partOf(slice)));
+            }
         }
     }
 
-    /** A round counts though guesses answer it, since the search is just as likely to be a long one. */
-    private void countRoundTrip() {
-        if (countedRound < rounds) {
-            countedRound = rounds;
-            reader.onRoundTrip();
-        }
-    }
-
-    /** Most searches end with their first round, which no part of its answers shows. */
-    private void guessOn() {
-        if (!isWaiting || news.isEmpty() || (rounds == 1 && unanswered > 0)) {
+    private void guessFrom(List<Search.Answer> answers) {
+        var probes = reader.isSaved() ? List.<Probe>of() : search.likelyAfter(answers);
+        if (probes.isEmpty() || probes.size() > guessesLeft) {
             return;
         }
-        var probes = search.likelyAfter(news);
-        news.clear();
-        if (!probes.isEmpty() && probes.size() <= guessesLeft) {
-            guessesLeft -= probes.size();
-            ask(probes);
-        }
-    }
-
-    private void ask(List<Probe> probes) {
+        guessesLeft -= probes.size();
         var wanted = stored.wantedBy(probes);
         var asked = new Guess[probes.size()];
         for (int i = 0; i < asked.length; i++) {
@@ -141,16 +140,12 @@ final class Lookahead implements Graph {
             guesses.put(keyOf(probes.get(i).trail()), asked[i]);
         }
         reader.fetch(wanted, stored.skipExempt(), () -> {}, (items, slices) -> {
+            var further = new ArrayList<Search.Answer>(items.length);
             for (int i = 0; i < items.length; i++) {
-                var guess = asked[items[i]];
-                guess.slice = slices[i];
-                if (guess.taker != null) {
-                    guess.taker.accept(slices[i]);
-                } else if (isWaiting) {
-                    news.add(new Search.Answer(probes.get(items[i]).trail(), slices[i]));
-                }
+                further.add(new Search.Answer(probes.get(items[i]).trail(), slices[i]));
+                asked[items[i]].onAnswer(slices[i]);
             }
-            guessOn();
+            guessFrom(further);
         });
     }
 

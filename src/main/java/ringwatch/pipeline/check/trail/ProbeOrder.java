@@ -53,6 +53,11 @@ final class ProbeOrder {
     private int plans;
     private boolean hasReadCache;
 
+    /** About what the first probe of a thin side's trail is given, which goes down a leg a plan. */
+    static int likelyLimit(Trail trail) {
+        return trail.legs < THRIFTY_PLANS ? Probe.FIRST_LIMIT : LEAST_BUDGETS[THRIFTY_PLANS] / 4;
+    }
+
     long budget() {
         return budget;
     }

@@ -72,7 +72,7 @@ final class Pursuit {
         workBefore = reader.work();
         searched = graph;
         var search = searchIn.apply(graph);
-        advance(search, claim == null && reader.isInTime() ? graph.lookingAhead(search) : graph);
+        advance(search, reader.isSaved() ? graph : graph.lookingAhead(search));
     }
 
     private void startAfresh() {

@@ -121,6 +121,10 @@ final class Reader {
         }
     }
 
+    boolean isSaved() {
+        return judged != UNSAVED;
+    }
+
     boolean isAnnounced() {
         return isAnnounced;
     }
@@ -166,11 +170,6 @@ final class Reader {
     /** Whether it is still beside the checks that have a deadline, though it has missed its own. */
     boolean isInTheWay() {
         return lane == Lane.QUICK && reads.isLate();
-    }
-
-    /** Then only proving hard takes a search to another loop, and it starts afresh there. */
-    boolean isInTime() {
-        return lane == Lane.QUICK && !reads.isLate();
     }
 
     Reads reads() {
@@ -306,7 +305,7 @@ final class Reader {
             if (cues != null) {
                 cues.onSlice(slice);
             }
-            if (--missing == 0 && judged == UNSAVED) {
+            if (--missing == 0 && !isSaved()) {
                 afterSaving = () -> then.accept(withRecent(wanted, slices));
             } else if (missing == 0) {
                 then.accept(withRecent(wanted, slices));

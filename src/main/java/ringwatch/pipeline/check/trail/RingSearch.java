@@ -72,7 +72,7 @@ final class RingSearch implements Search {
     @Override
     public List<Probe> likelyAfter(List<Answer> answers) {
         var likely = new ArrayList<Probe>(0);
-        if (overflow == null && !forward.likelyEndsWith(answers) && !backward.likelyEndsWith(answers)) {
+        if (answers.getFirst().trail().legs > 0 || mayOutliveFirstRound(answers)) {
             forward.addLikelyIfThin(answers, likely);
             backward.addLikelyIfThin(answers, likely);
         }
@@ -87,6 +87,18 @@ final class RingSearch implements Search {
     @Override
     public Optional<List<Leg>> witness() {
         return join.map(Join::legs);
+    }
+
+    /** The judged transfer needs a leg next to it in time, and its payee some payment, before the seam or across it. */
+    private static boolean mayOutliveFirstRound(List<Answer> answers) {
+        boolean hasNearLeg = false;
+        int emptyForward = 0;
+        for (var answer : answers) {
+            boolean isEmpty = Listed.isNothing(answer.slice());
+            hasNearLeg |= !isEmpty && answer.trail().stage == Trail.Stage.NEAR;
+            emptyForward += isEmpty && answer.trail().heading == Heading.FORWARD ? 1 : 0;
+        }
+        return hasNearLeg && emptyForward < 2;
     }
 
     private List<Probe> plannedRound(int mostWork, Predicate<Trail> isCached) {

@@ -19,7 +19,7 @@ interface Search {
     /** Takes the answers to the last round's probes, in their order. */
     void absorb(List<Probe> probes, List<Edges.Slice> slices);
 
-    /** Probes that it is likely to make once it has taken these answers. The trails may be those of earlier guesses. It changes nothing. */
+    /** Probes that it is likely to make, given all the answers to its first round, or some to earlier guesses. It changes nothing. */
     default List<Probe> likelyAfter(List<Answer> answers) {
         return List.of();
     }

@@ -126,27 +126,8 @@ final class Side {
         return work;
     }
 
-    /** Whether all of its trails have been answered with nothing. A backward twin counts only once the other side has gone on before the seam. */
-    boolean likelyEndsWith(List<Search.Answer> answers) {
-        int left = open.size();
-        boolean needsTwin = heading == Heading.FORWARD;
-        for (var answer : answers) {
-            boolean isNothing = Listed.isNothing(answer.slice());
-            if (answer.trail().heading != heading) {
-                needsTwin |= !isNothing && answer.trail().stage == Stage.NEAR;
-            } else if (isNothing && answer.trail().legs == 0) {
-                left--;
-            } else {
-                return false;
-            }
-        }
-        return left == 0 || (left == 1 && left < open.size() && !needsTwin && trailsHeld() == 2);
-    }
-
+    /** Adds the first probes of the trails that its answers would open, if those are all and few. */
     void addLikelyIfThin(List<Search.Answer> answers, List<Probe> likely) {
-        if (open.size() > THIN_TRAILS || workLeft() > ProbeOrder.THIN_WORK) {
-            return;
-        }
         int before = likely.size();
         long unlisted = 0;
         for (var answer : answers) {
@@ -159,7 +140,7 @@ final class Side {
             for (int at = 0; at < edges.length && unlisted == 0; at += STRIDE) {
                 var next = trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope);
                 if (trail.mayEnter(next.account, scope) && canGoOn(next) && allows(next)) {
-                    likely.add(new Probe(next, Probe.FIRST_LIMIT));
+                    likely.add(new Probe(next, ProbeOrder.likelyLimit(next)));
                 }
             }
         }

@@ -23,6 +23,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
@@ -78,6 +79,45 @@ final class HeadStartTest {
         });
 
         assertThat(seen).contains("CACHE", "NOT_CACHED", "THINNED", "RING of 8 with a recent leg at 4");
+    }
+
+    /** Every guess is made before the recent legs are known, and before a void one is. */
+    @Test
+    void agreesWhenGuessesGetFarAheadOfTheLog() {
+        IntStream.range(0, GRAPHS / 2).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4), true, seed % 5 == 0);
+            trial.roundsUnsaved = Rules.MAX_LEGS;
+            trial.cachesLists = seed % 7 == 0;
+            trial.run();
+        });
+
+        assertThat(seen).contains("RING of 8 with a recent leg at 4");
+    }
+
+    @Test
+    void thinSidesAreListedWhileTheTransferIsBeingSaved() {
+        var bank = new Bank();
+        long base = 0;
+        for (int leg = 0; leg < 7; leg++) {
+            base = bank.pay("A" + leg, "A" + (leg + 1), 100, leg + 1).position();
+        }
+        bank.graph.announce();
+        var closing = bank.pay("A7", "A0", 100, 8);
+        var reads = bank.graph.reads();
+        var start = bank.rings.headStart(new Subject(base, closing.transfer(), closing.policy()), reads);
+        finish(bank);
+        long probesBeforeSaving = bank.edges.probes;
+
+        var tail = new LogTail(bank.graph.keys());
+        tail.onSaved(List.of(new Saved(closing.position(), new Event.Live(closing.transfer()))));
+        start.onSaved(closing.position(), tail.above(base), reads);
+        reads.runRound();
+        bank.graph.announce();
+        var verdicts = new ArrayList<Optional<Evidence>>();
+        start.judge(closing, reads, verdicts::add);
+
+        assertThat(verdicts.getFirst().orElseThrow().transfers()).hasSize(8);
+        assertThat(bank.edges.probes).isEqualTo(probesBeforeSaving);
     }
 
     @Test
@@ -240,6 +280,7 @@ final class HeadStartTest {
         private final List<Name> recentIds = new ArrayList<>();
         private long lastPosition;
         private boolean cachesLists;
+        private int roundsUnsaved;
 
         Trial(int seed, Keys keys, boolean isExact) {
             this(seed, keys, isExact, false);
@@ -312,7 +353,7 @@ final class HeadStartTest {
                 begin(bank.rings, Reason.RING, subject, atBase, begun);
                 begin(bank.flows, Reason.HIGH_RISK_FLOW, subject, atBase, begun);
             }
-            runRounds(random.nextInt(3));
+            runRounds(roundsUnsaved + random.nextInt(3));
             begun.forEach(one -> one.start.onSaved(one.subject.position(), tail.above(base), atBase));
             runRounds(random.nextInt(12));
             tail.onAnnounced(voids.stream().mapToLong(position -> position).toArray());
