@@ -78,7 +78,9 @@ final class LegTable {
             int at = slot * STRIDE;
             if (seenTags[slot] == FREE) {
                 break;
-            } else if (seenTags[slot] == tag && trail.awaits(seen[at + AMOUNT], seen[at + TIME]) && seen[at] == trail.account) {
+            } else if (seenTags[slot] == tag
+                    && trail.awaits(seen[at + AMOUNT], seen[at + TIME])
+                    && seen[at] == trail.account) {
                 edges.addElements(edges.size(), seen, at + FAR_END, STRIDE - 1);
             }
         }

@@ -21,7 +21,8 @@ final class WantedTest {
         long position = 0;
         for (int i = 0; i < 40; i++) {
             bank.pay("HUB", "A" + i, random.nextInt(1, 5), random.nextInt(1, 6));
-            position = bank.pay("A" + i, "HUB", random.nextInt(1, 5), random.nextInt(1, 6)).position();
+            position = bank.pay("A" + i, "HUB", random.nextInt(1, 5), random.nextInt(1, 6))
+                    .position();
         }
         bank.graph.announce();
         long hub = bank.graph.keys().key(Name.of("HUB"));
@@ -37,7 +38,8 @@ final class WantedTest {
                     var rest = bank.edges.slice(probe.band().beyond(part.cut()), 100, position);
                     listed.addElements(listed.size(), rest.edges());
                 }
-                assertThat(listed.toLongArray()).isEqualTo(bank.edges.slice(probe.band(), 100, position).edges());
+                assertThat(listed.toLongArray())
+                        .isEqualTo(bank.edges.slice(probe.band(), 100, position).edges());
                 covered++;
             }
         }
@@ -60,7 +62,8 @@ final class WantedTest {
     void probeThatMayLackAnAccountCoversNoneThatNeedsIt() {
         var band = new Edges.Band(1, Direction.OUT, 1, 9, 1, 9);
 
-        assertThat(new Wanted(band.without(2), 1).covers(new Wanted(band.without(3), 1))).isFalse();
+        assertThat(new Wanted(band.without(2), 1).covers(new Wanted(band.without(3), 1)))
+                .isFalse();
     }
 
     private static Wanted anyProbe(long account, Direction direction, SplittableRandom random) {
