@@ -60,6 +60,9 @@ public final class RealMachine implements Machine, AutoCloseable {
             "ringwatch.edge.bytes",
             Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES));
 
+    /** Their part of that tenth. Beyond it they take from the edges. */
+    private static final long USUAL_FILTER_BYTES = MEMORY_BYTES / 32;
+
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
     private final Consumer<Throwable> onFailure;
@@ -89,6 +92,7 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.log = log;
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
         facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
+        disk.deduct(() -> Math.max(0, facts.nativeIndexBytes() - USUAL_FILTER_BYTES));
         facts.drawOn(HeapAccount.OF_PROCESS);
         factsFolder = new GraphFolder(graph).facts();
         var ofFacts = Volume.of(factsFolder);

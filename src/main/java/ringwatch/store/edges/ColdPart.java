@@ -52,8 +52,8 @@ final class ColdPart extends SortedEdges {
     /** Adds what it takes to bring one end into the cache, if anything. */
     void want(boolean lowEnd, List<Fetch> fetches) {
         int index = lowEnd ? from : to - 1;
-        int first = firstBlock(index, lowEnd ? ZONE_EDGES : AT_ONCE);
-        int last = lastBlock(index, lowEnd ? AT_ONCE : ZONE_EDGES);
+        int first = firstBlock(index, ZONE_EDGES);
+        int last = lastBlock(index, ZONE_EDGES);
         if (!entries.areCached(first, last)) {
             fetches.add(entries.fromDisk(account.firstToRead(first), account.lastToRead(last), true, _ -> {}));
         }
