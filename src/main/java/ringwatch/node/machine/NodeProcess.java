@@ -129,7 +129,7 @@ public final class NodeProcess {
                 if (end instanceof Damaged damage) {
                     graph.onDamaged(damage);
                 }
-                System.gc(); // Gives back the memory of the last start's edges.
+                System.gc(); // Gives back what a start had loaded before it met damage.
             }
         }
     }
@@ -194,6 +194,8 @@ public final class NodeProcess {
                 settings.execute(TimeSlices::shorten);
                 settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);
                 windDown = () -> stop(node, api);
+                // Until now the transport and the log led to any earlier start, with its memory and its open runs.
+                System.gc();
                 watch(node, aside, end);
                 declaredLost = node.declaredLost();
                 return end.join();

@@ -24,6 +24,7 @@ record OnDisk(StoredFile file, @Nullable DirectFile direct, Function<IOException
 
     @Override
     public MemorySegment read(long offset, int length) {
+        DutyCycle.breathe();
         try {
             if (direct != null) {
                 return Uncached.read(file, offset, length);

@@ -1,5 +1,6 @@
 package ringwatch.store.edges;
 
+import ringwatch.store.Damaged;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -116,6 +117,9 @@ final class Residence {
 
     /** Changes nothing if its shard was dropped meanwhile. */
     private void replace(Run run, Run replacement) {
+        if (replacement.fingerprint() != run.fingerprint()) {
+            throw new Damaged(run.name() + " is no longer the run that it was");
+        }
         for (int shard = 0; shard < shards.all().size(); shard++) {
             if (List.of(shards.get(shard).runs()).contains(run)) {
                 shards.update(

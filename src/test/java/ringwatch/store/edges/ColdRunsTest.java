@@ -1,5 +1,7 @@
 package ringwatch.store.edges;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -185,6 +187,20 @@ class ColdRunsTest {
             assertThatThrownBy(this::settle).isInstanceOf(Damaged.class);
             assertThatThrownBy(() -> reopenWith(disk.memoryBytes())).isInstanceOf(Damaged.class);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSoundFileOfOtherContentIsFoundWhenItsRunLeavesMemoryOrComesBack(boolean leaves) {
+        add(EDGES / 10);
+        long little = store.leastMemoryBytes();
+        reopenWith(leaves ? 2 * store.runBytes() : little);
+        var names = Manifest.decode(manifest).files();
+
+        disk.replace(names.getFirst(), disk.read(names.getLast()).orElseThrow());
+        disk.setMemoryBytes(leaves ? little : 2 * store.runBytes());
+
+        assertThatThrownBy(this::settle).isInstanceOf(Damaged.class);
     }
 
     @Test

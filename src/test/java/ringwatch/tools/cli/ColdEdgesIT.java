@@ -47,6 +47,20 @@ class ColdEdgesIT {
             assertThat(LocalCluster.metric(cluster.clientOf(ROTTEN), "ringwatch_edge_memory_bytes"))
                     .isLessThan(8.0 * edges);
             cluster.run("audit", "--sample", 1_000).succeeded();
+            cluster.await("the disk to get the room of the damaged runs back", () -> !holdsRunsSetAside(cluster.pid(ROTTEN)));
+        }
+    }
+
+    private static boolean holdsRunsSetAside(long pid) {
+        try (var open = Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
+            for (var descriptor : open) {
+                if (Files.readSymbolicLink(descriptor).toString().contains("/edges/aside-")) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException _) {
+            return true; // One was closed meanwhile, so it must look again.
         }
     }
 
