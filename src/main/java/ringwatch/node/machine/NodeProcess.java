@@ -199,6 +199,9 @@ public final class NodeProcess {
                 watch(node, aside, end);
                 declaredLost = node.declaredLost();
                 return end.join();
+            } finally {
+                // The library keeps every registry that has had the JVM's metrics, and the gauges lead to all stores.
+                node.metrics().clear();
             }
         } catch (Damaged damaged) {
             return damaged;
