@@ -202,6 +202,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Disks, backups and upgrades
 
+- [A node that healed kept its old edges in memory for good](storage/a-healed-node-kept-its-old-edges.md)
 - [A bad sector was not taken for damage](storage/a-bad-sector-was-no-damage.md)
 - [The index of blocks was outside the heap's account](storage/a-block-index-outside-the-account.md)
 - [A flipped bit in the list of seats spread to other members](storage/a-flipped-bit-in-the-seats.md)

@@ -1,11 +1,11 @@
 package ringwatch.store.edges;
 
-import ringwatch.store.Damaged;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.EdgeMemory;
 import ringwatch.store.Memory;

@@ -1,16 +1,16 @@
 package ringwatch.store.edges;
 
-import java.util.Arrays;
-import ringwatch.store.Direction;
-import ringwatch.store.EdgeStore;
-import ringwatch.store.disk.FolderDisk;
-import ringwatch.base.model.Keys;
-import java.util.stream.LongStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import ringwatch.store.Ref;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import ringwatch.base.model.Keys;
+import ringwatch.store.Direction;
+import ringwatch.store.EdgeStore;
 import ringwatch.store.Edges.Band;
+import ringwatch.store.Ref;
+import ringwatch.store.disk.FolderDisk;
 import ringwatch.tools.generate.Leg;
 import ringwatch.tools.generate.Meridian;
 import ringwatch.tools.generate.Part;
@@ -44,7 +44,8 @@ public final class MemoryBenchmark {
     }
 
     public static void main(String[] args) {
-        var benchmark = new MemoryBenchmark(Path.of(args[0]), new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2])));
+        var benchmark = new MemoryBenchmark(
+                Path.of(args[0]), new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2])));
         benchmark.load();
         for (int bytesEach : new int[] {64, 32, 16, 12}) {
             benchmark.measure(bytesEach);
@@ -66,7 +67,9 @@ public final class MemoryBenchmark {
         store.announce(position, new long[0]);
         manifest = store.freeze().get();
         copies = store.size() / 2.0;
-        System.out.printf("%.1f million copies; bytes each: %.1f in files, %.1f of memory at least%n", copies / 1e6, store.runBytes() / copies, store.leastMemoryBytes() / copies);
+        System.out.printf(
+                "%.1f million copies; bytes each: %.1f in files, %.1f of memory at least%n",
+                copies / 1e6, store.runBytes() / copies, store.leastMemoryBytes() / copies);
     }
 
     private void pile(EdgeStore store, Leg leg) {
@@ -106,11 +109,15 @@ public final class MemoryBenchmark {
             if (isOurs(leg.payee())) {
                 long payee = keyOf[(int) leg.payee()];
                 int[] left = {128};
-                Stream.of(Direction.values()).forEach(list -> store.scan(payee, list, position, (_, _, _, _) -> --left[0] > 0));
+                Stream.of(Direction.values())
+                        .forEach(list -> store.scan(payee, list, position, (_, _, _, _) -> --left[0] > 0));
                 store.slice(new Band(payee, Direction.OUT, amount * 4 / 5, amount, 0, leg.timeMicros()), 32, position);
             }
             if (isOurs(leg.payer())) {
-                store.slice(new Band(keyOf[(int) leg.payer()], Direction.IN, amount, amount * 5 / 4, 0, leg.timeMicros()), 32, position);
+                store.slice(
+                        new Band(keyOf[(int) leg.payer()], Direction.IN, amount, amount * 5 / 4, 0, leg.timeMicros()),
+                        32,
+                        position);
             }
         }
     }

@@ -47,7 +47,8 @@ class ColdEdgesIT {
             assertThat(LocalCluster.metric(cluster.clientOf(ROTTEN), "ringwatch_edge_memory_bytes"))
                     .isLessThan(8.0 * edges);
             cluster.run("audit", "--sample", 1_000).succeeded();
-            cluster.await("the disk to get the room of the damaged runs back", () -> !holdsRunsSetAside(cluster.pid(ROTTEN)));
+            cluster.await(
+                    "the disk to get the room of the damaged runs back", () -> !holdsRunsSetAside(cluster.pid(ROTTEN)));
         }
     }
 
