@@ -32,6 +32,9 @@ public record Call(
     /** In an answer, the position that it is as of. A change that has it undoes nothing above that position. */
     public static final String POSITION_HEADER = "Ringwatch-Position";
 
+    /** In a strained node's answers to transfers: how many it wants, from 1 to 99, for each hundred that a node with room gets. */
+    public static final String WEIGHT_HEADER = "Ringwatch-Weight";
+
     private static final byte[] NO_BODY = {};
     private static final int SMALL_BYTES = 512;
     private static final String TRANSFERS = "/v1/transfers";

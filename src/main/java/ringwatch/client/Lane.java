@@ -257,7 +257,8 @@ final class Lane extends VerticleBase {
         private void onAnswer(Link link, int status, MultiMap headers, byte[] body) {
             if (call.isTransfers()) {
                 long now = System.nanoTime();
-                shares.onAnswer(node, status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos, now);
+                long tookNanos = status == REFUSED ? NodeWeights.SLOWEST_NANOS : now - attemptNanos;
+                shares.onAnswer(node, tookNanos, NodeWeights.statedIn(headers.get(Call.WEIGHT_HEADER)), now);
             } else if (call.isChunk() && status == 200) {
                 restsUntilNanos[node] =
                         System.nanoTime() + MILLISECONDS.toNanos(statedMillis(headers.get("retry-after")));

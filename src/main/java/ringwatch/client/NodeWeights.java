@@ -2,11 +2,13 @@ package ringwatch.client;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How much of its turn each node gets, steered by how long its answers to transfers take beside the others'. Weights move
- * in small steps, so that many clients do not all turn to one node at once. Shared by a client's lanes.
+ * How much of its turn each node gets. That is no more than the node asks for, and less if its answers to transfers take long beside
+ * the others'. Weights move in small steps, so that many clients do not all turn to one node at once. Shared by a client's lanes.
  */
 final class NodeWeights {
     private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
@@ -23,10 +25,17 @@ final class NodeWeights {
     /** A slow node keeps a trickle, which shows when it has recovered. */
     private static final double LEAST = 0.002;
 
+    /** A node is believed down to this, so that its next answer soon tells whether it wants more again. */
+    private static final double LEAST_STATED = 0.02;
+
+    private static final Pattern PERCENT = Pattern.compile("\\d{1,2}");
+
+    private final double[] stated;
     private final long[] sumNanos;
     private final int[] answers;
     private final long[] meanNanos;
     private long periodStartNanos;
+    private double[] bySpeed;
     private volatile double[] shares;
 
     NodeWeights(int nodes, long nowNanos) {
@@ -36,7 +45,14 @@ final class NodeWeights {
         periodStartNanos = nowNanos;
         var even = new double[nodes];
         Arrays.fill(even, 1);
+        stated = even.clone();
+        bySpeed = even;
         shares = even;
+    }
+
+    /** What a {@link Call#WEIGHT_HEADER} says. One that is missing or makes no sense asks for a whole share. */
+    static double statedIn(@Nullable String header) {
+        return header != null && PERCENT.matcher(header).matches() ? Integer.parseInt(header) / 100.0 : 1;
     }
 
     /** From {@link #LEAST} to 1. */
@@ -44,7 +60,13 @@ final class NodeWeights {
         return shares[node];
     }
 
-    synchronized void onAnswer(int node, long tookNanos, long nowNanos) {
+    void onAnswer(int node, long tookNanos, long nowNanos) {
+        onAnswer(node, tookNanos, 1, nowNanos);
+    }
+
+    /** The answer stated that the node wants this part of an even share. */
+    synchronized void onAnswer(int node, long tookNanos, double statedWeight, long nowNanos) {
+        stated[node] = Math.max(LEAST_STATED, statedWeight);
         sumNanos[node] += Math.min(tookNanos, SLOWEST_NANOS);
         answers[node]++;
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
@@ -59,15 +81,20 @@ final class NodeWeights {
         var known = Arrays.stream(meanNanos).filter(nanos -> nanos > 0).sorted().toArray();
         long median = known.length == 0 ? 0 : known[(known.length - 1) / 2];
         double slowNanos = 1.25 * median + SLACK_NANOS;
-        var next = shares.clone();
+        var next = bySpeed.clone();
         for (int node = 0; node < next.length; node++) {
             if (answers[node] > 0) {
                 double speed = slowNanos / meanNanos[node];
                 double step = speed < 1 ? Math.max(LARGEST_STEP_DOWN, STEP_DOWN * speed * speed) : STEP_UP;
                 next[node] = Math.clamp(next[node] * step, LEAST, 1);
+            } else if (next[node] < LEAST_STATED && !ringwatch.base.loop.Trial.on("oldRecovery")) {
+                next[node] = Math.min(LEAST_STATED, next[node] * STEP_UP); // A trickle brings an answer only every few seconds.
             }
         }
-        shares = lifted(next);
+        bySpeed = lifted(next);
+        shares = IntStream.range(0, next.length)
+                .mapToDouble(node -> Math.min(bySpeed[node], stated[node]))
+                .toArray();
         Arrays.fill(sumNanos, 0);
         Arrays.fill(answers, 0);
     }

@@ -134,6 +134,11 @@ public final class Node implements Service {
     }
 
     @Override
+    public double weight() {
+        return parts.presence.strains().weight();
+    }
+
+    @Override
     public Outlook outlook() {
         return parts.storage.room.outlook();
     }

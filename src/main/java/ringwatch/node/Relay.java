@@ -12,13 +12,12 @@ import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.SavedEvents;
+import ringwatch.cluster.mesh.Presence;
 import ringwatch.pipeline.write.Scrubber;
 import ringwatch.serve.casework.Expiry;
 
 /** Starts a node's parts, feeds the {@link Pipeline} from the log, and gives the parts their ticks. Owned by the front loop. */
 final class Relay implements Follower.Listener {
-    private static final long TICK_NANOS = Nanos.millis(10);
-
     /** For what only people read. */
     private static final long GAUGES_NANOS = Nanos.millis(250);
 
@@ -74,7 +73,7 @@ final class Relay implements Follower.Listener {
             }
             new Scrubber(parts.storage.upkeepLoop, parts.storage.stores).start();
 
-            parts.front.every(TICK_NANOS, this::tick);
+            parts.front.every(Presence.TICK_NANOS, this::tick);
             parts.front.every(GAUGES_NANOS, () -> {
                 parts.gauges.tick(parts.front.nowNanos());
                 parts.roomMaker.tick(parts.front.nowNanos());

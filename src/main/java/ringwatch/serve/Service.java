@@ -45,6 +45,11 @@ public interface Service {
 
     Outlook outlook();
 
+    /** How many transfers this node wants for each that a node with room gets, up to 1. */
+    default double weight() {
+        return 1;
+    }
+
     /** The want of disk or memory for which this node refuses all transfers, if any. It still answers reads. */
     default Optional<String> fullness() {
         return Optional.empty();

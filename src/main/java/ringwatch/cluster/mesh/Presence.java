@@ -26,6 +26,9 @@ public final class Presence {
     /** What clients are told for as long as {@link #awaitsShards}. */
     public static final String AWAITS_SHARDS = "No copy of some shard is in service yet";
 
+    /** Between the end of one tick and the next. */
+    public static final long TICK_NANOS = Nanos.millis(10);
+
     private static final long ROUTINE_NANOS = Nanos.millis(250);
 
     /**
@@ -38,7 +41,7 @@ public final class Presence {
 
     private static final long URGENT_NANOS = Nanos.millis(20);
 
-    /** A node that leaves a ping unanswered for this long is silent. One that is merely slow is left to {@code Timings}. */
+    /** A node that leaves a ping unanswered for this long is silent. One that is merely slow is left to {@link Strains}. */
     private static final long SILENT_NANOS = Nanos.millis(100);
 
     private static final long PROMPT_NANOS = Nanos.millis(30);
@@ -82,6 +85,7 @@ public final class Presence {
     private final Mesh mesh;
     private final Ledger ledger;
     private final Leadership leadership;
+    private final Strains strains;
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private volatile List<Member> introduced = List.of();
     private volatile boolean awaitsShards = true;
@@ -97,8 +101,15 @@ public final class Presence {
         this.leadership = leadership;
         this.tickedNanos = loop.nowNanos();
         this.sparingUntilNanos = tickedNanos;
+        this.strains = new Strains(loop, mesh, () -> ledger.placement().holders().stream()
+                .mapToInt(Integer::intValue)
+                .filter(this::isUp));
         mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
         mesh.listen(Ping.class, loop, this::onPing);
+    }
+
+    public Strains strains() {
+        return strains;
     }
 
     /** Names nodes that an old or empty ledger may not know yet. They may be the only ones left to catch up from. */
@@ -110,6 +121,7 @@ public final class Presence {
         long now = loop.nowNanos();
         // After a pause of its own, the answers may be waiting in this node's queue.
         boolean wasPaused = now - tickedNanos > SILENT_NANOS / 2;
+        strains.onTick(now - tickedNanos, now);
         tickedNanos = now;
         if (ledger.owed().liveTransfers() != liveTransfers) {
             liveTransfers = ledger.owed().liveTransfers();
@@ -272,6 +284,7 @@ public final class Presence {
             peer.askedNanos = now;
             peer.doubted = false;
             mesh.send(node, new Ping(peer.unanswered || peer.silent ? null : peer(mesh.self()).status));
+            strains.tell(node);
             if (!peer.unanswered) {
                 peer.unanswered = true;
                 peer.unansweredSinceNanos = now;
@@ -292,6 +305,7 @@ public final class Presence {
 
     private void onPing(int from, Ping ping) {
         lastStatus(mesh.self()).ifPresent(own -> mesh.send(from, own));
+        strains.tell(from);
         var peer = peer(from);
         if (ping.status != null && !peer.silent && !peer.unanswered) {
             hear(ping.status);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.loop.Trial;
 import ringwatch.cluster.reads.Peers.Standing;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Questions.Asks;
@@ -110,7 +111,7 @@ final class Courier {
         this.lane = lane;
         this.labels = labels;
         this.shards = shards;
-        this.peers = new Peers(shards.presence(), lane);
+        this.peers = new Peers(shards.presence(), shards.routes, lane);
         this.flushing = new Coalescer(loop, 0, this::flush);
         boolean isQuick = lane == Lane.QUICK;
         this.batchSize = isQuick ? 256 : 16;
@@ -160,6 +161,9 @@ final class Courier {
         if (attempt.batch == null ? !replies.behind() : replies.answers().size() > 0) {
             peers.timings.onReply(
                     attempt.node, arrivedNanos - attempt.sentNanos, Nanos.micros(replies.heldMicros()), now);
+            if (lane == Lane.QUICK) {
+                shards.routes.onReply(attempt.node, Math.max(0, arrivedNanos - attempt.sentNanos - Nanos.micros(replies.heldMicros())), now);
+            }
         }
         var batch = attempt.batch;
         if (batch != null && lane == Lane.QUICK && attempt.node != shards.self()) {
@@ -181,8 +185,12 @@ final class Courier {
     private void flush() {
         long now = loop.nowNanos();
         var ofOldChecks = new ArrayList<QuestionBatch>(0);
+        long urgentNanos = shards.urgency.slackLimitNanos(now);
+        long oldNanos = hedgedSlackNanos();
         for (int left = unsent.size(); left > 0; left--) {
             var batch = unsent.remove();
+            long slackNanos = lane == Lane.QUICK ? batch.slackNanos(now) : Long.MAX_VALUE;
+            batch.isUrgent = Trial.on("oldUrgency") ? lane == Lane.QUICK && batch.hasJobOlderThan(URGENT_NANOS, now) : slackNanos < urgentNanos || slackNanos == Job.NO_SLACK;
             int node = switch (lane) {
                 case QUICK -> peers.steered(batch, now);
                 case SLOW, QUERY -> peers.best(batch);
@@ -201,14 +209,18 @@ final class Courier {
                 earlyCredit = Math.min(earlyCredit + 1, MOST_HEDGES * EARLY_HEDGE_COST);
                 send(batch, node, Sent.FIRST, now);
                 pingUnknown(batch, now);
-                if (lane == Lane.QUICK && batch.hasJobOlderThan(OLD_NANOS, now)) {
+                if (batch.isUrgent && node != shards.self() && slackNanos != Job.NO_SLACK) {
+                    shards.urgency.spend(now);
+                }
+                if (Trial.on("oldHedges") ? lane == Lane.QUICK && batch.hasJobOlderThan(OLD_NANOS, now) : batch.isUrgent && slackNanos < oldNanos) {
                     ofOldChecks.add(batch);
                 }
             }
         }
         if (!ofOldChecks.isEmpty()) {
             long hedgeNanos = Math.max(EARLIEST_HEDGE_NANOS, peers.timings.usualNanos() / 2);
-            loop.after(hedgeNanos, () -> hedgeEarly(ofOldChecks, hedgeNanos));
+            long delayNanos = Trial.on("oldHedges") ? hedgeNanos : Math.max(Trial.nanos("hedgeAfter", 5), (long) (Trial.of("hedgeTrips", 0.33) * peers.timings.usualNanos()));
+            loop.after(delayNanos, () -> hedgeEarly(ofOldChecks, hedgeNanos));
         }
         for (var asks = own.poll(); asks != null; asks = own.poll()) {
             shards.deskFor(shards.self(), asks).answerNow(asks, replies -> onReplies(replies, loop.nowNanos()));
@@ -220,7 +232,7 @@ final class Courier {
         int home = batch.group.copies()[0];
         for (int node : batch.group.copies()) {
             var peer = peers.get(node);
-            boolean isUnknown = peer.stalled || (lane == Lane.QUICK && peers.timings.isStale(node, home, now));
+            boolean isUnknown = peer.stalled || (lane == Lane.QUICK && (Trial.on("oldRoutes") ? peers.timings.isStale(node, home, now) : shards.routes.isStale(node, home, now)));
             if (isUnknown && peer.open == 0 && peers.standing(node) != Standing.SILENT) {
                 sendEmpty(begin(null, node, batch.index(), now), false);
             }
@@ -231,7 +243,7 @@ final class Courier {
         batch.heldBy.add(node);
         batch.dueNanos = now;
         var label = labels.apply(begin(batch, node, batch.index(), now).id);
-        var asks = batch.asks(lane == Lane.QUICK && batch.hasJobOlderThan(URGENT_NANOS, now) ? label.urgent() : label);
+        var asks = batch.asks((Trial.on("oldUrgency") ? lane == Lane.QUICK && batch.hasJobOlderThan(URGENT_NANOS, now) : batch.isUrgent || (lane == Lane.QUICK && why == Sent.HEDGE)) ? label.urgent() : label);
         shards.count(asks, why);
         if (why == Sent.FIRST
                 && node == shards.self()
@@ -359,8 +371,9 @@ final class Courier {
                 - (peer.repliedId == 0 || peer.repliedNanos - attempt.sentNanos < 0
                         ? attempt.sentNanos
                         : peer.repliedNanos);
-        peer.stalled |= quietNanos >= hedgeNanos;
-        long patienceNanos = 3 * sweepNanos + peers.timings.usuallyHeldNanos();
+        long distanceNanos = Math.min(shards.routes.distanceNanos(attempt.node), Lane.QUICK.hedgeNanos);
+        peer.stalled |= quietNanos >= hedgeNanos + distanceNanos;
+        long patienceNanos = 3 * sweepNanos + peers.timings.usuallyHeldNanos() + distanceNanos;
         boolean isQuiet = quietNanos >= patienceNanos;
         // A node that is replying to earlier messages has merely not reached this one.
         boolean mayBeLost = isQuiet || peer.repliedId > attempt.id;
@@ -379,10 +392,19 @@ final class Courier {
 
     private void hedgeEarly(List<QuestionBatch> batches, long hedgeNanos) {
         for (var batch : batches) {
-            if (earlyCredit >= EARLY_HEDGE_COST && batch.heldBy.size() == 1 && batch.isWanted()) {
+            if (!Trial.on("oldHedges")) {
+                long now = loop.nowNanos();
+                if (batch.heldBy.size() == 1 && batch.isWanted() && batch.slackNanos(now) < hedgedSlackNanos() && hedge(batch, hedgeNanos, now)) {
+                    earlyCredit -= EARLY_HEDGE_COST;
+                }
+            } else if (earlyCredit >= EARLY_HEDGE_COST && batch.heldBy.size() == 1 && batch.isWanted()) {
                 earlyCredit -= hedge(batch, hedgeNanos, loop.nowNanos()) ? EARLY_HEDGE_COST : 0;
             }
         }
+    }
+
+    private long hedgedSlackNanos() {
+        return Nanos.millis(80) * (earlyCredit / EARLY_HEDGE_COST) / MOST_HEDGES;
     }
 
     /** Returns whether it did: not to a copy that has a long queue itself, which would only feed an overload. */

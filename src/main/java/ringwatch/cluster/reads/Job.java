@@ -3,9 +3,17 @@ package ringwatch.cluster.reads;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.loop.Trial;
 
 /** Some work that reads the shards as of an entry of the log, until it is done or any thread calls it off. */
 public final class Job {
+    /** That of a job which hurries with no deadline of its own. All checks are about to wait for it. */
+    static final long NO_SLACK = 0;
+
+    /** Any other job without a deadline begins with so much slack, and loses it as it runs. */
+    private static final long UNDATED_NANOS = Nanos.millis(110);
+
     /** What follows from an exception in a job that the node can do without. */
     record Fallback(FailureLog.Work work, Runnable onFailure) {}
 
@@ -14,6 +22,8 @@ public final class Job {
     private final AtomicBoolean calledOff;
     private boolean late;
     private boolean hurried;
+    private boolean hasDeadline;
+    private long deadlineNanos;
 
     // Another thread reads these only to count a timeout, for which a stale value will do.
     private boolean hasStepped;
@@ -49,6 +59,22 @@ public final class Job {
     /** The same job, as of another entry. Calling off either calls off both. */
     public Job asOf(long otherIndex) {
         return new Job(otherIndex, fallback, calledOff);
+    }
+
+    /** Says when a transfer will time out for want of it, before its first step. */
+    public void dueBy(long nanos) {
+        hasDeadline = true;
+        deadlineNanos = nanos;
+    }
+
+    /** The time that it has to spare, by which it shares an {@link Allowance} with the others. */
+    long slackNanos(long nowNanos) {
+        if (late || (hasDeadline && deadlineNanos - nowNanos <= 0)) {
+            return Long.MAX_VALUE;
+        } else if (hasDeadline) {
+            return Math.max(NO_SLACK + 1, deadlineNanos - nowNanos - (hurried ? Trial.nanos("bonus", 25) : 0));
+        }
+        return hurried ? NO_SLACK : Math.max(NO_SLACK + 1, UNDATED_NANOS - ageNanos(nowNanos));
     }
 
     public long index() {

@@ -3,6 +3,7 @@ package ringwatch.cluster.reads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import ringwatch.base.loop.Trial;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.Presence;
 
@@ -38,7 +39,10 @@ final class Peers {
     private final List<Peer> peers = new ArrayList<>();
     final Timings timings = new Timings();
 
-    Peers(Presence presence, Question.Lane lane) {
+    private final Routes routes;
+
+    Peers(Presence presence, Routes routes, Question.Lane lane) {
+        this.routes = routes;
         this.presence = presence;
         this.lane = lane;
     }
@@ -65,6 +69,19 @@ final class Peers {
     /** For a check's first try: by timings, among the built copies that are ready. */
     int steered(QuestionBatch batch, long now) {
         int[] copies = batch.group.copies();
+        if (!Trial.on("oldRoutes")) {
+            int other = NONE;
+            for (int i = 1; i < Placement.COPIES; i++) {
+                if (isAtHand(copies[i], now) && (other == NONE || routes.awayNanos(copies[i]) < routes.awayNanos(other))) {
+                    other = copies[i];
+                }
+            }
+            boolean homeIsAtHand = isAtHand(copies[0], now);
+            if (other == NONE) {
+                return best(batch);
+            }
+            return !homeIsAtHand || routes.leaves(copies[0], other, now) ? other : copies[0];
+        }
         boolean first = standing(copies[1]) == Standing.READY;
         boolean second = standing(copies[2]) == Standing.READY;
         if (standing(copies[0]) != Standing.READY || !(first || second)) {
@@ -75,12 +92,19 @@ final class Peers {
 
     /** Of the copies that neither hold the batch nor have handed it back, or {@link #NONE}. Home wins among equals. */
     int best(QuestionBatch batch) {
-        return best(batch, timings::tripNanos);
+        return best(batch, Trial.on("oldRoutes") ? timings::tripNanos : routes::costNanos);
     }
 
     /** The same for long streams of work, which are shared among the copies when home cannot take them. */
     int leastBusy(QuestionBatch batch) {
         return best(batch, node -> get(node).open);
+    }
+
+    private boolean isAtHand(int node, long now) {
+        if (!presence.isUp(node)) {
+            routes.onAbsent(node, now);
+        }
+        return standing(node) == Standing.READY && !routes.isReturning(node, now);
     }
 
     private int best(QuestionBatch batch, IntToDoubleFunction cost) {

@@ -39,6 +39,9 @@ final class QuestionBatch {
 
     boolean isResting;
 
+    /** Whether it and its answers wait for no tick. */
+    boolean isUrgent;
+
     /** How often all the copies have refused it. */
     int rounds;
 
@@ -106,6 +109,15 @@ final class QuestionBatch {
             }
         }
         return false;
+    }
+
+    /** The least of the jobs that still wait for an answer. */
+    long slackNanos(long nowNanos) {
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < size; i++) {
+            least = questions[i] == null ? least : Math.min(least, jobs[i].slackNanos(nowNanos));
+        }
+        return least;
     }
 
     Asks asks(Label label) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
@@ -65,11 +66,16 @@ public final class Questions implements Answers {
     /**
      * @param behind the writer did not reach the index in time, and nothing was answered
      * @param queueDelayNanos of the loop that answered
+     * @param strainNanos of its node, which the codec fills in
      * @param answers none if a shard is not whole there, and an empty slot for one that it failed to work out
      * @param heldMicros how long it and its questions have waited for packets
      */
     @WireId(2)
-    record Replies(Label label, boolean behind, long queueDelayNanos, Slots answers, int heldMicros) {}
+    record Replies(Label label, boolean behind, long queueDelayNanos, long strainNanos, Slots answers, int heldMicros) {
+        Replies(Label label, boolean behind, long queueDelayNanos, Slots answers, int heldMicros) {
+            this(label, behind, queueDelayNanos, 0, answers, heldMicros);
+        }
+    }
 
     private static final Codec<long[]> LONGS = Codec.of(long[].class);
     private static final Question.Lane[] LANES = Question.Lane.values();
@@ -127,13 +133,14 @@ public final class Questions implements Answers {
         };
     }
 
-    Codec<Replies> repliesCodec() {
+    Codec<Replies> repliesCodec(LongSupplier strainNanos) {
         return new Codec<>() {
             @Override
             public void write(Output out, Replies replies) {
                 writeLabel(out, replies.label);
                 out.writeBoolean(replies.behind);
                 out.writeVarLong(replies.queueDelayNanos, true);
+                out.writeVarLong(strainNanos.getAsLong(), true);
                 writeSlots(out, replies.answers, Kind::answer);
                 out.writeInt(replies.heldMicros);
             }
@@ -143,6 +150,7 @@ public final class Questions implements Answers {
                 return new Replies(
                         readLabel(in),
                         in.readBoolean(),
+                        in.readVarLong(true),
                         in.readVarLong(true),
                         readSlots(in, Kind::answer),
                         in.readInt());

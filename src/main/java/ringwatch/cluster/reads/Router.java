@@ -30,6 +30,11 @@ public final class Router {
         return loop;
     }
 
+    /** From any thread: how much longer than usual a round trip to a node takes. */
+    public long distanceNanos(int node) {
+        return shards.routes.distanceNanos(node);
+    }
+
     /** A job's reads, to be used on this router's loop. */
     public Reads reads(Job job) {
         return new JobReads(job, Lane.QUICK);

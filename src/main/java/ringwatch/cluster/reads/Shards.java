@@ -16,6 +16,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Presence;
+import ringwatch.cluster.mesh.Strains;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Replies;
@@ -77,6 +78,8 @@ public final class Shards {
     private final LongAdder questionsSent = new LongAdder();
     private final FailureLog failureLog;
     private final DiskReads diskReads;
+    final Routes routes;
+    final Allowance urgency;
 
     /** Those of the quick loops, then of the slow one, the query one, the front one and the background one. */
     private final List<Router> routers = new ArrayList<>();
@@ -100,6 +103,8 @@ public final class Shards {
         this.questions = questions;
         this.failureLog = new FailureLog(loops.front::nowNanos);
         this.diskReads = new DiskReads(loops.disk);
+        this.routes = new Routes(mesh.self(), presence.strains()::nanosOf);
+        this.urgency = new Allowance("urgent", 900, 80, loops.front.nowNanos());
         this.quickLoops = loops.quick.size();
         this.answerOnly = loops.answerOnly;
         this.groups = new Groups(ledger.placement(), mesh.self());
@@ -114,7 +119,8 @@ public final class Shards {
                 .filter(_ -> answerOnly > 0)
                 .map(loop -> new SocketDesk(loop, own -> responderOn(own, copies)));
         mesh.listen(Asks.class, questions.asksCodec(), this::onAsks);
-        mesh.listen(Replies.class, questions.repliesCodec(), this::onReplies);
+        mesh.listen(Replies.class, questions.repliesCodec(presence.strains()::ownNanos), this::onReplies);
+        presence.strains().watch(this::queueDelayNanos);
     }
 
     /** Those that may run checks. */
@@ -136,6 +142,10 @@ public final class Shards {
 
     public Router background() {
         return routers.get(quickLoops + 3);
+    }
+
+    public Strains strains() {
+        return presence.strains();
     }
 
     public FailureLog failureLog() {
@@ -215,6 +225,15 @@ public final class Shards {
                 });
     }
 
+    /** The mean of the loops that check and answer. */
+    private long queueDelayNanos() {
+        long sum = 0;
+        for (int i = 0; i < quickLoops; i++) {
+            sum += routers.get(i).loop().queueDelayNanos();
+        }
+        return sum / quickLoops;
+    }
+
     private Responder responderOn(Loop loop, Copies copies) {
         return new Responder(loop, mesh, copies, diskReads, failureLog, nanos -> count(Wait.RESPONDER, nanos));
     }
@@ -255,6 +274,7 @@ public final class Shards {
             var router = routers.get(replies.label().router());
             // Timed here, since the wait for this node's own loop says nothing of the copy.
             long arrivedNanos = router.loop().nowNanos();
+            presence.strains().hear(from, replies.strainNanos(), arrivedNanos);
             Runnable taking = () -> router.onReplies(replies, arrivedNanos);
             if (replies.label().way() == Transport.Way.QUESTION && from != mesh.self()) {
                 router.loop().executeSoon(taking);

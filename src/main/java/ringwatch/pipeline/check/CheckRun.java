@@ -50,6 +50,11 @@ final class CheckRun {
         this.searches = early.job;
     }
 
+    void dueBy(long nanos) {
+        deadlineNanos = nanos;
+        job.dueBy(nanos);
+    }
+
     /** On the check loop. The job still refers to the early run, which would hold its recent legs for as long as the check is owed. */
     void dropHeadStarts() {
         if (early != null) {

@@ -195,7 +195,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     private void give(List<Timeline> timelines, boolean isLate, long now) {
         for (int from = 0, size = worker.lotSize(); from < timelines.size(); from += size) {
             var lot = timelines.subList(from, Math.min(timelines.size(), from + size));
-            giveTo(isLate ? helpers.next() : helpers.choose(worker.queueNanos(), now), lot, isLate);
+            giveTo(isLate ? helpers.next() : helpers.choose(worker.queueNanos(), worker::handicapNanos, now), lot, isLate);
         }
     }
 
@@ -209,7 +209,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
         }
         for (int from = 0, size = worker.lotSize(); from < timelines.size() && hedgesLeft >= 1; from += size) {
             long ownNanos = worker.queueNanos();
-            int other = helpers.choose(ownNanos, now);
+            int other = helpers.choose(ownNanos, worker::handicapNanos, now);
             if (other == node || (other == self ? ownNanos : helpers.queueNanos(other, now)) >= HEDGE_NANOS / 2) {
                 return;
             }

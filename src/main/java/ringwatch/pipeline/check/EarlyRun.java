@@ -18,7 +18,7 @@ final class EarlyRun {
     /** For the first round. */
     final Job unsavedJob;
 
-    /** For the rest. Its age leaves out the wait for the position, since questions of an old job take packets of their own. */
+    /** For the rest, so that the wait for the position is not taken for a slow answer. */
     final Job job;
 
     /** For each check in turn. The check loop owns it. */

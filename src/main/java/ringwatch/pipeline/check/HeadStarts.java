@@ -122,7 +122,7 @@ public final class HeadStarts {
             for (var transfer : transfers.subList(from, Math.min(transfers.size(), from + size))) {
                 subjects.add(new Subject(base.position, transfer, ledger.policy()));
             }
-            lots.add(new Lot(from, worker.beginEarly(subjects, base.index)));
+            lots.add(new Lot(from, worker.beginEarly(subjects, base.index, deadlineNanos)));
             unsaved += subjects.size();
         }
         return lots;

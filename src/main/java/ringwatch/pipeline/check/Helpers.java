@@ -3,6 +3,7 @@ package ringwatch.pipeline.check;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import ringwatch.base.loop.Nanos;
 
@@ -49,7 +50,8 @@ public final class Helpers {
         this.turn = self;
     }
 
-    int choose(long ownQueueNanos, long nowNanos) {
+    /** A helper's handicap counts as if its queue were so much longer. */
+    int choose(long ownQueueNanos, IntToLongFunction handicapNanos, long nowNanos) {
         long least = ownQueueNanos - DETOUR_NANOS;
         if (least <= 0) {
             return self;
@@ -59,9 +61,10 @@ public final class Helpers {
         turn = (turn + 1) % nodes.size();
         for (int i = 0; i < nodes.size() && least > 0; i++) {
             int node = nodes.get((turn + i) % nodes.size());
-            if (node != self && canCheck.test(node) && queueNanos(node, nowNanos) < least) {
-                best = node;
-                least = queueNanos(node, nowNanos);
+            if (node != self && canCheck.test(node)) {
+                long nanos = queueNanos(node, nowNanos) + handicapNanos.applyAsLong(node);
+                best = nanos < least ? node : best;
+                least = Math.min(least, nanos);
             }
         }
         return best;

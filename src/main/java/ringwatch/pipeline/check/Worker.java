@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,12 @@ public final class Worker {
 
     /** Questions to this node's own copies wait for its writer, which on any node is this far behind now and then. */
     private static final long USUAL_WRITER_LAG_NANOS = Nanos.millis(25);
+
+    /** A check waits for its node's threads more than once, so strain counts this many times beside a queue. */
+    private static final int STRAIN_WEIGHT = 2;
+
+    /** Round trips differ by this much between nodes that are equally near. */
+    private static final long NEAR_NANOS = Nanos.millis(2);
 
     private static final int LOT_OF_UNKNOWN_CHECKS = 8;
 
@@ -83,6 +90,7 @@ public final class Worker {
     private final List<CheckLoop> loops;
     private final Presence presence;
     private final LongSupplier writerLagNanos;
+    private final IntToLongFunction distanceNanos;
 
     /** Until the ledger no longer owes them. */
     private final Long2ObjectOpenHashMap<CheckRun> runs = new Long2ObjectOpenHashMap<>();
@@ -111,6 +119,7 @@ public final class Worker {
         this.uplink = uplink;
         this.presence = presence;
         this.writerLagNanos = writerLagNanos;
+        this.distanceNanos = routers.getFirst()::distanceNanos;
         this.loops = checks.isEmpty()
                 ? List.of()
                 : routers.stream()
@@ -146,11 +155,14 @@ public final class Worker {
     }
 
     /** Gives head starts, all on one loop, that read as of the log's entry at this index. */
-    List<EarlyRun> beginEarly(List<Subject> atBase, long index) {
+    List<EarlyRun> beginEarly(List<Subject> atBase, long index, long deadlineNanos) {
         var checkLoop = firstFreeLoop();
         var lot = new ArrayList<EarlyRun>(atBase.size());
         for (var subject : atBase) {
-            lot.add(new EarlyRun(subject, checkLoop, index, loop));
+            var run = new EarlyRun(subject, checkLoop, index, loop);
+            run.unsavedJob.dueBy(deadlineNanos);
+            run.job.dueBy(deadlineNanos);
+            lot.add(run);
         }
         checkLoop.addEarly(lot);
         return lot;
@@ -168,7 +180,7 @@ public final class Worker {
             } else {
                 var run = new CheckRun(ledger.owed().subject(position), ledger.index(), mesh.self(), early);
                 runs.put(position, run);
-                run.deadlineNanos = deadlineNanos.applyAsLong(position);
+                run.dueBy(deadlineNanos.applyAsLong(position));
                 early.onFailure = () -> onFailed(run);
                 byLoop.computeIfAbsent(early.loop, _ -> new ArrayList<>()).add(run);
             }
@@ -187,7 +199,13 @@ public final class Worker {
         }
         // However far behind the writer is, a question soon goes to another copy.
         long writerNanos = Math.clamp(writerLagNanos.getAsLong() - USUAL_WRITER_LAG_NANOS, 0, Dispatcher.HEDGE_NANOS);
-        return least + writerNanos;
+        return least + writerNanos + STRAIN_WEIGHT * presence.strains().starvedNanos();
+    }
+
+    /** What a check would lose at another node beside its queue, because that is strained or far away. */
+    long handicapNanos(int node) {
+        return STRAIN_WEIGHT * presence.strains().excessNanos(node)
+                + Math.max(0, distanceNanos.applyAsLong(node) - NEAR_NANOS);
     }
 
     /** From any thread: how long work has been waiting for one of the quick loops. */
@@ -270,7 +288,7 @@ public final class Worker {
             if (run == null && ledger.owed().contains(position)) {
                 run = new CheckRun(ledger.owed().subject(position), ledger.index(), asker, this::onFailed);
                 runs.put(position, run);
-                run.deadlineNanos = loop.nowNanos() + assigned.leftNanos;
+                run.dueBy(loop.nowNanos() + assigned.leftNanos);
                 fresh.add(run);
             } else if (run != null && asker == mesh.self() && run.asker != asker) {
                 run.asker = asker; // Its owner did not get the verdict recorded, so this node will.

@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static ringwatch.client.Call.WEIGHT_HEADER;
 
 import io.vertx.core.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
@@ -10,6 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -102,8 +104,13 @@ final class TransferRoutes {
                     && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {
                 return refusal(cause);
             }
-            return reply.apply(outcomes);
+            return weighted(reply.apply(outcomes));
         });
+    }
+
+    private Reply weighted(Reply reply) {
+        int percent = (int) Math.ceil(100 * service.weight());
+        return percent >= 100 ? reply : reply.with(Map.of(WEIGHT_HEADER, Integer.toString(percent)));
     }
 
     private CompletionStage<List<Outcome>> save(Call call, List<Transfer> transfers) {

@@ -2,6 +2,7 @@ package ringwatch.serve.metrics;
 
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -31,6 +32,16 @@ public final class ReadMetrics {
                 .name("ringwatch_disk_waits")
                 .help("Messages of checks' questions whose answers this node had to read from its disk")
                 .callback(counter -> counter.call((double) shards.diskWaits()))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("ringwatch_strain_seconds")
+                .help("How long a task has lately waited for its thread on this node")
+                .callback(gauge -> gauge.call(Unit.nanosToSeconds(shards.strains().ownNanos())))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("ringwatch_weight")
+                .help("How many transfers this node wants for each that a node with room gets")
+                .callback(gauge -> gauge.call(shards.strains().weight()))
                 .register(registry);
         var seconds = Histogram.builder()
                 .name("ringwatch_question_seconds")
