@@ -60,10 +60,6 @@ final class NodeWeights {
         return shares[node];
     }
 
-    void onAnswer(int node, long tookNanos, long nowNanos) {
-        onAnswer(node, tookNanos, 1, nowNanos);
-    }
-
     /** The answer stated that the node wants this part of an even share. */
     synchronized void onAnswer(int node, long tookNanos, double statedWeight, long nowNanos) {
         stated[node] = Math.max(LEAST_STATED, statedWeight);
@@ -87,8 +83,9 @@ final class NodeWeights {
                 double speed = slowNanos / meanNanos[node];
                 double step = speed < 1 ? Math.max(LARGEST_STEP_DOWN, STEP_DOWN * speed * speed) : STEP_UP;
                 next[node] = Math.clamp(next[node] * step, LEAST, 1);
-            } else if (next[node] < LEAST_STATED && !ringwatch.base.loop.Trial.on("oldRecovery")) {
-                next[node] = Math.min(LEAST_STATED, next[node] * STEP_UP); // A trickle brings an answer only every few seconds.
+            } else if (next[node] < LEAST_STATED) {
+                // The least trickle brings an answer every few seconds, and steps that wait for those would take a minute.
+                next[node] = Math.min(LEAST_STATED, next[node] * STEP_UP);
             }
         }
         bySpeed = lifted(next);

@@ -11,6 +11,8 @@ class NodeWeightsTest {
 
     private final NodeWeights shares = new NodeWeights(5, 0);
     private final SplittableRandom random = new SplittableRandom(1);
+    private final double[] stated = {1, 1, 1, 1, 1};
+    private long turnNanos = MILLI;
     private long now;
 
     @Test
@@ -49,16 +51,38 @@ class NodeWeightsTest {
         assertThat(IntStream.range(0, 5).filter(node -> shares.of(node) == 1)).hasSizeGreaterThanOrEqualTo(3);
     }
 
+    @Test
+    void aNodeThatWasSlowOnceIsBackWithinFiveSecondsThoughItsTrickleBringsFewAnswers() {
+        offer(2, 40, 40, 40, 40, 300);
+
+        turnNanos = 5 * MILLI;
+        offer(5, 40, 40, 40, 40, 40);
+
+        assertThat(shares.of(4)).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeGetsNoMoreThanItAsksForAndAllAgainOnceItStopsAsking() {
+        stated[3] = NodeWeights.statedIn("30");
+        stated[4] = NodeWeights.statedIn("0");
+        offerMillis(200, 40, 40, 40, 40, 40);
+        assertThat(IntStream.range(0, 5).mapToDouble(shares::of)).containsExactly(1.0, 1.0, 1.0, 0.3, 0.02);
+
+        stated[3] = NodeWeights.statedIn(null);
+        stated[4] = NodeWeights.statedIn("-1e9");
+        offerMillis(400, 40, 40, 40, 40, 40);
+        assertThat(IntStream.range(0, 5).mapToDouble(shares::of)).containsOnly(1.0);
+    }
+
     private void offer(int seconds, int... millis) {
         offerMillis(1000 * seconds, millis);
     }
 
-    /** A thousand turns a second for each node. */
     private void offerMillis(int forMillis, int... millis) {
-        for (long end = now + forMillis * MILLI; now < end; now += MILLI) {
+        for (long end = now + forMillis * MILLI; now < end; now += turnNanos) {
             for (int node = 0; node < millis.length; node++) {
                 if (random.nextDouble() < shares.of(node)) {
-                    shares.onAnswer(node, millis[node] * MILLI + random.nextLong(-5 * MILLI, 5 * MILLI), now);
+                    shares.onAnswer(node, millis[node] * MILLI + random.nextLong(-5 * MILLI, 5 * MILLI), stated[node], now);
                 }
             }
         }

@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.loop.Trial;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.WireId;
 
@@ -19,6 +18,8 @@ import ringwatch.base.wire.WireId;
  * <p>Owned by the front loop. Any thread may ask.
  */
 public final class Strains {
+    private static final long MEMORY_NANOS = Nanos.millis(500);
+    private static final long HARMLESS_NANOS = Nanos.micros(600);
     private static final long REVIEW_NANOS = Nanos.millis(100);
 
     /** Less than this moves no work, and is not worth a frame. */
@@ -42,7 +43,7 @@ public final class Strains {
     private double forCoreNanos;
     private double inQueueNanos;
     private volatile long ownNanos;
-    private volatile long toleratedNanos = Nanos.millis(1);
+    private volatile long toleratedNanos = HARMLESS_NANOS;
     private long reviewedNanos;
 
     /** A node's strain is judged beside those of the checkers. */
@@ -78,7 +79,7 @@ public final class Strains {
 
     /** The part of it that sets the node apart from those with room. */
     public long excessNanos(int node) {
-        return Trial.on("oldWeights") ? 0 : Math.max(0, nanosOf(node) - toleratedNanos);
+        return Math.max(0, nanosOf(node) - toleratedNanos);
     }
 
     /** On the front loop: this node's excess as far as it comes from waits for a core, which hold its queues up as long again. */
@@ -89,7 +90,7 @@ public final class Strains {
     /** How many transfers this node wants for each that a node with room gets. */
     public double weight() {
         double room = (double) toleratedNanos / (double) Math.max(1, ownNanos);
-        return Trial.on("oldWeights") ? 1 : Math.min(1, Math.pow(room, Trial.of("power", 2)));
+        return Math.min(1, room * room);
     }
 
     /** In the packet of another message to it. */
@@ -105,7 +106,7 @@ public final class Strains {
         double spanNanos = Presence.TICK_NANOS + lateNanos;
         // A task that came before the tick was due fared as the tick did, and one that came after waited half as long.
         double waitNanos = lateNanos * (spanNanos - lateNanos / 2) / spanNanos;
-        double weight = spanNanos / Trial.nanos("memory", 500);
+        double weight = spanNanos / MEMORY_NANOS;
         forCoreNanos += weight * (waitNanos - forCoreNanos);
         inQueueNanos += weight * ((double) Math.min(queueNanos.getAsLong(), LONGEST_WAIT_NANOS) - inQueueNanos);
         ownNanos = (long) (forCoreNanos + inQueueNanos);
@@ -115,11 +116,11 @@ public final class Strains {
         }
     }
 
+    /** A node has room unless its strain is a quarter above that of the best fifth. So some always have, however busy all are. */
     private void review(long nowNanos) {
-        Trial.takeTurn();
         heard.values().removeIf(last -> nowNanos - last.atNanos >= FORGET_NANOS);
         long[] all = checkers.get().mapToLong(this::nanosOf).sorted().toArray();
-        long easyNanos = all.length == 0 ? 0 : all[(int) (all.length * Trial.of("rank", 0.2))];
-        toleratedNanos = Math.max(Trial.nanos("floor", 0.6), (long) (Trial.of("tolerated", 1.25) * easyNanos));
+        long easyNanos = all.length == 0 ? 0 : all[all.length / 5];
+        toleratedNanos = Math.max(HARMLESS_NANOS, easyNanos + easyNanos / 4);
     }
 }

@@ -1,36 +1,36 @@
 package ringwatch.cluster.reads;
 
 import java.util.concurrent.atomic.AtomicLong;
-import ringwatch.base.loop.Trial;
+import ringwatch.base.loop.Nanos;
 
 /**
- * A node's budget for something that speeds one check up at the cost of all, spent on the oldest. The more of it has lately been
- * spent, the older a check must be, so that age settles where the spending meets the rate. Any thread may call.
+ * A budget for something that speeds one check up at the cost of all, spent on those with the least {@linkplain Job#slackNanos slack}.
+ * The less of it is left, the less slack a check may have, so that limit settles where spending meets earning. It is earned by any
+ * count that rises, such as the time. Any thread may call.
  */
 final class Allowance {
-    private final String name;
-    private final int perSecond;
-    private final double leastAge;
+    /** A check with more is in no danger, however much is left. */
+    private static final long MOST_SLACK_NANOS = Nanos.millis(80);
 
-    /** When all that was spent is earned back. */
-    private final AtomicLong paidNanos;
+    private final long price;
+    private final int mostSaved;
 
-    Allowance(String name, int perSecond, double leastAge, long now) {
-        this.name = name;
-        this.perSecond = perSecond;
-        this.leastAge = leastAge;
-        this.paidNanos = new AtomicLong(now);
+    /** The count at which all that was spent is earned back. */
+    private final AtomicLong paidAt;
+
+    Allowance(long price, int mostSaved, long count) {
+        this.price = price;
+        this.mostSaved = mostSaved;
+        this.paidAt = new AtomicLong(count);
     }
 
     /** A check gets some now if it has less slack than this. */
-    long slackLimitNanos(long now) {
-        double spent = (double) Math.max(0, paidNanos.get() - now) / Trial.nanos("saved", 400);
-        long least = Trial.nanos(name.equals("urgent") ? "urgentAge" : "earlyAge", leastAge);
-        return (long) ((1 - spent) * least);
+    long slackLimitNanos(long count) {
+        long left = mostSaved - Math.ceilDiv(Math.max(0, paidAt.get() - count), price);
+        return MOST_SLACK_NANOS * left / mostSaved;
     }
 
-    void spend(long now) {
-        long costNanos = (long) (1e9 / Trial.of(name, perSecond));
-        paidNanos.updateAndGet(paid -> (paid - now > 0 ? paid : now) + costNanos);
+    void spend(long count) {
+        paidAt.updateAndGet(paid -> (paid - count > 0 ? paid : count) + price);
     }
 }

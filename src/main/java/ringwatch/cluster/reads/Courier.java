@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.loop.Trial;
 import ringwatch.cluster.reads.Peers.Standing;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Questions.Asks;
@@ -39,16 +38,10 @@ final class Courier {
     private static final int HEDGE_TRIPS = 2;
 
     /**
-     * A check this old is one of the few that need many rounds, and so may time out. Its questions and their answers wait for no
-     * tick, which lets links rest long for all the others.
+     * A check with little slack has no time for slow answers, and each of its rounds waits for the slowest of many. So its messages are
+     * hedged <em>early</em>, after this part of a usual round trip. They have a budget of their own, which leaves the other for stalls.
      */
-    private static final long URGENT_NANOS = Nanos.millis(30);
-
-    /**
-     * A check this old has no time left for slow answers, and each of its rounds waits for the slowest of many. So its messages are
-     * hedged <em>early</em>, after half a usual round trip. They have a budget of their own, which leaves the other for stalls.
-     */
-    private static final long OLD_NANOS = Nanos.millis(35);
+    private static final int EARLY_HEDGE_PARTS = 3;
 
     private static final long EARLIEST_HEDGE_NANOS = Nanos.millis(5);
     private static final int EARLY_HEDGE_COST = 25;
@@ -81,6 +74,7 @@ final class Courier {
     private final LongFunction<Label> labels;
     private final Shards shards;
     private final Peers peers;
+    private final Timings timings = new Timings();
     private final Coalescer flushing;
     private final int batchSize;
     private final long sweepNanos;
@@ -104,7 +98,8 @@ final class Courier {
     private long sweepDueNanos;
     private long lastId;
     private int credit = MOST_HEDGES * HEDGE_COST;
-    private int earlyCredit = MOST_HEDGES * EARLY_HEDGE_COST;
+    private long batchesSent;
+    private final Allowance earlyHedges = new Allowance(EARLY_HEDGE_COST, MOST_HEDGES, 0);
 
     Courier(Loop loop, Lane lane, LongFunction<Label> labels, Shards shards) {
         this.loop = loop;
@@ -159,11 +154,7 @@ final class Courier {
         peer.repliedNanos = arrivedNanos;
         peer.queueDelayNanos = replies.queueDelayNanos();
         if (attempt.batch == null ? !replies.behind() : replies.answers().size() > 0) {
-            peers.timings.onReply(
-                    attempt.node, arrivedNanos - attempt.sentNanos, Nanos.micros(replies.heldMicros()), now);
-            if (lane == Lane.QUICK) {
-                shards.routes.onReply(attempt.node, Math.max(0, arrivedNanos - attempt.sentNanos - Nanos.micros(replies.heldMicros())), now);
-            }
+            onTimed(attempt.node, arrivedNanos - attempt.sentNanos, Nanos.micros(replies.heldMicros()), now);
         }
         var batch = attempt.batch;
         if (batch != null && lane == Lane.QUICK && attempt.node != shards.self()) {
@@ -182,15 +173,21 @@ final class Courier {
         }
     }
 
+    private void onTimed(int node, long tripNanos, long heldNanos, long now) {
+        timings.onReply(tripNanos, heldNanos, now);
+        if (lane == Lane.QUICK) {
+            shards.routes.onReply(node, Math.max(0, tripNanos - heldNanos), now);
+        }
+    }
+
     private void flush() {
         long now = loop.nowNanos();
-        var ofOldChecks = new ArrayList<QuestionBatch>(0);
-        long urgentNanos = shards.urgency.slackLimitNanos(now);
-        long oldNanos = hedgedSlackNanos();
+        // Read once, since a round gains nothing if only some of its messages are quick.
+        long urgentBelowNanos = shards.urgency.slackLimitNanos(now);
+        long hedgedBelowNanos = earlyHedges.slackLimitNanos(batchesSent);
+        var pressed = new ArrayList<QuestionBatch>(0);
         for (int left = unsent.size(); left > 0; left--) {
             var batch = unsent.remove();
-            long slackNanos = lane == Lane.QUICK ? batch.slackNanos(now) : Long.MAX_VALUE;
-            batch.isUrgent = Trial.on("oldUrgency") ? lane == Lane.QUICK && batch.hasJobOlderThan(URGENT_NANOS, now) : slackNanos < urgentNanos || slackNanos == Job.NO_SLACK;
             int node = switch (lane) {
                 case QUICK -> peers.steered(batch, now);
                 case SLOW, QUERY -> peers.best(batch);
@@ -205,26 +202,31 @@ final class Courier {
                 filling[batch.group.number()] = null;
             }
             if (isWanted) {
-                credit = Math.min(credit + 1, MOST_HEDGES * HEDGE_COST);
-                earlyCredit = Math.min(earlyCredit + 1, MOST_HEDGES * EARLY_HEDGE_COST);
-                send(batch, node, Sent.FIRST, now);
-                pingUnknown(batch, now);
-                if (batch.isUrgent && node != shards.self() && slackNanos != Job.NO_SLACK) {
+                long slackNanos = lane == Lane.QUICK ? batch.slackNanos(now) : Long.MAX_VALUE;
+                batch.isUrgent = slackNanos == Job.NO_SLACK || slackNanos < urgentBelowNanos;
+                if (batch.isUrgent && slackNanos != Job.NO_SLACK && node != shards.self()) {
                     shards.urgency.spend(now);
                 }
-                if (Trial.on("oldHedges") ? lane == Lane.QUICK && batch.hasJobOlderThan(OLD_NANOS, now) : batch.isUrgent && slackNanos < oldNanos) {
-                    ofOldChecks.add(batch);
+                sendFirst(batch, node, now);
+                if (batch.isUrgent && slackNanos < hedgedBelowNanos) {
+                    pressed.add(batch);
                 }
             }
         }
-        if (!ofOldChecks.isEmpty()) {
-            long hedgeNanos = Math.max(EARLIEST_HEDGE_NANOS, peers.timings.usualNanos() / 2);
-            long delayNanos = Trial.on("oldHedges") ? hedgeNanos : Math.max(Trial.nanos("hedgeAfter", 5), (long) (Trial.of("hedgeTrips", 0.33) * peers.timings.usualNanos()));
-            loop.after(delayNanos, () -> hedgeEarly(ofOldChecks, hedgeNanos));
+        if (!pressed.isEmpty()) {
+            long hedgeNanos = Math.max(EARLIEST_HEDGE_NANOS, timings.usualNanos() / EARLY_HEDGE_PARTS);
+            loop.after(hedgeNanos, () -> hedgeEarly(pressed, hedgeNanos));
         }
         for (var asks = own.poll(); asks != null; asks = own.poll()) {
             shards.deskFor(shards.self(), asks).answerNow(asks, replies -> onReplies(replies, loop.nowNanos()));
         }
+    }
+
+    private void sendFirst(QuestionBatch batch, int node, long now) {
+        credit = Math.min(credit + 1, MOST_HEDGES * HEDGE_COST);
+        batchesSent++;
+        send(batch, node, Sent.FIRST, now);
+        pingUnknown(batch, now);
     }
 
     /** A copy that gets no questions is asked whether, and how soon, it could answer them. */
@@ -232,7 +234,7 @@ final class Courier {
         int home = batch.group.copies()[0];
         for (int node : batch.group.copies()) {
             var peer = peers.get(node);
-            boolean isUnknown = peer.stalled || (lane == Lane.QUICK && (Trial.on("oldRoutes") ? peers.timings.isStale(node, home, now) : shards.routes.isStale(node, home, now)));
+            boolean isUnknown = peer.stalled || (lane == Lane.QUICK && shards.routes.isStale(node, home, now));
             if (isUnknown && peer.open == 0 && peers.standing(node) != Standing.SILENT) {
                 sendEmpty(begin(null, node, batch.index(), now), false);
             }
@@ -243,7 +245,8 @@ final class Courier {
         batch.heldBy.add(node);
         batch.dueNanos = now;
         var label = labels.apply(begin(batch, node, batch.index(), now).id);
-        var asks = batch.asks((Trial.on("oldUrgency") ? lane == Lane.QUICK && batch.hasJobOlderThan(URGENT_NANOS, now) : batch.isUrgent || (lane == Lane.QUICK && why == Sent.HEDGE)) ? label.urgent() : label);
+        boolean isUrgent = batch.isUrgent || (lane == Lane.QUICK && why == Sent.HEDGE);
+        var asks = batch.asks(isUrgent ? label.urgent() : label);
         shards.count(asks, why);
         if (why == Sent.FIRST
                 && node == shards.self()
@@ -325,7 +328,7 @@ final class Courier {
     private void sweep(long due) {
         long now = loop.nowNanos();
         credit += credit < HEDGE_COST ? 1 : 0; // So that a batch at a stuck loop gets its hedge in the end.
-        long hedgeNanos = Math.max(lane.hedgeNanos, HEDGE_TRIPS * peers.timings.usualNanos());
+        long hedgeNanos = Math.max(lane.hedgeNanos, HEDGE_TRIPS * timings.usualNanos());
         var overdue = new ArrayList<Attempt>();
         for (var attempt : attempts.values()) {
             if (due - attempt.sentNanos < 3 * sweepNanos) {
@@ -373,7 +376,7 @@ final class Courier {
                         : peer.repliedNanos);
         long distanceNanos = Math.min(shards.routes.distanceNanos(attempt.node), Lane.QUICK.hedgeNanos);
         peer.stalled |= quietNanos >= hedgeNanos + distanceNanos;
-        long patienceNanos = 3 * sweepNanos + peers.timings.usuallyHeldNanos() + distanceNanos;
+        long patienceNanos = 3 * sweepNanos + timings.usuallyHeldNanos() + distanceNanos;
         boolean isQuiet = quietNanos >= patienceNanos;
         // A node that is replying to earlier messages has merely not reached this one.
         boolean mayBeLost = isQuiet || peer.repliedId > attempt.id;
@@ -391,20 +394,15 @@ final class Courier {
     }
 
     private void hedgeEarly(List<QuestionBatch> batches, long hedgeNanos) {
+        long now = loop.nowNanos();
         for (var batch : batches) {
-            if (!Trial.on("oldHedges")) {
-                long now = loop.nowNanos();
-                if (batch.heldBy.size() == 1 && batch.isWanted() && batch.slackNanos(now) < hedgedSlackNanos() && hedge(batch, hedgeNanos, now)) {
-                    earlyCredit -= EARLY_HEDGE_COST;
-                }
-            } else if (earlyCredit >= EARLY_HEDGE_COST && batch.heldBy.size() == 1 && batch.isWanted()) {
-                earlyCredit -= hedge(batch, hedgeNanos, loop.nowNanos()) ? EARLY_HEDGE_COST : 0;
+            if (batch.heldBy.size() == 1
+                    && batch.isWanted()
+                    && batch.slackNanos(now) < earlyHedges.slackLimitNanos(batchesSent)
+                    && hedge(batch, hedgeNanos, now)) {
+                earlyHedges.spend(batchesSent);
             }
         }
-    }
-
-    private long hedgedSlackNanos() {
-        return Nanos.millis(80) * (earlyCredit / EARLY_HEDGE_COST) / MOST_HEDGES;
     }
 
     /** Returns whether it did: not to a copy that has a long queue itself, which would only feed an overload. */

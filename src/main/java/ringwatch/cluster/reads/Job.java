@@ -4,12 +4,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.loop.Trial;
 
 /** Some work that reads the shards as of an entry of the log, until it is done or any thread calls it off. */
 public final class Job {
     /** That of a job which hurries with no deadline of its own. All checks are about to wait for it. */
     static final long NO_SLACK = 0;
+
+    /** A job that hurries expects a few more rounds than the others. */
+    private static final long HURRY_NANOS = Nanos.millis(25);
 
     /** Any other job without a deadline begins with so much slack, and loses it as it runs. */
     private static final long UNDATED_NANOS = Nanos.millis(110);
@@ -72,7 +74,7 @@ public final class Job {
         if (late || (hasDeadline && deadlineNanos - nowNanos <= 0)) {
             return Long.MAX_VALUE;
         } else if (hasDeadline) {
-            return Math.max(NO_SLACK + 1, deadlineNanos - nowNanos - (hurried ? Trial.nanos("bonus", 25) : 0));
+            return Math.max(NO_SLACK + 1, deadlineNanos - nowNanos - (hurried ? HURRY_NANOS : 0));
         }
         return hurried ? NO_SLACK : Math.max(NO_SLACK + 1, UNDATED_NANOS - ageNanos(nowNanos));
     }
@@ -98,12 +100,8 @@ public final class Job {
         hurried = true;
     }
 
-    boolean isHurried() {
-        return hurried;
-    }
-
     /** How long ago its first step began. */
-    long ageNanos(long nowNanos) {
+    private long ageNanos(long nowNanos) {
         return hasStepped ? nowNanos - firstStepNanos : 0;
     }
 

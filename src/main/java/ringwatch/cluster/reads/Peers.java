@@ -3,7 +3,6 @@ package ringwatch.cluster.reads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
-import ringwatch.base.loop.Trial;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.Presence;
 
@@ -37,8 +36,6 @@ final class Peers {
     private final Presence presence;
     private final Question.Lane lane;
     private final List<Peer> peers = new ArrayList<>();
-    final Timings timings = new Timings();
-
     private final Routes routes;
 
     Peers(Presence presence, Routes routes, Question.Lane lane) {
@@ -66,33 +63,28 @@ final class Peers {
         return presence.isUp(node) ? Standing.READY : Standing.NOT_READY;
     }
 
-    /** For a check's first try: by timings, among the built copies that are ready. */
+    /** For a check's first try: by the {@link Routes}, among the built copies that are ready. */
     int steered(QuestionBatch batch, long now) {
         int[] copies = batch.group.copies();
-        if (!Trial.on("oldRoutes")) {
-            int other = NONE;
-            for (int i = 1; i < Placement.COPIES; i++) {
-                if (isAtHand(copies[i], now) && (other == NONE || routes.awayNanos(copies[i]) < routes.awayNanos(other))) {
-                    other = copies[i];
-                }
+        int home = copies[0];
+        int other = NONE;
+        for (int i = 1; i < Placement.COPIES; i++) {
+            int node = copies[i];
+            if (isAtHand(node, now)
+                    && (other == NONE || routes.costWithTollNanos(node) < routes.costWithTollNanos(other))) {
+                other = node;
             }
-            boolean homeIsAtHand = isAtHand(copies[0], now);
-            if (other == NONE) {
-                return best(batch);
-            }
-            return !homeIsAtHand || routes.leaves(copies[0], other, now) ? other : copies[0];
         }
-        boolean first = standing(copies[1]) == Standing.READY;
-        boolean second = standing(copies[2]) == Standing.READY;
-        if (standing(copies[0]) != Standing.READY || !(first || second)) {
+        boolean homeIsAtHand = isAtHand(home, now);
+        if (other == NONE) {
             return best(batch);
         }
-        return timings.choose(copies[0], copies[first ? 1 : 2], copies[second ? 2 : 1], now);
+        return !homeIsAtHand || routes.leaves(batch.group.number(), home, other, now) ? other : home;
     }
 
     /** Of the copies that neither hold the batch nor have handed it back, or {@link #NONE}. Home wins among equals. */
     int best(QuestionBatch batch) {
-        return best(batch, Trial.on("oldRoutes") ? timings::tripNanos : routes::costNanos);
+        return best(batch, routes::costNanos);
     }
 
     /** The same for long streams of work, which are shared among the copies when home cannot take them. */

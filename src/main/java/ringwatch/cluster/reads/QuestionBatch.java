@@ -101,16 +101,6 @@ final class QuestionBatch {
         return wanted;
     }
 
-    /** Whether a job that can still be in time has run for so long, or knows that it will. */
-    boolean hasJobOlderThan(long nanos, long nowNanos) {
-        for (int i = 0; i < size; i++) {
-            if (!jobs[i].isLate() && (jobs[i].isHurried() || jobs[i].ageNanos(nowNanos) > nanos)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** The least of the jobs that still wait for an answer. */
     long slackNanos(long nowNanos) {
         long least = Long.MAX_VALUE;

@@ -35,8 +35,8 @@ public interface Reads {
     }
 
     /**
-     * Says that the job will need many rounds, before its age shows it. From now on its quick questions are urgent: each message and
-     * its answer take packets of their own, so this is for a few jobs in a hundred.
+     * Says that the job will need many rounds, before its age shows it. Its quick questions then become urgent sooner.
+     * Those of a job with no deadline all are, beyond the node's budget, so that is for few.
      */
     default void hurry() {}
 

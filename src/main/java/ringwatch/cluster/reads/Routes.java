@@ -5,63 +5,79 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToLongFunction;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.loop.Trial;
 
 /**
- * What a message of checks' questions to each node is reckoned to cost this one, in time. That is the round trips that it has
- * seen, which show distance, and the node's own strain, which shows even while nobody asks it.
+ * Which copies get this node's questions. A copy's <i>cost</i> is the round trips that this node has seen, which show distance, plus
+ * the copy's own strain, which shows even while nobody asks it.
  *
  * <p>A copy other than home costs a <i>toll</i> too, since asking it takes more packets. Each asker has other tolls. So as a copy
- * gets slower they leave it one by one, and for different copies, and all together never swamp the one that was quickest.
+ * gets slower they leave it one by one, and for different copies, and do not all swamp the one that was quickest. An asker moves all
+ * its questions for a group together, since even a small share would keep a second link busy.
  *
  * <p>All loops share it without a lock. A timing that is lost in a race does no harm.
  */
 final class Routes {
+    /** A message waits for a node's threads more than once. */
+    private static final int STRAIN_WEIGHT = 2;
+
+    /** A toll is this share of the cost, and between the next two more. */
+    private static final double TOLL_SHARE = 0.2;
+
+    private static final long LEAST_TOLL_NANOS = Nanos.millis(2);
+    private static final long MOST_TOLL_NANOS = Nanos.millis(8);
+
+    /** Questions leave home or return only once that has looked better for so long. One slow answer, or a pause, is left to hedges. */
+    private static final long SETTLE_NANOS = Nanos.millis(100);
+
+    /** A copy that was absent gets its askers back within this time, one by one. */
+    private static final long RETURN_NANOS = Nanos.seconds(2);
+
     /** A copy that has not been timed for this long is pinged, so that no question is risked on finding out. */
     private static final long STALE_NANOS = Nanos.millis(400);
 
     /** The same while home gives no cause to leave. Each ping and its answer take a packet, on a link that is otherwise idle. */
     private static final long STALE_AT_EASE_NANOS = Nanos.seconds(3);
 
-    /** A pause says little about the next round trip. */
-    private static final long LONGEST_TRIP_NANOS = Nanos.millis(150);
+    /** A mean is over about so many timings, or over those of the next time if they are fewer. */
+    private static final int MOST_TIMINGS = 64;
 
-    /** A copy that is back gets its askers back within this time, one by one. */
-    private static final long RETURN_NANOS = Nanos.seconds(2);
+    private static final long MEMORY_NANOS = Nanos.millis(500);
 
-    /** Questions leave home or return only once that has looked better for so long. One slow answer, or a pause, is left to hedges. */
-    private static final long SETTLE_NANOS = Nanos.millis(100);
-
-    private static final class Trip {
-        volatile double meanNanos = LONGEST_TRIP_NANOS;
+    private static final class Trips {
+        volatile double meanNanos = Timings.LONGEST_TRIP_NANOS;
         volatile long timedNanos;
-        volatile int timings;
-
-        /** Of a home copy: whether it was last reckoned worse than another, since when, and whether questions have followed. */
-        volatile boolean isWorse;
-
-        volatile long turnedNanos;
-        volatile boolean isLeft;
-
-        /** When the node was last found silent or not ready. */
-        volatile long absentNanos;
-
-        volatile boolean wasAbsent;
+        volatile int count;
 
         void add(long nanos, long now) {
-            int count = Math.min(timings + 1, 64);
-            double weight = Math.max(1.0 / count, Math.min(0.5, (double) (now - timedNanos) / Trial.nanos("tripMemory", 500)));
+            int timings = Math.min(count + 1, MOST_TIMINGS);
+            double weight = Math.max(1.0 / timings, Math.min(0.5, (double) (now - timedNanos) / MEMORY_NANOS));
             double mean = meanNanos;
-            meanNanos = mean + weight * ((double) Math.min(nanos, LONGEST_TRIP_NANOS) - mean);
+            meanNanos = mean + weight * ((double) Math.min(nanos, Timings.LONGEST_TRIP_NANOS) - mean);
             timedNanos = now;
-            timings = count;
+            count = timings;
         }
+    }
+
+    private static final class Copy {
+        final Trips trips = new Trips();
+
+        // Whether it has been found silent or not ready, and when last.
+        volatile boolean wasAbsent;
+        volatile long absentNanos;
+    }
+
+    /** Whether a group's home copy was last reckoned worse than another, since when, and whether the questions have followed. */
+    private static final class Choice {
+        volatile boolean homeIsWorse;
+        volatile long turnedNanos;
+        volatile boolean hasLeft;
     }
 
     private final int self;
     private final IntToLongFunction strainNanos;
-    private final Map<Integer, Trip> trips = new ConcurrentHashMap<>();
-    private final Trip overall = new Trip();
+    private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
+    private final Map<Integer, Choice> choices = new ConcurrentHashMap<>();
+    private final Trips overall = new Trips();
 
     Routes(int self, IntToLongFunction strainNanos) {
         this.self = self;
@@ -70,66 +86,66 @@ final class Routes {
 
     /** Without the waits for packets. With them, every idle link would look quicker than home, until it was as busy. */
     void onReply(int node, long tripNanos, long now) {
-        trip(node).add(tripNanos, now);
+        copy(node).trips.add(tripNanos, now);
         overall.add(tripNanos, now);
     }
 
     void onAbsent(int node, long now) {
-        var trip = trip(node);
-        trip.absentNanos = now;
-        trip.wasAbsent = true;
+        var copy = copy(node);
+        copy.absentNanos = now;
+        copy.wasAbsent = true;
     }
 
     /** Whether it is too early for this asker to go back to it. */
     boolean isReturning(int node, long now) {
-        var trip = trip(node);
-        return trip.wasAbsent && node != self && (double) (now - trip.absentNanos) < chance(node) * RETURN_NANOS;
+        var copy = copy(node);
+        return copy.wasAbsent && node != self && (double) (now - copy.absentNanos) < lot(node) * RETURN_NANOS;
     }
 
     /** This node's own strain delays its questions wherever they go. */
     double costNanos(int node) {
-        return trip(node).meanNanos + (node == self ? 0 : Trial.of("hops", 2) * strainNanos.applyAsLong(node));
+        return copy(node).trips.meanNanos + (node == self ? 0 : STRAIN_WEIGHT * (double) strainNanos.applyAsLong(node));
     }
 
-    /** With the toll, for an ordinary message to a copy other than home. It stays the same, so that they share their packets. */
-    double awayNanos(int node) {
-        return Trial.of("slower", 1.2) * costNanos(node) + Trial.nanos("toll", 2) + chance(node) * Trial.nanos("tolls", 6);
+    double costWithTollNanos(int node) {
+        return (1 + TOLL_SHARE) * costNanos(node) + LEAST_TOLL_NANOS + lot(node) * (MOST_TOLL_NANOS - LEAST_TOLL_NANOS);
     }
 
-    /** Whether one more message goes to the other copy. */
-    boolean leaves(int home, int other, long now) {
-        var trip = trip(home);
-        boolean isWorse = trip.timings > 0 && costNanos(home) > awayNanos(other);
-        if (isWorse != trip.isWorse) {
-            trip.turnedNanos = now;
-            trip.isWorse = isWorse;
-        } else if (isWorse != trip.isLeft && now - trip.turnedNanos >= SETTLE_NANOS) {
-            trip.isLeft = isWorse;
+    /** Whether one more message for a group goes to the other copy. */
+    boolean leaves(int group, int home, int other, long now) {
+        var choice = choices.get(group);
+        choice = choice != null ? choice : choices.computeIfAbsent(group, _ -> new Choice());
+        boolean isWorse = copy(home).trips.count > 0 && costNanos(home) > costWithTollNanos(other);
+        if (isWorse != choice.homeIsWorse) {
+            choice.turnedNanos = now;
+            choice.homeIsWorse = isWorse;
+        } else if (isWorse != choice.hasLeft && now - choice.turnedNanos >= SETTLE_NANOS) {
+            choice.hasLeft = isWorse;
         }
-        return trip.isLeft;
+        return choice.hasLeft;
     }
 
     /** How much longer than the usual round trip one to this node takes, or 0 if that is not known. */
     long distanceNanos(int node) {
-        var trip = trip(node);
-        return trip.timings > 0 ? (long) Math.max(0, trip.meanNanos - overall.meanNanos) : 0;
+        var trips = copy(node).trips;
+        return trips.count > 0 ? (long) Math.max(0, trips.meanNanos - overall.meanNanos) : 0;
     }
 
     boolean isStale(int node, int home, long now) {
-        var trip = trip(node);
-        long ageNanos = now - trip.timedNanos;
-        return trip.timings == 0
+        var trips = copy(node).trips;
+        long ageNanos = now - trips.timedNanos;
+        return trips.count == 0
                 || ageNanos >= STALE_AT_EASE_NANOS
-                || (ageNanos >= STALE_NANOS && (node == home || distanceNanos(home) > Trial.nanos("toll", 2)));
+                || (ageNanos >= STALE_NANOS && (node == home || distanceNanos(home) > LEAST_TOLL_NANOS));
     }
 
-    /** From 0 up to 1, and always the same for the same arguments. */
-    private double chance(int node) {
+    /** From 0 up to 1, and always the same for this asker and that node. */
+    private double lot(int node) {
         return (double) (HashCommon.murmurHash3((long) self << Integer.SIZE | node) >>> 11) * 0x1p-53;
     }
 
-    private Trip trip(int node) {
-        var trip = trips.get(node);
-        return trip != null ? trip : trips.computeIfAbsent(node, _ -> new Trip());
+    private Copy copy(int node) {
+        var copy = copies.get(node);
+        return copy != null ? copy : copies.computeIfAbsent(node, _ -> new Copy());
     }
 }

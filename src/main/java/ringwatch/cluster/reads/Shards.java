@@ -26,6 +26,11 @@ public final class Shards {
     /** A loop with less queue than this counts as free. */
     public static final long FREE_NANOS = Nanos.micros(400);
 
+    /** An urgent message and its answer wait for no tick, which lets links rest long for all the others. Each takes a packet. */
+    private static final int URGENT_PER_SECOND = 900;
+
+    private static final int URGENT_SAVED = 360;
+
     /** Why a message of questions was sent. */
     public enum Sent {
         FIRST,
@@ -104,7 +109,7 @@ public final class Shards {
         this.failureLog = new FailureLog(loops.front::nowNanos);
         this.diskReads = new DiskReads(loops.disk);
         this.routes = new Routes(mesh.self(), presence.strains()::nanosOf);
-        this.urgency = new Allowance("urgent", 900, 80, loops.front.nowNanos());
+        this.urgency = new Allowance(Nanos.seconds(1) / URGENT_PER_SECOND, URGENT_SAVED, loops.front.nowNanos());
         this.quickLoops = loops.quick.size();
         this.answerOnly = loops.answerOnly;
         this.groups = new Groups(ledger.placement(), mesh.self());

@@ -2,6 +2,8 @@ package ringwatch.cluster.reads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -113,6 +115,10 @@ final class Fleet {
         final List<Integer> worked = new ArrayList<>();
 
         long sendNanos = Nanos.micros(200);
+
+        /** The part of that which is a wait for a packet. */
+        int heldMicros;
+
         private long lastArrivalNanos;
         private Receiver receiver = (_, _) -> {};
 
@@ -176,6 +182,16 @@ final class Fleet {
 
         @Override
         public void meet(List<Member> members) {}
+
+        @Override
+        public void send(int to, byte[] frame, Way way) {
+            if (way == Way.QUESTION) {
+                var bytes = ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN);
+                int at = frame.length - Integer.BYTES;
+                bytes.putInt(at, bytes.getInt(at) + heldMicros);
+            }
+            send(to, frame);
+        }
 
         @Override
         public void send(int to, byte[] frame) {

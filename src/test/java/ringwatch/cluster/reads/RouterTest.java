@@ -172,6 +172,27 @@ class RouterTest {
     }
 
     @Test
+    void urgencyHasABudgetWhichTheChecksWithLeastTimeLeftGetFirst() {
+        var urgent = new ArrayList<Long>();
+        long[] leftMillis = {0};
+        asker.shards.onWaits((wait, _) -> {
+            if (wait == Shards.Wait.URGENT_TRIP) {
+                urgent.add(leftMillis[0]);
+            }
+        });
+        for (int i = 0; i < 20_000; i++) {
+            leftMillis[0] = i % 10 == 0 ? 20 : i % 10 == 1 ? -5 : 70;
+            var job = new Job(0);
+            job.dueBy(fleet.clock.nowNanos() + Nanos.millis(leftMillis[0]));
+            ask(job, Lane.QUICK);
+            fleet.clock.runFor(Nanos.micros(500));
+        }
+
+        assertThat(urgent).hasSizeBetween(9000, 9360).doesNotContain(-5L);
+        assertThat(urgent).filteredOn(millis -> millis == 20).hasSize(2000);
+    }
+
+    @Test
     void theBudgetDoesNotHoldForACopyThatIsGone() {
         fleet.isCut = (from, to) -> from == home.id || to == home.id;
         for (int i = 0; i < 200; i++) {
@@ -228,6 +249,15 @@ class RouterTest {
         home.worked.clear();
         askEachMillisecond(1000, Lane.QUICK);
         assertThat(home.worked).hasSize(1000);
+    }
+
+    @Test
+    void aBusyLinksWaitForPacketsSendsNoQuestionToAnIdleOne() {
+        home.sendNanos += Nanos.millis(12);
+        home.heldMicros = 12_000;
+        askEachMillisecond(2000, Lane.QUICK);
+
+        assertThat(home.worked).hasSize(2000);
     }
 
     @Test

@@ -9,11 +9,11 @@ import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.loop.Trial;
 import ringwatch.client.ModelledClient;
 import ringwatch.cluster.ledger.Ledgers;
 import ringwatch.cluster.reads.Shards.Sent;
 import ringwatch.cluster.reads.Shards.Wait;
+import ringwatch.pipeline.check.Timeline;
 
 /**
  * Counts timeouts, packets and busy cores of many small machines on busy hosts, in modelled time. Only its ratios count.
@@ -26,12 +26,13 @@ public final class BalanceBenchmark {
         .26, .51
     };
 
+    private static final double STEAL_FACTOR = Integer.getInteger("stealPercent", 100) / 100.0;
+
     /** Steal counts only while a machine wants the core. This turns it into a share of the time. */
     private static final double WANTED_CORES = 3.6;
 
     private static final int CLIENTS = 3;
     private static final int TOGETHER = 4;
-    private static final long BUDGET_NANOS = Nanos.millis(130);
 
     private final ModelledClock clock = new ModelledClock();
     private final List<ModelledNode> nodes = new ArrayList<>();
@@ -46,7 +47,7 @@ public final class BalanceBenchmark {
         random = hosts.split();
         var ledger = Ledgers.of(count, 240);
         for (int id = 0; id < count; id++) {
-            var machine = new ModelledMachine(clock, random, Trial.of("slow", 1) * hosts.nextDouble(0.9, 1.6));
+            var machine = new ModelledMachine(clock, random, hosts.nextDouble(0.9, 1.6));
             var node = new ModelledNode(id, ledger, clock, machine, random, other -> nodes.get(other).links);
             node.shards.onWaits((wait, nanos) ->
                     waits.computeIfAbsent(wait, _ -> new LongArrayList()).add(nanos));
@@ -62,14 +63,11 @@ public final class BalanceBenchmark {
 
     /** Takes the number of graph nodes, the rate, the seconds and a seed. */
     public static void main(String[] args) {
-        for (int i = 4; i < args.length; i++) {
-        Trial.set(args[i].replace("OLD", "oldRoutes,oldUrgency,oldHedges,oldWeights,oldRecovery"));
         new BalanceBenchmark(Integer.parseInt(args[0]), Integer.parseInt(args[1]), Long.parseLong(args[3]))
-                .run(Integer.parseInt(args[2]), args[1] + " " + args[i] + " s" + args[3]);
-        }
+                .run(Integer.parseInt(args[2]));
     }
 
-    private void run(int seconds, String name) {
+    private void run(int seconds) {
         clock.runFor(Nanos.seconds(3));
         verdicts.clear();
         waits.clear();
@@ -80,20 +78,12 @@ public final class BalanceBenchmark {
                 node -> node.shards.messagesSent(Sent.FIRST),
                 node -> node.shards.messagesSent(Sent.HEDGE));
         long[] before = counts.stream().mapToLong(this::sum).toArray();
-        if (Trial.on("series")) clock.every(500_000_000, () -> { var b = new StringBuilder(); long all = 0; //T
-            for (int i = 0; i < nodes.size(); i++) { var n = nodes.get(i); all += n.late; //T
-                if (n.machine.stolenShare > .25 || n.late > 25 || n.presence.strains().nanosOf(i) > 4e6) b.append(" | %d st%.2f s%.1f t%d L%d a%d".formatted(i, n.machine.stolenShare, n.presence.strains().nanosOf(i) / 1e6, n.took, n.late, n.answered / 100)); //T
-                n.took = n.late = n.answered = 0; } //T
-            System.err.println(all + "" + b); }); //T
         clock.runFor(Nanos.seconds(seconds));
         long[] after = counts.stream().mapToLong(this::sum).toArray();
-        if (Trial.on("table")) for (int i = 0; i < nodes.size(); i++) { var n = nodes.get(i);
-            System.err.printf("%2d steal %.2f busy %.2f strain %.1f w %.2f took %6d late %5d rounds %.1f notice %.0f answered %d%n", i, n.machine.stolenShare, n.machine.busyNanos / 1e9 / (seconds + 2.5), n.presence.strains().nanosOf(i) / 1e6, n.presence.strains().weight(), n.took, n.late, n.lateRounds / (double) n.late, n.lateNotice / 1e6 / n.late, n.answered); }
-        long late = verdicts.longStream().filter(nanos -> nanos > BUDGET_NANOS).count();
+        long late = verdicts.longStream().filter(nanos -> nanos > Timeline.BUDGET_NANOS).count();
         System.out.printf(
-                "%-40s timeouts %.3f%% (%d%% at starved owners), verdict %s, cores %.1f, packets %d, messages %d, urgent %d, hedges %d,"
-                        + " trip %s, urgent %s, asker %s, strain %s%n",
-                name,
+                "timeouts %.3f%% (%d%% at starved owners), verdict %s, cores %.1f, packets %d, messages %d, urgent %d, hedges %d,"
+                        + " trip %s, urgent %s, asker %s%n",
                 100.0 * late / verdicts.size(),
                 100 * lateAtStarved / Math.max(1, late),
                 spread(verdicts),
@@ -104,8 +94,7 @@ public final class BalanceBenchmark {
                 (after[3] - before[3]) / seconds,
                 spread(waits.get(Wait.TRIP)),
                 spread(waits.get(Wait.URGENT_TRIP)),
-                spread(waits.get(Wait.ASKER)),
-                spread(LongArrayList.toList(java.util.stream.IntStream.range(0, nodes.size()).mapToLong(nodes.getFirst().presence.strains()::nanosOf))));
+                spread(waits.get(Wait.ASKER)));
     }
 
     /** The load rises over the first two seconds. */
@@ -115,8 +104,8 @@ public final class BalanceBenchmark {
         long sentNanos = clock.nowNanos();
         node.take(TOGETHER, tookNanos -> {
             verdicts.add(tookNanos);
-            lateAtStarved += tookNanos > BUDGET_NANOS && node.machine.stolenShare * WANTED_CORES > 1 ? 1 : 0;
-            double weight = Trial.on("oldWeights") ? 1 : node.presence.strains().weight();
+            lateAtStarved += tookNanos > Timeline.BUDGET_NANOS && node.machine.stolenShare * WANTED_CORES > 1 ? 1 : 0;
+            double weight = node.presence.strains().weight();
             client.onAnswer(id, clock.nowNanos() - sentNanos, weight, clock.nowNanos());
         });
         double gapNanos = 1e9 * CLIENTS * TOGETHER / rate / Math.min(1, sentNanos / 2e9);
@@ -124,7 +113,7 @@ public final class BalanceBenchmark {
     }
 
     private void changeNeighbours(ModelledMachine machine) {
-        machine.stolenShare = Trial.of("steal", 1) * STEALS[hosts.nextInt(STEALS.length)] / WANTED_CORES;
+        machine.stolenShare = STEAL_FACTOR * STEALS[hosts.nextInt(STEALS.length)] / WANTED_CORES;
         clock.after((long) (10e9 * hosts.nextExponential()), () -> changeNeighbours(machine));
     }
 

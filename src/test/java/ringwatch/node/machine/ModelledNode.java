@@ -50,7 +50,6 @@ final class ModelledNode {
     final ModelledLinks links;
     final Presence presence;
     final Shards shards;
-    long took, late, lateRounds, lateNotice, answered; //T
 
     private final Loop clock;
     private final SplittableRandom random;
@@ -82,7 +81,6 @@ final class ModelledNode {
         var questions = new Questions();
         questions.serve(Probes.class, Integer.class, (_, probes) -> {
             machine.spend(8 + 11 * probes.count * logNormal(random, 1));
-            answered += probes.count; //T
             return probes.count;
         });
         var copies = new Copies();
@@ -177,7 +175,6 @@ final class ModelledNode {
         private final Job announced;
         private int missingForSecond = 2;
         private int missingForEnd = 2;
-        long done, notice; //T
 
         Check(Router router, long arrivedNanos, LongConsumer onAnswer) {
             this.router = router;
@@ -191,7 +188,6 @@ final class ModelledNode {
             router.run(job(), reads -> ask(reads, probes(0), this::towardsSecond));
             offers.add(() -> {
                 router.run(saved, _ -> towardsSecond());
-                offers.add(() -> notice = clock.nowNanos() - arrivedNanos); //T
                 offers.add(() -> router.run(announced, _ -> towardsEnd()));
             });
         }
@@ -209,7 +205,6 @@ final class ModelledNode {
         }
 
         private void afterRounds(int rounds) {
-            done = rounds; //T
             if (rounds > MORE_ROUNDS.length || ease >= MORE_ROUNDS[rounds - 1]) {
                 towardsEnd();
                 return;
@@ -234,7 +229,6 @@ final class ModelledNode {
         private void end() {
             front.execute(() -> {
                 long tookNanos = clock.nowNanos() - arrivedNanos;
-                took++; if (tookNanos > 130e6) { late++; lateRounds += done; lateNotice += notice; } //T
                 offers.add(() -> onAnswer.accept(tookNanos));
             });
         }
