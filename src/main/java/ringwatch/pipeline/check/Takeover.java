@@ -46,12 +46,12 @@ public final class Takeover {
     }
 
     public void tick(long nowNanos) {
+        inheritedThrough = hasBeenUp ? inheritedThrough : ledger.announcedThrough();
+        hasBeenUp |= presence.isUp(self);
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = nowNanos;
             announced.note(nowNanos, ledger.announcedThrough());
             worker.review(nowNanos);
-            hasBeenUp |= presence.isUp(self);
-            inheritedThrough = hasBeenUp ? inheritedThrough : ledger.announcedThrough();
             if (ledger.checkedThrough() < Math.max(inheritedThrough, announced.at(nowNanos - STEP_NANOS))) {
                 sweep(nowNanos);
             }
