@@ -3,8 +3,10 @@ package ringwatch.sim;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
@@ -51,7 +53,6 @@ class StarvedNodesTest {
         assertThat(List.of(atStarved, atOthers))
                 .allMatch(banks -> banks.underWay == 0 && banks.tries.stream().allMatch(Banks.Try::isInTime));
         long[] took = atOthers.tries.stream().mapToLong(Banks.Try::tookNanos).sorted().toArray();
-        System.out.println("P99 " + took[took.length * 99 / 100] + " " + atStarved.tries.stream().mapToLong(Banks.Try::tookNanos).max() + cluster.hosts.stream().map(h -> "%.2f".formatted(weightOf(h))).toList()); //T
         return took[took.length * 99 / 100];
     }
 
@@ -62,7 +63,10 @@ class StarvedNodesTest {
         return banks;
     }
 
-    private static double weightOf(Host host) {
-        return host.service().orElseThrow().weight();
+    private double weightOf(Host host) {
+        var told = new ArrayList<Double>();
+        host.call(service -> completedFuture(service.weight()), weight -> told.add(weight.orElseThrow()));
+        cluster.runUntil("the node has told its weight", () -> !told.isEmpty());
+        return told.getFirst();
     }
 }
