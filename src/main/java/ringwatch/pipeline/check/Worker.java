@@ -202,7 +202,7 @@ public final class Worker {
         return least + writerNanos + STRAIN_WEIGHT * presence.strains().starvedNanos();
     }
 
-    /** What a check would lose at another node beside its queue, because that is strained or far away. */
+    /** What a check would lose at another node, because that is strained or far away. */
     long handicapNanos(int node) {
         return STRAIN_WEIGHT * presence.strains().excessNanos(node)
                 + Math.max(0, distanceNanos.applyAsLong(node) - NEAR_NANOS);
