@@ -35,7 +35,6 @@ public final class Strains {
 
     private record Heard(long nanos, long atNanos) {}
 
-    private final Loop loop;
     private final Mesh mesh;
     private final Supplier<IntStream> checkers;
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
@@ -48,7 +47,6 @@ public final class Strains {
 
     /** A node's strain is judged beside those of the checkers. */
     Strains(Loop loop, Mesh mesh, Supplier<IntStream> checkers) {
-        this.loop = loop;
         this.mesh = mesh;
         this.checkers = checkers;
         reviewedNanos = loop.nowNanos();

@@ -235,10 +235,17 @@ final class Courier {
         for (int node : batch.group.copies()) {
             var peer = peers.get(node);
             boolean isUnknown = peer.stalled || (lane == Lane.QUICK && shards.routes.isStale(node, home, now));
-            if (isUnknown && peer.open == 0 && peers.standing(node) != Standing.SILENT) {
+            if (isUnknown && peer.open == 0 && mayAnswer(node)) {
                 sendEmpty(begin(null, node, batch.index(), now), false);
             }
         }
+    }
+
+    /** A copy that is catching up would hold each ping, and so cast doubt on itself again and again. */
+    private boolean mayAnswer(int node) {
+        var presence = shards.presence();
+        return peers.standing(node) != Standing.SILENT
+                && (lane != Lane.QUICK || presence.isUp(node) || !presence.isUp(shards.self()));
     }
 
     private void send(QuestionBatch batch, int node, Sent why, long now) {

@@ -87,7 +87,9 @@ final class Routes {
     /** Without the waits for packets. With them, every idle link would look quicker than home, until it was as busy. */
     void onReply(int node, long tripNanos, long now) {
         copy(node).trips.add(tripNanos, now);
-        overall.add(tripNanos, now);
+        if (node != self) {
+            overall.add(tripNanos, now);
+        }
     }
 
     void onAbsent(int node, long now) {

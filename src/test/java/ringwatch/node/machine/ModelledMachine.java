@@ -10,7 +10,7 @@ import ringwatch.base.loop.Nanos;
 /** A virtual machine of four cores among busy neighbours, in modelled time. Its host takes each core away for moments at random. */
 final class ModelledMachine {
     private static final int CORES = 4;
-    private static final long WAKE_UP_MICROS = 12;
+    private static final double WAKE_UP_MICROS = 12;
     private static final double THEFT_NANOS = 0.7e6;
     private static final double THEFT_SIGMA = 1;
 
