@@ -194,7 +194,7 @@ final class Parts {
         shards = new Shards(readLoops, mesh, ledger, presence, storage.copies, questions, machine.incarnation());
 
         legExchange = new LegExchange(
-                readLoops.background(), mesh, rings, () -> ledger.placement().holders(), presence::isUp);
+                readLoops.background(), mesh, rings, () -> ledger.placement().checkers(), presence::isUp);
         legCacheFiles = new LegCacheFiles(
                 storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
@@ -207,11 +207,11 @@ final class Parts {
                 pace.uplinkPatienceNanos(nodes));
         outbox = new Outbox(front, uplink, machine.incarnation());
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
-        reporter = new Reporter(front, ledger, uplink);
+        reporter = new Reporter(id, front, ledger, uplink);
         var stages = new Stages(metrics);
         worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos);
         recorder = new Recorder(front, ledger, uplink, outbox, found -> AlertSink.shardOf(keys, Alert.caseIdOf(found)));
-        var helpers = new Helpers(id, () -> ledger.placement().holders(), presence::canCheck);
+        var helpers = new Helpers(id, () -> ledger.placement().checkers(), presence::canCheck);
         headStarts = new HeadStarts(front, ledger, worker, new LogTail(keys));
         dispatcher = new Dispatcher(front, id, worker, headStarts, helpers, recorder, stages);
         outbox.setOwner(dispatcher);
@@ -281,7 +281,7 @@ final class Parts {
                 machine.disk());
 
         comingFlags =
-                new ComingFlags(front, mesh, mules, () -> ledger.placement().holders(), presence::canCheck);
+                new ComingFlags(front, mesh, mules, () -> ledger.placement().checkers(), presence::canCheck);
         var lookup = new TransferLookup(keys, ledger, shards.front());
         headroom = new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull);
         ingest = new Ingest(

@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Mirrors;
 import ringwatch.base.model.Member;
 
 /**
@@ -16,6 +17,7 @@ import ringwatch.base.model.Member;
  * @param logOnly how many of the first nodes hold no graph
  * @param latecomers how many of the last nodes the cluster is created without
  * @param sites a letter for each node, or empty if none is named
+ * @param mirrors how many of the last nodes are mirrors
  */
 record Shape(
         int nodes,
@@ -24,33 +26,39 @@ record Shape(
         Duration checkpointEvery,
         Duration rebuildAfter,
         int latecomers,
-        String sites) {
+        String sites,
+        int mirrors) {
     static final Shape FIVE_NODES = new Shape(5, 0, 8, Duration.ofMillis(500), Duration.ofMinutes(10));
 
     /** One node to spare, and little patience with one that is away. */
     static final Shape SIX_IMPATIENT_NODES = new Shape(6, 0, 8, Duration.ofMillis(500), Duration.ofSeconds(1));
 
     Shape(int nodes, int logOnly, int shards, Duration checkpointEvery, Duration rebuildAfter) {
-        this(nodes, logOnly, shards, checkpointEvery, rebuildAfter, 0, "");
+        this(nodes, logOnly, shards, checkpointEvery, rebuildAfter, 0, "", 0);
     }
 
     Shape withLatecomers(int count) {
-        return new Shape(nodes + count, logOnly, shards, checkpointEvery, rebuildAfter, count, sites);
+        return new Shape(nodes + count, logOnly, shards, checkpointEvery, rebuildAfter, count, sites, mirrors);
     }
 
     Shape withShards(int count) {
-        return new Shape(nodes, logOnly, count, checkpointEvery, rebuildAfter, latecomers, sites);
+        return new Shape(nodes, logOnly, count, checkpointEvery, rebuildAfter, latecomers, sites, mirrors);
     }
 
     Shape inSites(String letters) {
-        return new Shape(nodes, logOnly, shards, checkpointEvery, rebuildAfter, latecomers, letters);
+        return new Shape(nodes, logOnly, shards, checkpointEvery, rebuildAfter, latecomers, letters, mirrors);
+    }
+
+    Shape withMirrorsAmongLast(int count) {
+        return new Shape(nodes, logOnly, shards, checkpointEvery, rebuildAfter, latecomers, sites, count);
     }
 
     List<Member> members() {
-        return IntStream.range(0, nodes)
+        var members = IntStream.range(0, nodes)
                 .mapToObj(id -> new Member(
                         id, "simulated", 10 * id, id >= logOnly, sites.isEmpty() ? null : sites.substring(id, id + 1)))
                 .toList();
+        return Mirrors.amongLast(mirrors, members);
     }
 
     List<Member> added() {

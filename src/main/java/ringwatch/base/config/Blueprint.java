@@ -16,6 +16,7 @@ import ringwatch.base.model.Member;
  *
  * @param hosts a {@link Location} for each node; a host may repeat
  * @param logOnlySeats whether the first five nodes keep the log and no graph
+ * @param mirrors how many of the last nodes are {@link Mirrors}
  */
 public record Blueprint(
         List<String> hosts,
@@ -24,7 +25,8 @@ public record Blueprint(
         boolean logOnlySeats,
         Currency currency,
         ZoneId zone,
-        Duration rebuildAfter) {
+        Duration rebuildAfter,
+        int mirrors) {
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final int PORTS_PER_NODE = 10;
     public static final int LAST_FIRST_PORT = 65_536 - PORTS_PER_NODE;
@@ -44,6 +46,8 @@ public record Blueprint(
 
     public Blueprint {
         checkSize(hosts.size(), logOnlySeats);
+        require(mirrors >= 0, "number of mirrors must be 0 or more", mirrors);
+        checkSize(hosts.size() - mirrors, logOnlySeats);
         int lastBasePort = MAX_PORT + 1 - PORTS_PER_NODE * hosts.size();
         require(basePort >= 1 && basePort <= lastBasePort, "base port must be 1 to " + lastBasePort, basePort);
         int decimals = currency.getDefaultFractionDigits();
@@ -57,6 +61,17 @@ public record Blueprint(
                 named == 0 || named == hosts.size(),
                 "site must be named for every host or for none",
                 "for " + named + " of " + hosts.size());
+    }
+
+    public Blueprint(List<String> hosts, int basePort, boolean tls, boolean logOnlySeats, Currency currency, ZoneId zone, Duration rebuildAfter) {
+        this(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, 0);
+    }
+
+    /** It throws if one of them would have no original. */
+    public Blueprint withMirrors(int count) {
+        var mirrored = new Blueprint(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, count);
+        var _ = mirrored.members();
+        return mirrored;
     }
 
     /** Whether both a URL and TLS take it for a host. Neither takes all that resolves, such as a name with an underscore. */
@@ -90,7 +105,7 @@ public record Blueprint(
 
     public List<Member> members() {
         var locations = hosts.stream().map(Location::parse).toList();
-        return IntStream.range(0, hosts.size())
+        var members = IntStream.range(0, hosts.size())
                 .mapToObj(id -> new Member(
                         id,
                         locations.get(id).host(),
@@ -98,6 +113,7 @@ public record Blueprint(
                         !logOnlySeats || id >= ClusterConfig.LOG_SEATS,
                         locations.get(id).site()))
                 .toList();
+        return Mirrors.amongLast(mirrors, members);
     }
 
     private static void checkSize(int nodes, boolean logOnlySeats) {

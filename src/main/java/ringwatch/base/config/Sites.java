@@ -33,7 +33,7 @@ public final class Sites {
 
     private final Map<Integer, String> byNode = new HashMap<>();
 
-    /** The staying nodes of each site that is not lost. */
+    /** The staying nodes of each site that is not lost. Mirrors count for nothing. */
     private final Map<String, List<Member>> present = new LinkedHashMap<>();
 
     private final List<Integer> unnamed;
@@ -51,7 +51,7 @@ public final class Sites {
         if (areNamed()) {
             members.forEach(member -> byNode.put(member.id(), requireNonNullElse(member.site(), "")));
         }
-        staying.forEach(member ->
+        staying.stream().filter(member -> member.mirrorOf() == null).forEach(member ->
                 present.computeIfAbsent(of(member.id()), _ -> new ArrayList<>()).add(member));
         present.values().removeIf(nodes -> nodes.stream().map(Member::id).allMatch(declaredLost::contains));
         binds = shortfall().isEmpty();

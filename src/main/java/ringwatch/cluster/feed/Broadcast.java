@@ -11,7 +11,7 @@ import ringwatch.cluster.mesh.Transport.Way;
 /**
  * Takes a message to every node, this one included. Most pairs of nodes in a large cluster have nothing else to say to each
  * other, so each copy would cost a packet and two wake-ups. It takes the feed's way instead: to the sender's feeder, from there
- * to the other members, and from each to its readers, in the packet of their next entry. That takes about 10 ms longer, and a
+ * to the other members, and from each to its readers and their mirrors, in the packet of their next entry. That takes about 10 ms longer, and a
  * node misses some while it changes feeders, or follows a relay during an import. Any thread may call.
  */
 public final class Broadcast {
@@ -47,7 +47,7 @@ public final class Broadcast {
         var placement = ledger.placement();
         int first = placement.seats().contains(mesh.self()) ? mesh.self() : feeder.getAsInt();
         if (placement.members().size() <= MOST_DIRECT_NODES
-                || !placement.seats().contains(first)) {
+                || !(placement.seats().contains(first) || first == placement.mirrors().originalOf(mesh.self()))) {
             sendDirectly(message);
         } else {
             mesh.send(mesh.self(), message);
@@ -61,13 +61,38 @@ public final class Broadcast {
     }
 
     private void onRelayed(int from, Relayed relayed) {
-        if (relayed.onward != Onward.NOBODY) {
+        if (relayed.onward == Onward.MEMBERS_AND_READERS && isFromOwnMirror(relayed)) {
+            sendToFeeder(relayed);
+            return;
+        } else if (relayed.onward != Onward.NOBODY) {
             passOn(relayed);
         } else if (from != feeder.getAsInt()) {
             return; // An earlier feeder has not heard yet that this node has left it.
+        } else {
+            passToMirrors(relayed);
         }
         if (relayed.origin != mesh.self()) {
             mesh.receive(relayed.origin, relayed.frame);
+        }
+    }
+
+    private boolean isFromOwnMirror(Relayed relayed) {
+        var placement = ledger.placement();
+        return !placement.seats().contains(mesh.self()) && placement.mirrors().of(mesh.self()).contains(relayed.origin);
+    }
+
+    private void sendToFeeder(Relayed relayed) {
+        int member = feeder.getAsInt();
+        if (ledger.placement().seats().contains(member)) {
+            mesh.send(member, relayed);
+        }
+    }
+
+    private void passToMirrors(Relayed relayed) {
+        for (int reader : readers.get()) {
+            if (reader != relayed.origin && ledger.placement().mirrors().originalOf(reader) == mesh.self()) {
+                mesh.send(reader, relayed, Way.ALONG);
+            }
         }
     }
 

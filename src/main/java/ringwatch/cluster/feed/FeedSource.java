@@ -26,6 +26,9 @@ final class FeedSource {
     /** Once another member is known to have more, the stream gets this long to bring it, and longer if it is large. */
     private static final long GRACE_NANOS = Nanos.millis(5);
 
+    /** A mirror gives its original so much more, for the further hop. */
+    private static final long RELAY_NANOS = Nanos.millis(5);
+
     private static final long GRACE_NANOS_PER_BYTE = 200;
     private static final int SMALL_BYTES = 128 << 10;
 
@@ -265,10 +268,11 @@ final class FeedSource {
             return;
         }
         long choicesBefore = choices;
+        long hopNanos = source == ledger.placement().mirrors().originalOf(mesh.self()) ? RELAY_NANOS : 0;
         if (source != ReplicatedLog.NOBODY && from != source && from != leader && ahead.bytes() <= SMALL_BYTES) {
-            loop.after(GRACE_NANOS, () -> compare(from, ahead.through(), choicesBefore));
+            loop.after(GRACE_NANOS + hopNanos, () -> compare(from, ahead.through(), choicesBefore));
         }
-        long graceNanos = GRACE_NANOS
+        long graceNanos = GRACE_NANOS + hopNanos
                 + (askedInSilence > 0 ? 0 : LAG_NANOS)
                 + (source != ReplicatedLog.NOBODY && askedInSilence > CHOOSY_QUESTIONS ? GRACE_AFTER_HALT_NANOS : 0)
                 + Math.max(0, ahead.bytes() - SMALL_BYTES) * GRACE_NANOS_PER_BYTE;

@@ -27,10 +27,14 @@ record Feeders(int self, Ledger ledger, Presence presence, Leadership leadership
 
     /**
      * For the live feed. The leader has enough to do, but if no follower shares its site, it feeds that site: notices wait for the
-     * writers there, which are the first to have an entry.
+     * writers there, which are the first to have an entry. A mirror follows its original, so that it costs the members nothing.
      */
     OptionalInt usual() {
         int leader = leadership.current().node();
+        int original = ledger.placement().mirrors().originalOf(self);
+        if (original != self && original != leader && presence.isPrompt(original)) {
+            return OptionalInt.of(original);
+        }
         var isNear = nearness();
         var followers = ledger.placement().seats().stream()
                 .filter(node -> node != leader && node != self)

@@ -30,6 +30,9 @@ import ringwatch.store.Damaged;
  * other members whenever that is silent. Owned by the front loop.
  */
 public final class Follower {
+    /** About a fifth of a second at 100,000 transfers a second. A mirror that is further behind turns to a member. */
+    private static final long KEPT_FOR_MIRRORS_BYTES = 2 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
     /** The wait doubles, since each request makes another node copy its whole ledger. */
@@ -75,6 +78,7 @@ public final class Follower {
     private final FeedSource source;
     private final BulkTraffic bulk;
     private final RecentEntries recent;
+    private boolean hasMirrors;
     private final AtomicLong backlogBytes = new AtomicLong();
 
     /**
@@ -130,7 +134,8 @@ public final class Follower {
 
     public void tick() {
         bulk.tick(loop.nowNanos(), ledger.owed().liveTransfers());
-        if (!mayRelay()) {
+        hasMirrors = !ledger.placement().mirrors().of(mesh.self()).isEmpty();
+        if (!mayRelay() && !hasMirrors) {
             recent.clear();
         }
         source.tick(mayRelay() && bulk.isLarge());
@@ -308,6 +313,9 @@ public final class Follower {
         requireOneHistory(from, after, span);
         entries.forEach(bulk::onEntry);
         if (mayRelay()) {
+            recent.add(through, span);
+        } else if (hasMirrors) {
+            recent.shrinkTo(KEPT_FOR_MIRRORS_BYTES);
             recent.add(through, span);
         }
         through = span.through();

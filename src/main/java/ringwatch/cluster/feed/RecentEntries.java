@@ -5,7 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import ringwatch.cluster.log.ReplicatedLog;
 
-/** The last committed entries that a node has taken, which it keeps during an import to relay them. Any thread may call. */
+/** The last committed entries that a node has taken, which it keeps to relay them: during an import, and to its mirrors. Any thread may call. */
 public final class RecentEntries {
     private final long maxBytes;
     private final NavigableMap<Long, ReplicatedLog.Entry> entries = new TreeMap<>();
@@ -39,12 +39,16 @@ public final class RecentEntries {
                 bytes += entry.bytes().length;
             }
         }
-        while (bytes > maxBytes) {
+        shrinkTo(maxBytes);
+        listener.run();
+    }
+
+    synchronized void shrinkTo(long keptBytes) {
+        while (bytes > keptBytes) {
             var oldest = entries.pollFirstEntry().getValue();
             bytes -= oldest.bytes().length;
             floor = oldest.index();
         }
-        listener.run();
     }
 
     synchronized void clear() {

@@ -86,7 +86,7 @@ final class RelayChoice {
     /** Those of the nodes just before this one that keep up, the furthest first. The head of a chain has none. */
     private List<Integer> relays(long now) {
         var placement = ledger.placement();
-        var before = placement.holders().stream()
+        var before = placement.checkers().stream()
                 .filter(node -> node < self && !placement.seats().contains(node))
                 .sorted()
                 .toList();

@@ -185,6 +185,6 @@ public final class HandOver {
                                 .filter(presence::isUp)
                                 .anyMatch(node ->
                                         !placement.sites().crowds(placement.seats(), self, node, Sites.MOST_IN_ONE))
-                        && placement.holders().contains(self));
+                        && placement.checkers().contains(self));
     }
 }

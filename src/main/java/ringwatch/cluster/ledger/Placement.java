@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Mirrors;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 
@@ -49,7 +50,16 @@ public record Placement(
         return new Sites(members, retired, declaredLost);
     }
 
-    /** The nodes that may hold shards and run checks. */
+    public Mirrors mirrors() {
+        return new Mirrors(members);
+    }
+
+    /** The nodes that run checks: the holders and their mirrors. */
+    public List<Integer> checkers() {
+        return staying().stream().filter(Member::holdsGraph).map(Member::id).toList();
+    }
+
+    /** The nodes that may be given copies. */
     public List<Integer> holders() {
         return holders(staying());
     }
@@ -99,6 +109,11 @@ public record Placement(
         return members.stream().anyMatch(member -> member.id() == node && !member.holdsGraph());
     }
 
+    /** Whether its copies are among those that make a shard safe. A lent copy answers no check, and a mirror's is not relied on. */
+    public boolean hasFullCopies(int node) {
+        return !isLogOnly(node) && !mirrors().includes(node);
+    }
+
     /** How many shards are being copied to another graph node. One with a lent copy only waits for that. */
     public long moving() {
         return copies.stream()
@@ -115,15 +130,17 @@ public record Placement(
         return copies.get(shard).indexOf(node);
     }
 
+    /** A mirror has those of its original, until it is told to leave. */
     public BitSet shardsOf(int node) {
+        int holder = retired.contains(node) ? node : mirrors().originalOf(node);
         var shards = new BitSet();
         IntStream.range(0, copies.size())
-                .filter(shard -> copies.get(shard).contains(node))
+                .filter(shard -> copies.get(shard).contains(holder))
                 .forEach(shards::set);
         return shards;
     }
 
     private static List<Integer> holders(List<Member> members) {
-        return members.stream().filter(Member::holdsGraph).map(Member::id).toList();
+        return members.stream().filter(member -> member.holdsGraph() && member.mirrorOf() == null).map(Member::id).toList();
     }
 }

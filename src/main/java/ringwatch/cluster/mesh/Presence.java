@@ -101,7 +101,7 @@ public final class Presence {
         this.leadership = leadership;
         this.tickedNanos = loop.nowNanos();
         this.sparingUntilNanos = tickedNanos;
-        this.strains = new Strains(loop, mesh, () -> ledger.placement().holders().stream()
+        this.strains = new Strains(loop, mesh, () -> ledger.placement().checkers().stream()
                 .mapToInt(Integer::intValue)
                 .filter(this::isUp));
         mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
@@ -185,7 +185,7 @@ public final class Presence {
         for (var member : members()) {
             var peer = peer(member.id());
             var status = peer.status;
-            if (member.holdsGraph() && !peer.silent && status != null) {
+            if (member.holdsGraph() && member.mirrorOf() == null && !peer.silent && status != null) {
                 boolean standsStill = peer.heardNanos - peer.keptUpNanos > STANDSTILL_NANOS;
                 for (int shard : status.wholeShards()) {
                     if (!standsStill || hearsEveryCopy(shard)) {

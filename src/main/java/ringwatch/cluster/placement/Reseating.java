@@ -57,7 +57,7 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
 
     /** A node with shards has a seat only while no node without them can take it, since its checks slow the log. */
     private void giveBackOne(List<Integer> seats) {
-        for (int lent : seats.stream().filter(current.holders()::contains).toList()) {
+        for (int lent : seats.stream().filter(current.checkers()::contains).toList()) {
             var heir = current.unseated()
                     .filter(node -> state.isUp(node) && !offers.failedLately(node))
                     .filter(node -> !sites.crowds(seats, lent, node, Sites.MOST_IN_ONE))

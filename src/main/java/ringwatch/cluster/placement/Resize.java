@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Mirrors;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
@@ -53,7 +54,8 @@ public sealed interface Resize {
                     .filter(other -> other.host().equals(member.host())
                             && Math.abs(other.port() - member.port()) < Blueprint.PORTS_PER_NODE)
                     .findFirst()
-                    .map(other -> "Node " + other.id() + " has those ports");
+                    .map(other -> "Node " + other.id() + " has those ports")
+                    .or(() -> new Mirrors(placement.staying()).objectionTo(member));
         }
 
         @Override
@@ -74,8 +76,11 @@ public sealed interface Resize {
         @Override
         public Optional<String> objection(Placement placement, Set<Integer> declaredLost) {
             var after = applyTo(placement);
+            var mirrors = new Mirrors(placement.staying()).of(node);
             if (after.staying().size() == placement.staying().size()) {
                 return Optional.of("There is no node " + node);
+            } else if (!mirrors.isEmpty()) {
+                return Optional.of("Nodes " + mirrors + " mirror node " + node + ". Remove them first");
             } else if (after.staying().size() < ClusterConfig.LOG_SEATS
                     || after.holders().size() < Placement.COPIES) {
                 return Optional.of("Five nodes must stay, three of them holding the graph. Add one first");

@@ -1,5 +1,6 @@
 package ringwatch.cluster.reads;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import ringwatch.base.config.Mirrors;
 import ringwatch.base.config.Sites;
 import ringwatch.cluster.ledger.Placement;
 
@@ -17,10 +19,11 @@ final class Groups {
     /**
      * @param shards as {@link BitSet#toLongArray}
      * @param copies this node's home copy first, and those that are being built last
+     * @param built how many are not being built: three, and their mirrors
      */
-    record Group(int number, long[] shards, int[] copies) {
+    record Group(int number, long[] shards, int[] copies, int built) {
         Group only(BitSet some) {
-            return new Group(number, some.toLongArray(), copies);
+            return new Group(number, some.toLongArray(), copies, built);
         }
     }
 
@@ -38,10 +41,13 @@ final class Groups {
         version = placement.version();
         byShard = new Group[placement.copies().size()];
         var sites = placement.sites();
+        var mirrors = new Mirrors(placement.staying());
         int number = 0;
         for (var shards : shardsByCopies.values()) {
-            var copies = homeFirst(placement.copies().get(shards.nextSetBit(0)), placement.holders(), sites, self);
-            var group = new Group(number++, shards.toLongArray(), copies);
+            var listed = placement.copies().get(shards.nextSetBit(0));
+            var copies = withMirrors(homeFirst(listed, placement.holders(), sites, mirrors.originalOf(self)), mirrors, self);
+            int built = copies.length - (listed.size() - Placement.COPIES);
+            var group = new Group(number++, shards.toLongArray(), copies, built);
             shards.stream().forEach(shard -> byShard[shard] = group);
         }
         count = number;
@@ -91,6 +97,19 @@ final class Groups {
         return IntStream.range(0, copies.size())
                 .map(i -> copies.get(i < Placement.COPIES ? (home + i) % Placement.COPIES : i))
                 .toArray();
+    }
+
+    /** The first mirrors of a zone's nodes make a zone of their own, as do the second ones. */
+    private static int[] withMirrors(int[] homeFirst, Mirrors mirrors, int self) {
+        var copies = new IntArrayList(homeFirst);
+        for (int i = Placement.COPIES - 1; i >= 0; i--) {
+            copies.addAll(Placement.COPIES, mirrors.of(homeFirst[i]));
+        }
+        int rank = mirrors.of(mirrors.originalOf(self)).indexOf(self);
+        if (rank >= 0 && rank < mirrors.of(homeFirst[0]).size()) {
+            copies.add(0, copies.removeInt(Placement.COPIES + rank));
+        }
+        return copies.toIntArray();
     }
 
     /** This node, or else the copy in its site or zone. Where those do not decide, the askers are dealt out evenly. */

@@ -3,7 +3,6 @@ package ringwatch.cluster.reads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
-import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.Presence;
 
 /** What one courier knows of the nodes that it asks, and which copy should get a batch. Owned by its router's loop. */
@@ -68,7 +67,7 @@ final class Peers {
         int[] copies = batch.group.copies();
         int home = copies[0];
         int other = NONE;
-        for (int i = 1; i < Placement.COPIES; i++) {
+        for (int i = 1; i < batch.group.built(); i++) {
             int node = copies[i];
             if (isAtHand(node, now)
                     && (other == NONE || routes.costWithTollNanos(node) < routes.costWithTollNanos(other))) {
@@ -108,7 +107,7 @@ final class Peers {
                 continue;
             }
             int order = best == NONE ? -1 : standing(node).compareTo(standing(best));
-            boolean mayOvertake = best != copies[0] && i < Placement.COPIES;
+            boolean mayOvertake = best != copies[0] && i < batch.group.built();
             if (order < 0 || (order == 0 && mayOvertake && cost.applyAsDouble(node) < cost.applyAsDouble(best))) {
                 best = node;
             }

@@ -9,6 +9,7 @@ import ringwatch.cluster.uplink.Uplink;
 
 /** Takes the writer's newest report to the leader, and again until a notice covers it. Owned by the front loop. */
 public final class Reporter {
+    private final int self;
     private final Loop loop;
     private final Ledger ledger;
     private final Uplink uplink;
@@ -20,7 +21,8 @@ public final class Reporter {
     /** When the last notice was seen, or none was awaited. */
     private long noticeNanos;
 
-    public Reporter(Loop loop, Ledger ledger, Uplink uplink) {
+    public Reporter(int self, Loop loop, Ledger ledger, Uplink uplink) {
+        this.self = self;
         this.loop = loop;
         this.ledger = ledger;
         this.uplink = uplink;
@@ -61,8 +63,9 @@ public final class Reporter {
         }
     }
 
+    /** No notice relies on a mirror. Its reports only time its other offers. */
     private Uplink.@Nullable Held unannounced() {
-        var report = newest;
+        var report = ledger.placement().mirrors().includes(self) ? null : newest;
         return report != null && report.through() > ledger.announcedThrough() ? report : null;
     }
 }

@@ -38,14 +38,14 @@ public final class Helpers {
     }
 
     private final int self;
-    private final Supplier<List<Integer>> holders;
+    private final Supplier<List<Integer>> checkers;
     private final IntPredicate canCheck;
     private final Int2ObjectOpenHashMap<Helper> helpers = new Int2ObjectOpenHashMap<>();
     private int turn;
 
-    public Helpers(int self, Supplier<List<Integer>> holders, IntPredicate canCheck) {
+    public Helpers(int self, Supplier<List<Integer>> checkers, IntPredicate canCheck) {
         this.self = self;
-        this.holders = holders;
+        this.checkers = checkers;
         this.canCheck = canCheck;
         this.turn = self;
     }
@@ -56,7 +56,7 @@ public final class Helpers {
         if (least <= 0) {
             return self;
         }
-        var nodes = holders.get();
+        var nodes = checkers.get();
         int best = self;
         turn = (turn + 1) % nodes.size();
         for (int i = 0; i < nodes.size() && least > 0; i++) {
@@ -72,7 +72,7 @@ public final class Helpers {
 
     /** For checks that have timed out. They wait behind no queue that matters, so all nodes share them alike. */
     int next() {
-        var nodes = holders.get();
+        var nodes = checkers.get();
         for (int i = 0; i < nodes.size(); i++) {
             turn = (turn + 1) % nodes.size();
             if (canCheck.test(nodes.get(turn))) {

@@ -59,11 +59,11 @@ public final class Takeover {
     }
 
     private void sweep(long nowNanos) {
-        var holders = ledger.placement().holders();
-        if (!holders.contains(self) || !presence.canCheck(self)) {
+        var checkers = ledger.placement().checkers();
+        if (!checkers.contains(self) || !presence.canCheck(self)) {
             return;
         }
-        var line = new Line(holders, presence::canCheck);
+        var line = new Line(checkers, presence::canCheck);
         // Late checks are dealt out evenly, so while some wait here, the others are most likely waiting their turn too.
         int extraSteps = worker.hasLateChecksWaiting() ? 1 : 0;
         var dueThrough = new long[IN_LINE];

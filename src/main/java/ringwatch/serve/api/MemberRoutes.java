@@ -67,6 +67,9 @@ final class MemberRoutes {
                 item.writeNumberProperty("port", member.port());
                 item.writeStringProperty("site", member.site());
                 item.writeBooleanProperty("holds_graph", member.holdsGraph());
+                if (member.mirrorOf() != null) {
+                    item.writeNumberProperty("mirror_of", member.mirrorOf());
+                }
                 item.writeBooleanProperty("seated", seated.contains(member.id()));
                 item.writeBooleanProperty("leaving", placement.retired().contains(member.id()));
                 item.writeBooleanProperty("lost", lost.contains(member.id()));
@@ -87,7 +90,8 @@ final class MemberRoutes {
             throw new BadInput("port", port, "a number from 1 to " + Blueprint.LAST_FIRST_PORT);
         }
         var site = call.query("site");
-        return new Member(id(call), host, Integer.parseInt(port), true, site == null ? null : site(site));
+        var original = call.query("mirror_of");
+        return new Member(id(call), host, Integer.parseInt(port), true, site == null ? null : site(site), original == null ? null : id("mirror_of", original));
     }
 
     private static String site(String text) {
@@ -95,9 +99,12 @@ final class MemberRoutes {
     }
 
     private static int id(Call call) {
-        var text = call.parameter("id");
+        return id("id", call.parameter("id"));
+    }
+
+    private static int id(String field, String text) {
         if (!text.matches("[0-9]{1,4}")) {
-            throw new BadInput("id", text, "a node's number");
+            throw new BadInput(field, text, "a node's number");
         }
         return Integer.parseInt(text);
     }

@@ -208,7 +208,7 @@ public final class Gauges {
     private IntStream wholeCopies() {
         var copies = new int[ledger.placement().copies().size()];
         presence.statuses()
-                .filter(status -> !ledger.placement().isLogOnly(status.id()))
+                .filter(status -> ledger.placement().hasFullCopies(status.id()))
                 .flatMapToInt(status -> Arrays.stream(status.wholeShards()))
                 .forEach(shard -> copies[shard]++);
         return Arrays.stream(copies);

@@ -36,6 +36,12 @@ final class InitCommand extends Printing implements Callable<Integer> {
     private boolean logOnly;
 
     @Option(
+            names = "--mirrors",
+            paramLabel = "N",
+            description = "Each of the last N nodes holds the same shards as a graph node of its site. They add rate, but no room.")
+    private int mirrors;
+
+    @Option(
             names = "--on-hosts",
             description =
                     "With --restore: write no data here. Each host writes its own with `restore`, which is faster.")
@@ -51,7 +57,7 @@ final class InitCommand extends Printing implements Callable<Integer> {
         });
         var folder = dir.folder();
         var config = creation.create(
-                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly), onHosts, err());
+                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly).withMirrors(mirrors), onHosts, err());
         out().println("Created " + folder.dir() + ".");
         HostSteps.print(folder, config.members(), onHosts ? creation.originArguments() : null, out());
         out().println("Clients need authority.pem and a token.");

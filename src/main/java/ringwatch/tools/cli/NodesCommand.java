@@ -41,7 +41,7 @@ final class NodesCommand extends Printing {
             for (var node : answer.required("items")) {
                 out().printf(
                                 Locale.ROOT,
-                                "%4d  %s:%d  %s%d shards%s%s%n",
+                                "%4d  %s:%d  %s%d shards%s%s%s%n",
                                 node.path("id").asInt(),
                                 node.path("host").asString(),
                                 node.path("port").asInt(),
@@ -50,6 +50,7 @@ final class NodesCommand extends Printing {
                                         .map(site -> "site " + site + ", ")
                                         .orElse(""),
                                 node.path("shards").asInt(),
+                                node.has("mirror_of") ? ", a mirror of node " + node.path("mirror_of") : "",
                                 node.path("seated").asBoolean() ? ", a seat in the log" : "",
                                 node.path("leaving").asBoolean() ? ", leaving" : "");
             }
@@ -72,7 +73,11 @@ final class NodesCommand extends Printing {
                             paramLabel = "HOST[@SITE]",
                             description = "For a cluster from `init`: one for each.")
                     @Nullable
-                    List<String> hosts)
+                    List<String> hosts,
+            @Option(
+                            names = "--mirror",
+                            description = "Each holds the same shards as a graph node of its site. That adds rate, but no room.")
+                    boolean areMirrors)
             throws IOException, InterruptedException, GeneralSecurityException {
         var folder = dir.folder();
         boolean isLocal = folder.authority().isEmpty();
@@ -101,7 +106,7 @@ final class NodesCommand extends Printing {
         try (var roster = new Roster(dir, err())) {
             roster.provideCertificates(locations);
             for (int i = 0; i < wanted; i++) {
-                var member = roster.add(hosts == null ? roster.nextLocal() : locations.get(i));
+                var member = roster.add(hosts == null ? roster.nextLocal() : locations.get(i), areMirrors);
                 added.add(member);
                 out().println("Added node " + member.id() + " at " + folder.url(member));
             }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.config.Location;
+import ringwatch.base.config.Mirrors;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.client.Call;
@@ -46,15 +47,17 @@ final class Roster implements AutoCloseable {
         }
     }
 
-    Member add(Location location) throws IOException, InterruptedException, GeneralSecurityException {
-        var member = memberAt(nextId(), location);
+    Member add(Location location, boolean isMirror) throws IOException, InterruptedException, GeneralSecurityException {
+        var plain = memberAt(nextId(), location);
+        var member = isMirror ? new Mirrors(folder.members()).next(plain) : plain;
         if (folder.authority().isPresent()) {
             folder.provideCertificate(member);
         } else {
             UpCommand.requireFreePorts(member);
         }
         var query = "?host=" + Call.encode(member.host()) + "&port=" + member.port()
-                + (member.site() == null ? "" : "&site=" + member.site());
+                + (member.site() == null ? "" : "&site=" + member.site())
+                + (isMirror ? "&mirror_of=" + member.mirrorOf() : "");
         adopt(Call.put("/v1/nodes/" + member.id() + query, Call.JSON, new byte[0]));
         return member;
     }
@@ -131,7 +134,8 @@ final class Roster implements AutoCloseable {
                         item.required("host").asString(),
                         item.required("port").asInt(),
                         item.required("holds_graph").asBoolean(),
-                        item.path("site").stringValue(null)))
+                        item.path("site").stringValue(null),
+                        item.has("mirror_of") ? Integer.valueOf(item.path("mirror_of").asInt()) : null))
                 .toList();
         local.adopt(members);
         return answer;
