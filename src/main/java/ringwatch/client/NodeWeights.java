@@ -84,7 +84,8 @@ final class NodeWeights {
                 double step = speed < 1 ? Math.max(LARGEST_STEP_DOWN, STEP_DOWN * speed * speed) : STEP_UP;
                 next[node] = Math.clamp(next[node] * step, LEAST, 1);
             } else if (next[node] < LEAST_STATED) {
-                // The least trickle brings an answer every few seconds, and steps that wait for those would take a minute.
+                // The least trickle brings an answer every few seconds, and steps that wait for those would take a
+                // minute.
                 next[node] = Math.min(LEAST_STATED, next[node] * STEP_UP);
             }
         }

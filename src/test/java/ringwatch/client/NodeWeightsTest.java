@@ -82,7 +82,8 @@ class NodeWeightsTest {
         for (long end = now + forMillis * MILLI; now < end; now += turnNanos) {
             for (int node = 0; node < millis.length; node++) {
                 if (random.nextDouble() < shares.of(node)) {
-                    shares.onAnswer(node, millis[node] * MILLI + random.nextLong(-5 * MILLI, 5 * MILLI), stated[node], now);
+                    shares.onAnswer(
+                            node, millis[node] * MILLI + random.nextLong(-5 * MILLI, 5 * MILLI), stated[node], now);
                 }
             }
         }

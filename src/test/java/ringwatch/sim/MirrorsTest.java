@@ -59,14 +59,17 @@ class MirrorsTest {
 
     @Test
     void mirrorsJoinAndLeaveUnderLoadAndNoCopyMoves() {
-        var cluster = SimulatedCluster.withSeed(1, PLAIN.withLatecomers(6).inSites(SITES).withMirrorsAmongLast(6));
+        var cluster = SimulatedCluster.withSeed(
+                1, PLAIN.withLatecomers(6).inSites(SITES).withMirrorsAmongLast(6));
         var before = cluster.witness.placement();
         var operator = new Operator(cluster);
         var ring = cluster.openRing(5);
         cluster.flood(300, ofSeconds(6));
 
         operator.addLatecomers();
-        cluster.runUntil("all are ready", () -> operator.isSatisfied() && cluster.hosts.stream().allMatch(Host::isReady));
+        cluster.runUntil(
+                "all are ready",
+                () -> operator.isSatisfied() && cluster.hosts.stream().allMatch(Host::isReady));
         cluster.runFor(ofSeconds(3));
         cluster.clients.submitOnce(cluster.hosts.getLast(), List.of(ring.closingLeg()), _ -> {});
         cluster.healAndCheck();
@@ -89,7 +92,8 @@ class MirrorsTest {
                         .objection(placement, Set.of())
                         .isEmpty())
                 .containsExactly(5);
-        assertThat(new Resize.Remove(5).objection(placement, Set.of())).contains("Nodes [13] mirror node 5. Remove them first");
+        assertThat(new Resize.Remove(5).objection(placement, Set.of()))
+                .contains("Nodes [13] mirror node 5. Remove them first");
     }
 
     @Test
@@ -98,10 +102,20 @@ class MirrorsTest {
                     var cluster = new SimulatedCluster(seed, scheduler -> {
                         var plain = Shape.draw(scheduler);
                         int mirrors = (int) scheduler.between(1, 5);
-                        return new Shape(plain.nodes() + mirrors, plain.logOnly(), plain.shards(), plain.checkpointEvery(), plain.rebuildAfter())
+                        return new Shape(
+                                        plain.nodes() + mirrors,
+                                        plain.logOnly(),
+                                        plain.shards(),
+                                        plain.checkpointEvery(),
+                                        plain.rebuildAfter())
                                 .withMirrorsAmongLast(mirrors);
                     });
-                    Seeds.play(seed, cluster, seed % 2 == 0 ? Mischief::play : mischief -> mischief.changeRetentionDuring(Mischief::play));
+                    Seeds.play(
+                            seed,
+                            cluster,
+                            seed % 2 == 0
+                                    ? Mischief::play
+                                    : mischief -> mischief.changeRetentionDuring(Mischief::play));
                 }))
                 .isEmpty();
     }
@@ -120,7 +134,8 @@ class MirrorsTest {
         var banks = new Banks(cluster);
         banks.nodes = cluster.hosts.subList(shape.nodes() - 6, shape.nodes());
         banks.send(100, ofSeconds(3));
-        LongSupplier bytes = () -> IntStream.range(0, 5).mapToLong(cluster.network::bytesSentBy).sum();
+        LongSupplier bytes = () ->
+                IntStream.range(0, 5).mapToLong(cluster.network::bytesSentBy).sum();
         long before = bytes.getAsLong();
 
         banks.send(2000, ofSeconds(1));

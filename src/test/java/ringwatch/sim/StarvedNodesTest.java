@@ -31,7 +31,9 @@ class StarvedNodesTest {
         long calmNanos = othersP99ForASecond();
 
         for (int burst = 0; burst < 2; burst++) {
-            var cures = starved.stream().map(host -> cluster.faults.starve(host, 0.4)).toList();
+            var cures = starved.stream()
+                    .map(host -> cluster.faults.starve(host, 0.4))
+                    .toList();
             var _ = othersP99ForASecond();
             for (int second = 0; second < 2; second++) {
                 assertThat(othersP99ForASecond()).isLessThan(calmNanos + Nanos.millis(5));
@@ -52,7 +54,8 @@ class StarvedNodesTest {
         cluster.runFor(ofMillis(1150));
         assertThat(List.of(atStarved, atOthers))
                 .allMatch(banks -> banks.underWay == 0 && banks.tries.stream().allMatch(Banks.Try::isInTime));
-        long[] took = atOthers.tries.stream().mapToLong(Banks.Try::tookNanos).sorted().toArray();
+        long[] took =
+                atOthers.tries.stream().mapToLong(Banks.Try::tookNanos).sorted().toArray();
         return took[took.length * 99 / 100];
     }
 

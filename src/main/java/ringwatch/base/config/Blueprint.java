@@ -63,7 +63,14 @@ public record Blueprint(
                 "for " + named + " of " + hosts.size());
     }
 
-    public Blueprint(List<String> hosts, int basePort, boolean tls, boolean logOnlySeats, Currency currency, ZoneId zone, Duration rebuildAfter) {
+    public Blueprint(
+            List<String> hosts,
+            int basePort,
+            boolean tls,
+            boolean logOnlySeats,
+            Currency currency,
+            ZoneId zone,
+            Duration rebuildAfter) {
         this(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, 0);
     }
 

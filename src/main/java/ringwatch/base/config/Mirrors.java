@@ -17,7 +17,8 @@ public record Mirrors(List<Member> members) {
     /** An original feeds the log to all of its own. */
     public static final int MOST_OF_ONE = 7;
 
-    private static final String RULE = "A mirror needs a graph node in its own site, which is no mirror and has fewer than " + MOST_OF_ONE;
+    private static final String RULE =
+            "A mirror needs a graph node in its own site, which is no mirror and has fewer than " + MOST_OF_ONE;
 
     /** Makes mirrors of the last so many. */
     public static List<Member> amongLast(int count, List<Member> members) {
@@ -63,7 +64,8 @@ public record Mirrors(List<Member> members) {
     public Member next(Member newcomer) {
         int original = originalsFor(newcomer.site()).stream()
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("Node " + newcomer.id() + " cannot be a mirror. " + RULE));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("Node " + newcomer.id() + " cannot be a mirror. " + RULE));
         return new Member(newcomer.id(), newcomer.host(), newcomer.port(), true, newcomer.site(), original);
     }
 

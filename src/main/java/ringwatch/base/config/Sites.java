@@ -51,8 +51,10 @@ public final class Sites {
         if (areNamed()) {
             members.forEach(member -> byNode.put(member.id(), requireNonNullElse(member.site(), "")));
         }
-        staying.stream().filter(member -> member.mirrorOf() == null).forEach(member ->
-                present.computeIfAbsent(of(member.id()), _ -> new ArrayList<>()).add(member));
+        staying.stream()
+                .filter(member -> member.mirrorOf() == null)
+                .forEach(member -> present.computeIfAbsent(of(member.id()), _ -> new ArrayList<>())
+                        .add(member));
         present.values().removeIf(nodes -> nodes.stream().map(Member::id).allMatch(declaredLost::contains));
         binds = shortfall().isEmpty();
     }

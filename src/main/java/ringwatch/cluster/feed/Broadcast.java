@@ -47,7 +47,8 @@ public final class Broadcast {
         var placement = ledger.placement();
         int first = placement.seats().contains(mesh.self()) ? mesh.self() : feeder.getAsInt();
         if (placement.members().size() <= MOST_DIRECT_NODES
-                || !(placement.seats().contains(first) || first == placement.mirrors().originalOf(mesh.self()))) {
+                || !(placement.seats().contains(first)
+                        || first == placement.mirrors().originalOf(mesh.self()))) {
             sendDirectly(message);
         } else {
             mesh.send(mesh.self(), message);
@@ -78,7 +79,8 @@ public final class Broadcast {
 
     private boolean isFromOwnMirror(Relayed relayed) {
         var placement = ledger.placement();
-        return !placement.seats().contains(mesh.self()) && placement.mirrors().of(mesh.self()).contains(relayed.origin);
+        return !placement.seats().contains(mesh.self())
+                && placement.mirrors().of(mesh.self()).contains(relayed.origin);
     }
 
     private void sendToFeeder(Relayed relayed) {

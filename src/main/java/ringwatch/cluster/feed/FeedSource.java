@@ -272,7 +272,8 @@ final class FeedSource {
         if (source != ReplicatedLog.NOBODY && from != source && from != leader && ahead.bytes() <= SMALL_BYTES) {
             loop.after(GRACE_NANOS + hopNanos, () -> compare(from, ahead.through(), choicesBefore));
         }
-        long graceNanos = GRACE_NANOS + hopNanos
+        long graceNanos = GRACE_NANOS
+                + hopNanos
                 + (askedInSilence > 0 ? 0 : LAG_NANOS)
                 + (source != ReplicatedLog.NOBODY && askedInSilence > CHOOSY_QUESTIONS ? GRACE_AFTER_HALT_NANOS : 0)
                 + Math.max(0, ahead.bytes() - SMALL_BYTES) * GRACE_NANOS_PER_BYTE;

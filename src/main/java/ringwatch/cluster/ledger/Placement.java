@@ -141,6 +141,9 @@ public record Placement(
     }
 
     private static List<Integer> holders(List<Member> members) {
-        return members.stream().filter(member -> member.holdsGraph() && member.mirrorOf() == null).map(Member::id).toList();
+        return members.stream()
+                .filter(member -> member.holdsGraph() && member.mirrorOf() == null)
+                .map(Member::id)
+                .toList();
     }
 }

@@ -101,9 +101,12 @@ public final class Presence {
         this.leadership = leadership;
         this.tickedNanos = loop.nowNanos();
         this.sparingUntilNanos = tickedNanos;
-        this.strains = new Strains(loop, mesh, () -> ledger.placement().checkers().stream()
-                .mapToInt(Integer::intValue)
-                .filter(this::isUp));
+        this.strains = new Strains(
+                loop,
+                mesh,
+                () -> ledger.placement().checkers().stream()
+                        .mapToInt(Integer::intValue)
+                        .filter(this::isUp));
         mesh.listen(NodeStatus.class, loop, (_, status) -> hear(status));
         mesh.listen(Ping.class, loop, this::onPing);
     }

@@ -123,8 +123,8 @@ public final class SiteReport {
     }
 
     private int spanOfWhole(int shard) {
-        return sites.spanOf(nodes(
-                status -> Arrays.binarySearch(status.wholeShards(), shard) >= 0 && placement.hasFullCopies(status.id())));
+        return sites.spanOf(nodes(status ->
+                Arrays.binarySearch(status.wholeShards(), shard) >= 0 && placement.hasFullCopies(status.id())));
     }
 
     private List<Integer> nodes(Predicate<NodeStatus> wanted) {

@@ -45,7 +45,8 @@ final class Groups {
         int number = 0;
         for (var shards : shardsByCopies.values()) {
             var listed = placement.copies().get(shards.nextSetBit(0));
-            var copies = withMirrors(homeFirst(listed, placement.holders(), sites, mirrors.originalOf(self)), mirrors, self);
+            var copies =
+                    withMirrors(homeFirst(listed, placement.holders(), sites, mirrors.originalOf(self)), mirrors, self);
             int built = copies.length - (listed.size() - Placement.COPIES);
             var group = new Group(number++, shards.toLongArray(), copies, built);
             shards.stream().forEach(shard -> byShard[shard] = group);

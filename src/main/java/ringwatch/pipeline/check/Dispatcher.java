@@ -195,7 +195,10 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     private void give(List<Timeline> timelines, boolean isLate, long now) {
         for (int from = 0, size = worker.lotSize(); from < timelines.size(); from += size) {
             var lot = timelines.subList(from, Math.min(timelines.size(), from + size));
-            giveTo(isLate ? helpers.next() : helpers.choose(worker.queueNanos(), worker::handicapNanos, now), lot, isLate);
+            giveTo(
+                    isLate ? helpers.next() : helpers.choose(worker.queueNanos(), worker::handicapNanos, now),
+                    lot,
+                    isLate);
         }
     }
 

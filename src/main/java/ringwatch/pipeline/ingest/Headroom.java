@@ -199,7 +199,8 @@ public final class Headroom {
                 .map(Member::id)
                 .filter(node -> !heard.contains(node))
                 .filter(node -> placement.seats().contains(node)
-                        || (!placement.shardsOf(node).isEmpty() && !placement.mirrors().includes(node)))
+                        || (!placement.shardsOf(node).isEmpty()
+                                && !placement.mirrors().includes(node)))
                 .count();
     }
 }

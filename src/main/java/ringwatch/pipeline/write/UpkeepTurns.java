@@ -27,7 +27,8 @@ record UpkeepTurns(int own, int count, long periodMicros) {
             turns.put(member.id(), taken.nextClearBit(0));
         }
         int count = Math.min(MOST_TURNS, 1 + turns.values().stream().reduce(0, Math::max));
-        return new UpkeepTurns(turns.getOrDefault(placement.mirrors().originalOf(self), 0) % count, count, periodMicros);
+        return new UpkeepTurns(
+                turns.getOrDefault(placement.mirrors().originalOf(self), 0) % count, count, periodMicros);
     }
 
     /** The last third of a turn is left for what has begun to end in. */

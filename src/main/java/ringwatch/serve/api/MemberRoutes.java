@@ -91,7 +91,13 @@ final class MemberRoutes {
         }
         var site = call.query("site");
         var original = call.query("mirror_of");
-        return new Member(id(call), host, Integer.parseInt(port), true, site == null ? null : site(site), original == null ? null : id("mirror_of", original));
+        return new Member(
+                id(call),
+                host,
+                Integer.parseInt(port),
+                true,
+                site == null ? null : site(site),
+                original == null ? null : id("mirror_of", original));
     }
 
     private static String site(String text) {

@@ -36,7 +36,8 @@ public final class ReadMetrics {
         GaugeWithCallback.builder()
                 .name("ringwatch_strain_seconds")
                 .help("How long a task has lately waited for its thread on this node")
-                .callback(gauge -> gauge.call(Unit.nanosToSeconds(shards.strains().ownNanos())))
+                .callback(
+                        gauge -> gauge.call(Unit.nanosToSeconds(shards.strains().ownNanos())))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("ringwatch_weight")

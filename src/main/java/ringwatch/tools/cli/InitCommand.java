@@ -38,7 +38,8 @@ final class InitCommand extends Printing implements Callable<Integer> {
     @Option(
             names = "--mirrors",
             paramLabel = "N",
-            description = "Each of the last N nodes holds the same shards as a graph node of its site. They add rate, but no room.")
+            description =
+                    "Each of the last N nodes holds the same shards as a graph node of its site. They add rate, but no room.")
     private int mirrors;
 
     @Option(
@@ -57,7 +58,11 @@ final class InitCommand extends Printing implements Callable<Integer> {
         });
         var folder = dir.folder();
         var config = creation.create(
-                folder, creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly).withMirrors(mirrors), onHosts, err());
+                folder,
+                creation.blueprint(hosts.stream().map(String::strip).toList(), true, logOnly)
+                        .withMirrors(mirrors),
+                onHosts,
+                err());
         out().println("Created " + folder.dir() + ".");
         HostSteps.print(folder, config.members(), onHosts ? creation.originArguments() : null, out());
         out().println("Clients need authority.pem and a token.");

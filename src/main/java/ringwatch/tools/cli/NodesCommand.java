@@ -76,7 +76,8 @@ final class NodesCommand extends Printing {
                     List<String> hosts,
             @Option(
                             names = "--mirror",
-                            description = "Each holds the same shards as a graph node of its site. That adds rate, but no room.")
+                            description =
+                                    "Each holds the same shards as a graph node of its site. That adds rate, but no room.")
                     boolean areMirrors)
             throws IOException, InterruptedException, GeneralSecurityException {
         var folder = dir.folder();

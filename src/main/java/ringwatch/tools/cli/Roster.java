@@ -135,7 +135,9 @@ final class Roster implements AutoCloseable {
                         item.required("port").asInt(),
                         item.required("holds_graph").asBoolean(),
                         item.path("site").stringValue(null),
-                        item.has("mirror_of") ? Integer.valueOf(item.path("mirror_of").asInt()) : null))
+                        item.has("mirror_of")
+                                ? Integer.valueOf(item.path("mirror_of").asInt())
+                                : null))
                 .toList();
         local.adopt(members);
         return answer;

@@ -6,6 +6,7 @@ import java.util.Currency;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Mirrors;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 
@@ -18,11 +19,22 @@ public final class Ledgers {
     }
 
     public static Ledger of(int count, int shards) {
+        return of(count, shards, 0);
+    }
+
+    public static Ledger of(int count, int shards, int mirrors) {
         var members = IntStream.range(0, count)
                 .mapToObj(id -> new Member(id, "node" + id, 1, true))
                 .toList();
         var config = new ClusterConfig(
-                new UUID(0, 0), 0, shards, Currency.getInstance("EUR"), ZoneOffset.UTC, members, "", Duration.ZERO);
+                new UUID(0, 0),
+                0,
+                shards,
+                Currency.getInstance("EUR"),
+                ZoneOffset.UTC,
+                Mirrors.amongLast(mirrors, members),
+                "",
+                Duration.ZERO);
         return new Ledger(LedgerState.first(config).restoredInto(config, new Grant("", "admin", Grant.Role.ADMIN)));
     }
 }

@@ -51,7 +51,9 @@ class RoutesTest {
     void aCopyThatWasAbsentGetsItsAskersBackOverTwoSeconds() {
         askers.forEach(asker -> asker.onAbsent(HOME, 0));
 
-        assertThat(askers).filteredOn(asker -> asker.isReturning(HOME, millis(1000))).hasSizeBetween(35, 65);
+        assertThat(askers)
+                .filteredOn(asker -> asker.isReturning(HOME, millis(1000)))
+                .hasSizeBetween(35, 65);
         assertThat(askers).noneMatch(asker -> asker.isReturning(HOME, millis(2000)));
     }
 
@@ -63,7 +65,9 @@ class RoutesTest {
             asker.leaves(0, HOME, OTHER, now);
         }
         now += millis(100);
-        return askers.stream().filter(asker -> asker.leaves(0, HOME, OTHER, now)).count();
+        return askers.stream()
+                .filter(asker -> asker.leaves(0, HOME, OTHER, now))
+                .count();
     }
 
     private void replyFromAllHomes(long homesTripNanos, long atNanos) {

@@ -45,7 +45,7 @@ public final class BalanceBenchmark {
     private BalanceBenchmark(int count, int rate, long seed) {
         hosts = new SplittableRandom(seed);
         random = hosts.split();
-        var ledger = Ledgers.of(count, 240);
+        var ledger = Ledgers.of(count, 240, Integer.getInteger("mirrors", 0));
         for (int id = 0; id < count; id++) {
             var machine = new ModelledMachine(clock, random, hosts.nextDouble(0.9, 1.6));
             var node = new ModelledNode(id, ledger, clock, machine, random, other -> nodes.get(other).links);
@@ -80,7 +80,9 @@ public final class BalanceBenchmark {
         long[] before = counts.stream().mapToLong(this::sum).toArray();
         clock.runFor(Nanos.seconds(seconds));
         long[] after = counts.stream().mapToLong(this::sum).toArray();
-        long late = verdicts.longStream().filter(nanos -> nanos > Timeline.BUDGET_NANOS).count();
+        long late = verdicts.longStream()
+                .filter(nanos -> nanos > Timeline.BUDGET_NANOS)
+                .count();
         System.out.printf(
                 "timeouts %.3f%% (%d%% at starved owners), verdict %s, cores %.1f, packets %d, messages %d, urgent %d, hedges %d,"
                         + " trip %s, urgent %s, asker %s%n",

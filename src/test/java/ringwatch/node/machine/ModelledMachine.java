@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import ringwatch.base.loop.Loop;
-import ringwatch.base.loop.Nanos;
 
 /** A virtual machine of four cores among busy neighbours, in modelled time. Its host takes each core away for moments at random. */
 final class ModelledMachine {
