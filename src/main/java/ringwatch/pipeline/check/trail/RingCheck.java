@@ -26,8 +26,8 @@ import ringwatch.store.Facts;
 
 /** Tells whether a transfer is a leg of a ring. */
 public final class RingCheck implements Check {
-    /** Nearly all searches that find no ring end within so many rounds. */
-    private static final int ROUNDS_BEFORE_GRADING = 2;
+    /** Most searches that find no ring end within so many rounds, and most of the rest before their notice. */
+    private static final int ROUNDS_BEFORE_GRADING = 1;
 
     final LegCache cache = new LegCache();
     final DeadEnds deadEnds;

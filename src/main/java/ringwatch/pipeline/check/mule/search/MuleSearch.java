@@ -170,6 +170,15 @@ public final class MuleSearch extends PathSearch {
         }
     }
 
+    /** Claims nearly always hold, so the strong search need not wait for them. */
+    @Override
+    void arrive(Path path, Level level, Name account) {
+        super.arrive(path, level, account);
+        if (!path.claims().isEmpty() && filters.table().isMule(account, position)) {
+            grading.beginStrongSearch(position, agenda.reads());
+        }
+    }
+
     private void probe(Path path, @Nullable Long hub) {
         int leads = hub == null && !neighbours().hubs().isEmpty() ? FIRST_LEADS_WITH_HUBS : FIRST_LEADS;
         if (hub == null || tried.add(new Hop(path.end(), hub))) {
