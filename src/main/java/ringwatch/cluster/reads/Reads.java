@@ -50,7 +50,7 @@ public interface Reads {
         slowly(rest);
     }
 
-    /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. No answer may be outstanding. */
+    /** Goes on in the lane for long work, after what waits there. A long job calls it between slices. An answer still outstanding comes to the old loop. */
     void slowly(Consumer<Reads> rest);
 
     /** The same reads, but what they would ask in the quick lane goes in the slow one. */
