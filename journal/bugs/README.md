@@ -140,6 +140,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## Files and imports
 
 - [A rejection with a bare `OrgnlTxId` undid another bank's payment](files/a-bare-txid-matched-another-payment.md)
+- [A `TxId` led to a payment that never had it](files/a-txid-led-to-a-payment-that-never-had-it.md)
 - [A changed file undid later changes](files/a-changed-file-undid-later-changes.md)
 - [A chunk of valid rows ended an import with 413](files/a-chunk-grew-past-its-limit.md)
 - [A damaged `.gz` saved altered rows, and what followed a member vanished](files/a-damaged-archive-was-saved.md)

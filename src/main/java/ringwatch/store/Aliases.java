@@ -50,9 +50,15 @@ public final class Aliases {
         return List.copyOf(ids);
     }
 
-    /** Takes {@link Fingerprint#txId}. No id begins with a space. */
-    public static Name ofTxId(long digest) {
-        return Name.of(" " + Long.toHexString(digest));
+    public static Name ofTxId(String idPrefix, String txId) {
+        return ofDigest(idPrefix, Fingerprint.digest(idPrefix + txId));
+    }
+
+    /** An alias proves less: a void copy writes one too, and that may have been another payment under the same UETR. */
+    public static boolean wasSavedWith(String txId, Transfer saved) {
+        var inItsSpace = idPrefixOf(saved) + txId;
+        return List.of(txId, inItsSpace).contains(saved.id().toString())
+                || saved.print().txId() == Fingerprint.digest(inItsSpace);
     }
 
     public static boolean couldBe(Name name) {
@@ -63,7 +69,17 @@ public final class Aliases {
 
     private static Optional<Name> aliasOf(Transfer transfer) {
         long txId = transfer.print().txId();
-        return txId != 0 ? Optional.of(ofTxId(txId)) : Uuids.inCapitalsIfMixed(transfer.id());
+        return txId != 0 ? Optional.of(ofDigest(idPrefixOf(transfer), txId)) : Uuids.inCapitalsIfMixed(transfer.id());
+    }
+
+    /** No id begins with a space. The digest is too short to keep the banks apart by itself. */
+    private static Name ofDigest(String idPrefix, long digest) {
+        return Name.of(" " + idPrefix + Long.toHexString(digest));
+    }
+
+    private static String idPrefixOf(Transfer transfer) {
+        var id = transfer.id().toString();
+        return id.substring(0, id.indexOf(':') + 1);
     }
 
     private static byte[] stem(Name alias) {

@@ -170,7 +170,7 @@ final class OutcomeRoutes {
             prefixes.forEach(prefix -> prefixOf.put(Name.of(prefix + id), prefix));
         }
         var aliases = source.loneTxId().stream()
-                .flatMap(txId -> prefixes.stream().map(prefix -> Aliases.ofTxId(Fingerprint.digest(prefix + txId))))
+                .flatMap(txId -> prefixes.stream().map(prefix -> Aliases.ofTxId(prefix, txId)))
                 .toList();
         Function<Transfer, String> idInItsSpace = it -> Optional.ofNullable(prefixOf.get(it.id()))
                 .or(() -> Uuids.inCapitalsIfMixed(it.id()).map(prefixOf::get))

@@ -16,6 +16,7 @@ import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 import ringwatch.serve.casework.OutcomeRules;
+import ringwatch.store.Aliases;
 
 /** One transaction of a status report, a return or a recall. Asking for what it does not say rightly throws {@link BadInput}. */
 public final class FollowUp {
@@ -156,7 +157,9 @@ public final class FollowUp {
                     || (amount.isPresent()
                             && payer.filter(saved.payer().toString()::equalsIgnoreCase)
                                     .isPresent());
-            boolean txIdSuffices = uetrs.isEmpty() && (Uuids.isOne(id) || isNamedByItsId.test(saved));
+            boolean txIdSuffices = uetrs.isEmpty()
+                    && Aliases.wasSavedWith(txId, saved)
+                    && (Uuids.isOne(id) || isNamedByItsId.test(saved));
             return hasItsUetr || isBorneOut || txIdSuffices ? Fit.GOOD : Fit.DOUBTFUL;
         };
     }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.serve.iso.Messages;
 
 /** What banks tell of their payments afterwards, on real nodes of which one is dead. */
@@ -199,6 +200,35 @@ class FollowUpsIT extends ConsoleStory {
                                 .path("outcome")
                                 .asString("")))
                 .containsExactly("rejected", "settled", "settled", "");
+    }
+
+    @Test
+    void rejectingARefusedPaymentByItsTxIdSparesTheOneThatHasItsUetr() {
+        south.submitXml(Messages.document("MW", underUetr(40, "saved", "60")), Reply.XML);
+        assertThat(south.submitXml(Messages.document("MX", underUetr(40, "refused", "61")), Reply.NDJSON)
+                        .statuses())
+                .containsExactly(409);
+        south.submitXml(Messages.document("MY", underUetr(40, "resent", "60")), Reply.XML);
+        var evidence = """
+                <OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>60</IntrBkSttlmAmt>
+                <DbtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></DbtrAcct></OrgnlTxRef>""";
+
+        assertThat(send(south, report(status("refused", "RJCT", ""), status("resent", "ACSC", evidence)))
+                        .statuses())
+                .containsExactly(404, 200);
+    }
+
+    @Test
+    void aTxIdFindsNoPaymentOfAnotherBankThatHasTheSameDigest() {
+        assertThat(Fingerprint.digest("north:N16276032")).isEqualTo(Fingerprint.digest("south:S633412"));
+        var rejection = report(status("S633412", "RJCT", ""));
+
+        north.submitXml(Messages.document("MD", underUetr(41, "N16276032", "60")), Reply.XML);
+        assertThat(send(south, rejection).statuses()).containsExactly(404);
+
+        south.submitXml(Messages.document("MD", underUetr(42, "S633412", "60")), Reply.XML);
+        assertThat(send(south, rejection).statuses()).containsExactly(200);
+        assertThat(north.get("/v1/transfers/" + uetr(41)).ok().has("outcome")).isFalse();
     }
 
     @Test
