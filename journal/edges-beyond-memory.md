@@ -99,3 +99,35 @@ Single runs differ by up to a quarter.
   A step that throws now starts again. This never landed.
 - A run that changed its form was opened anew by its name, and a sound file of other content would have passed. Its fingerprint is now compared. This was never released.
 - A node that healed [kept its old edges](bugs/storage/a-healed-node-kept-its-old-edges.md).
+
+## On five nodes
+
+**The target was missed there: at 16 bytes they passed 8,000 a second, and without a limit at least 20,000.** `bench/memory` ran on seed 40417 at scale 0.02, on 18 cores beside other work, each rate once for 15 s, in this order. No checked answer was wrong.
+
+| Memory | Rate | p99 ms | Timeouts | CPU, µs a transfer | Reads a transfer |
+| --- | ---: | ---: | --- | ---: | ---: |
+| 16 bytes | 4,000 | 34 | none | 1,634 | 5.9 |
+| | 6,000 | 147 | 0.67% | 1,348 | 6.1 |
+| | 8,000 | 70 | 0.003% | 1,127 | 6.2 |
+| | 10,000; 12,000 | | 7%; 16%, and refusals | 915 | 6.0 |
+| No limit | 6,000 | | 8%, and refusals | 1,324 | |
+| | 10,000 | 45 | none | 807 | |
+| | 15,000 | 37 | 0.001% | 596 | |
+| | 20,000 | 37 | none | 487 | |
+
+Time ran out before a higher rate ended. At 10,000 the five nodes made 60,000 reads a second, about all that their one disk gives, and used half of the cores.
+
+Six reads are four times the replay's. We take the causes to be these, and did not separate them. Five nodes have no cached lists, and at this scale the hubs are a ninth of all edges, where at full size they are a two-hundredth.
+By the end the newer runs had 107 MB of each node, which is about all that the summaries left. And each of three copies has to warm up by itself.
+
+On six cores, where the processor is the limit, a transfer at 5,000 a second took 927 µs at 16 bytes and 696 without a limit. Only the second passed. At 3,000 only the first did.
+A later series at 16 bytes, just after an import and with a shorter warm-up, missed at 3,000, 4,000 and 5,000.
+
+**The first minute is bad, and we do not know why.** All three starts at 16 bytes refused much of a warm-up of 1,500 to 2,500 a second, for 80 s or more. So did one of the two starts without a limit.
+The compilers were busy, and every cache was empty. We did not run five nodes at 12 bytes.
+
+## What is left to try
+
+- Each shard's three copies cache the same blocks. Within one site, asking a fixed copy for each account would make the cache three times as large.
+- The largest lists need no summary, and would be better off whole.
+- A stored summary, and a stored list of the cached blocks, would make a start short and warm.
