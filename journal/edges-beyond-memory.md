@@ -126,6 +126,17 @@ A later series at 16 bytes, just after an import and with a shorter warm-up, mis
 **The first minute is bad, and we do not know why.** All three starts at 16 bytes refused much of a warm-up of 1,500 to 2,500 a second, for 80 s or more. So did one of the two starts without a limit.
 The compilers were busy, and every cache was empty. We did not run five nodes at 12 bytes.
 
+## As the data grows
+
+`MemoryBenchmark` ran once at each scale, on seed 52817, with one node's share among 33 and only a check's first reads. It had the lowest priority on a busy machine.
+We stopped it part of the way through scale 0.1, and scale 0.2 did not run.
+
+| Scale | Million copies | Bytes each: in files; of memory at least | Opening at 32 bytes, s | Reads at 32; 16; 12 bytes | CPU µs: whole; 32; 16; 12 |
+| ---: | ---: | --- | ---: | --- | --- |
+| 0.02 | 2.4 | 46.3; 10.5 | 0.3 | 0.52; 1.06; 1.31 | 8; 44; 72; 78 |
+| 0.05 | 6.1 | 46.1; 10.4 | 0.4 | 0.55; 1.11; 1.35 | 6; 31; 53; 79 |
+| 0.1 | 13.2 | 45.9; 10.1 | 0.7 | 0.56 | 10; 49 |
+
 ## What is left to try
 
 - Each shard's three copies cache the same blocks. Within one site, asking a fixed copy for each account would make the cache three times as large.
