@@ -6,6 +6,8 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,34 +20,47 @@ import ringwatch.store.disk.FactFolder;
 class FactsVolumeTest {
     private static final long SIZE_BYTES = 1L << 30;
 
+    private final Volume volume = () -> SIZE_BYTES - usedBytes();
+    private final SplittableRandom random = new SplittableRandom(1);
+
     @TempDir
     Path folder;
 
-    /** A node with a large heap holds up to 1 GiB of them, which is four times the reserve. */
+    /** They wait in a write buffer, a memtable and a block. A node with a large heap holds several times the reserve there. */
     @ParameterizedTest
-    @EnumSource(names = {"REFERENCE", "ROWS"})
+    @EnumSource(names = {"REFERENCE", "ACTIONS", "ROWS"})
     void factsThatAreStillInMemoryHaveTakenTheirRoom(Table table) {
-        Volume volume = () -> SIZE_BYTES - usedBytes();
-        var random = new SplittableRandom(1);
-        try (var facts = FactFolder.open(folder, 1L << 30)) {
+        try (var facts = FactFolder.open(folder, 2L << 30)) {
             var watched = RealMachine.lessWhatIsOwed(volume, volume, facts);
-            for (int number = 0; number < 250_000; number++) {
-                var value = new byte[1000];
-                random.nextBytes(value);
-                facts.write(List.of(
-                        new Fact(3, table, FactKey.of(table == Table.ROWS ? number : random.nextLong()), value)));
-            }
+            write(facts, table, LongStream.range(0, 150_000));
             long seenBefore = watched.freeBytes();
 
             facts.flush();
 
-            assertThat(usedBytes()).isGreaterThan(250_000_000);
+            assertThat(usedBytes()).isGreaterThan(150_000_000);
             assertThat(seenBefore).isLessThan(volume.freeBytes() + Volume.RESERVE_BYTES / 3);
-            // The files of rows are never merged.
-            if (table == Table.REFERENCE) {
-                assertThat(watched.freeBytes()).as("with room to merge").isLessThan(volume.freeBytes() - 80_000_000);
-            }
         }
+    }
+
+    /** The first file of reference data needs no merge, and nor would files of rising keys. */
+    @Test
+    void filesThatAreYetToBeMergedHaveTakenTheRoomForThat() {
+        try (var facts = FactFolder.open(folder, 1L << 30)) {
+            var watched = RealMachine.lessWhatIsOwed(volume, volume, facts);
+            write(facts, Table.REFERENCE, random.longs(250_000));
+
+            facts.flush();
+
+            assertThat(watched.freeBytes()).isLessThan(volume.freeBytes() - 80_000_000);
+        }
+    }
+
+    private void write(FactFolder facts, Table table, LongStream keys) {
+        keys.forEach(key -> {
+            var value = new byte[1000];
+            random.nextBytes(value);
+            facts.write(List.of(new Fact(3, table, FactKey.of(key), value)));
+        });
     }
 
     private long usedBytes() {
