@@ -128,7 +128,10 @@ public final class MuleCheck implements Check, Packer.Mules {
         return filters.table().mayBeMule(key);
     }
 
-    /** Whether the event is worth {@linkplain #prepare preparing}. */
+    /** For the exchange of filters between nodes. */
+public Filters filters() { return filters; }
+
+/** Whether the event is worth {@linkplain #prepare preparing}. */
     boolean bringsNeighbours(Event event) {
         return filters.bringsNeighbours(event);
     }

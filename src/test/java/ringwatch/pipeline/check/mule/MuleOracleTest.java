@@ -1,5 +1,7 @@
 package ringwatch.pipeline.check.mule;
 
+import ringwatch.pipeline.check.mule.filter.LateCopy;
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -80,7 +82,22 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
-    /** And so do the rows and identifiers that mules are given. */
+    /** A copy may be older or newer than the start, and arrive at any moment of the node's own reads. */
+@Test
+void agreesWhileNodesThatStartWithoutAFilterCopyOne() {
+int adopted = 0;
+for (long seed = 0; seed < WORLDS; seed++) {
+var world = new World(seed, new EnumMap<>(Reason.class), seed % 4 == 0 ? 2 : 0);
+world.copiesFilters = true;
+world.preparePercent = seed % 3 == 0 ? 4 : 0;
+world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
+world.run();
+adopted += world.adopted;
+}
+assertThat(adopted).isGreaterThan(WORLDS / 2);
+}
+
+/** The rows and identifiers that mules are given also come before, during and long after the reads for them. */
     @Test
     void agreesWhileLinksArePrepared() {
         var found = new EnumMap<Reason, Long>(Reason.class);
@@ -179,7 +196,10 @@ class MuleOracleTest {
         private final List<Event> removals = new ArrayList<>();
         private final Set<Name> flaggedSuspects = new HashSet<>();
         private long keptPositions = Long.MAX_VALUE;
-        private boolean isGraded;
+        private final List<BooleanSupplier> copies = new ArrayList<>();
+private boolean copiesFilters;
+private int adopted;
+private boolean isGraded;
         private boolean startsEarly;
         private final LogTail tail;
         private final LongArrayList voids = new LongArrayList();
@@ -254,8 +274,7 @@ class MuleOracleTest {
                 if (chance(2) && (suspects == 0 || seed % 4 == 0)) {
                     restart(anyNode());
                 }
-                if (chance(50)) {
-                    announceAndJudge();
+                if (copiesFilters) { copyFilters(); } if (chance(50)) { announceAndJudge();
                 }
                 for (int rounds = random.nextInt(6); rounds > 0; rounds--) {
                     runRound();
@@ -273,7 +292,16 @@ class MuleOracleTest {
             return ended;
         }
 
-        private void prepare() {
+        private void copyFilters() {
+if (chance(3)) {
+graph.stop(nodes.removeLast().check);
+startNode(new MemoryDisk(), Math.min(log.size(), random.nextInt(30)));
+}
+if (copies.isEmpty()) { LateCopy.of(nodes.getFirst().check.filters(), nodes.getLast().check.filters()).ifPresent(copies::add); }
+if (!copies.isEmpty() && chance(40) && copies.removeFirst().getAsBoolean()) { adopted++; }
+}
+
+private void prepare() {
             var flag = new Event.Flagged(account(), Flag.MULE, false);
             var flags = List.<Event>of(flag, new Event.Flagged(account(), Flag.MULE, false));
             nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(flags));
@@ -372,7 +400,8 @@ class MuleOracleTest {
             var files = Optional.of(new FilterFiles(disk, "cluster"));
             var check = new MuleCheck(
                     graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
-            nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
+            LateCopy.expectAt(check.filters());
+nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }
 
         private void runRound() {

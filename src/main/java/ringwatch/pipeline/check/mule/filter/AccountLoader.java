@@ -19,6 +19,7 @@ final class AccountLoader {
     private final boolean scans;
     private final Runnable onMules;
     private int unfinished;
+private boolean isStopped;
 
     AccountLoader(Keys keys, Notices notices, AccountTable table, boolean scans, Runnable onMules) {
         this.keys = keys;
@@ -28,7 +29,10 @@ final class AccountLoader {
         this.onMules = onMules;
     }
 
-    /** Starts what is due, unless something is under way. */
+    /** Its table is replaced. */
+void stop() { isStopped = true; }
+
+/** Starts what is due, unless something is under way. */
     void advance() {
         if (unfinished > 0) {
             return;
@@ -63,7 +67,7 @@ final class AccountLoader {
 
     private void load(int shard, byte[] from, Function<byte[], Question<EventPage>> question, Runnable done) {
         notices.ask(shard, question.apply(from), page -> {
-            if (page.next().length > 0) {
+            if (page.next().length > 0 && !isStopped) {
                 unfinished++;
                 load(shard, page.next(), question, done);
             }
@@ -72,7 +76,7 @@ final class AccountLoader {
     }
 
     private void onPage(EventPage page, Runnable done) {
-        page.events().forEach(table::add);
+        if (isStopped) { return; } page.events().forEach(table::add);
         if (--unfinished == 0) {
             done.run();
             advance();

@@ -29,15 +29,7 @@ public final class FilterFiles {
     private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);
 
     private record Head(String cluster, long through, int maxBytes, Listing table, Filter.State state, Listing filter) {
-        /** What was left out for lack of room is known to be missing only for as long as there is still no room. */
-        boolean wasFullBelow(int newMaxBytes) {
-            return maxBytes < newMaxBytes && Math.max(table.bytes(), filter.bytes()) >= maxBytes;
-        }
-
-        /** One that a larger heap has stored may not. The indexes add about half. */
-        boolean fits(long bytes) {
-            return (table.bytes() + filter.bytes()) * 3 / 2 <= bytes;
-        }
+        Footprint size() { return new Footprint(maxBytes, table.bytes(), filter.bytes()); }
     }
 
     private record Listing(int chunkBits, List<String> chunks, byte[] tail) {
@@ -63,14 +55,13 @@ public final class FilterFiles {
 
     static void reportNone(long position) {
         if (position > 0) {
-            LOG.info("No sound mule filter is stored for position {}, so one is built from the shards", position);
+            LOG.info("No sound mule filter is stored for position {}, so one is copied from a peer or built from the shards", position);
         }
     }
 
     Optional<Filters.Image> read(Thresholds limits) {
         return open(SEALED_HEAD, HEAD)
-                .filter(head -> head.cluster.equals(cluster) && !head.wasFullBelow(limits.maxBytes()))
-                .filter(head -> head.fits(limits.sharedBytes()))
+                .filter(head -> head.cluster.equals(cluster) && head.size().suits(limits))
                 .flatMap(head -> read(head.table)
                         .flatMap(table -> read(head.filter)
                                 .map(filter -> new Filters.Image(head.through, table, head.state, filter))));
