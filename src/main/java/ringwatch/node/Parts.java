@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import ringwatch.pipeline.check.mule.filter.FilterExchange;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -195,6 +196,7 @@ final class Parts {
 
         legExchange = new LegExchange(
                 readLoops.background(), mesh, rings, () -> ledger.placement().checkers(), presence::isUp);
+        FilterExchange.join(readLoops.background(), mesh, mules.filters(), () -> ledger.placement().checkers().stream().filter(presence::isUp).toList(), machine.incarnation());
         legCacheFiles = new LegCacheFiles(
                 storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
