@@ -1,7 +1,7 @@
 package ringwatch.sim;
 
-import java.util.Objects;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +43,7 @@ class CopiedFilterTest {
         cluster.runFor(ofSeconds(1));
 
         // Building one takes four for each mule.
-        assertThat(questionsAsked()).isLessThan(MULES);
+        assertThat(starting.count("ringwatch_questions", "", null)).isLessThan(MULES);
         assertThatItKnowsTheMules();
     }
 
@@ -59,11 +59,7 @@ class CopiedFilterTest {
         assertThatItKnowsTheMules();
     }
 
-    private double questionsAsked() {
-return Objects.requireNonNull(starting.service).metrics().scrape("ringwatch_questions"::equals).stream()
-.filter(metric -> metric.getMetadata().getName().equals("ringwatch_questions"))
-.mapToDouble(metric -> ((CounterSnapshot) metric).getDataPoints().getFirst().getValue()).findFirst().orElseThrow();
-}
+    
 
 private void assertThatItKnowsTheMules() {
         var other = cluster.world.harmless();

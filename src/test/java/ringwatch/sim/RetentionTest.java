@@ -190,10 +190,9 @@ class RetentionTest {
         cluster.faults.stall(slow, "write", Nanos.seconds(4));
 
         cluster.decide(cluster.leader(), transfer);
-// The slow node would refuse these, and a retry may come after the resend is forgotten too.
-cluster.clients.save(cluster.leader(), null, List.of(new Event.RetentionChanged(new Retention(900_000, 900_000))));
-cluster.runUntil("it is forgotten", () -> cluster.witness.cutoff.records() > 0);
-cluster.clients.save(cluster.leader(), null, List.of(new Event.RetentionChanged(Retention.KEEP_ALL)));
+        cluster.retain(new Retention(900_000, 900_000));
+        cluster.runUntil("it is forgotten", () -> cluster.witness.cutoff.records() > 0);
+        cluster.retain(Retention.KEEP_ALL);
         cluster.runFor(ofSeconds(5));
 
         assertThat(cluster.witness.resends)

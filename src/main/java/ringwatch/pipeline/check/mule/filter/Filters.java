@@ -275,7 +275,7 @@ private Image imageOf(Filter filter) { return new Image(notices.through, table()
             filters = new Filter[0];
             context = newContext(EntryLog.Image.empty(limits.chunkBits()));
             loader = newLoader();
-            notices.through = through; if (onCopyWanted != null) { tape = new NoticeTape(through, limits.maxBytes()); onCopyWanted.run(); } }
+            notices.through = through; if (onCopyWanted != null && through > 0) { tape = new NoticeTape(through, limits.maxBytes()); onCopyWanted.run(); } }
         if (notices.through == 0) {
             table().onLoaded(AccountTable.MULES);
             table().onLoaded(AccountTable.EXEMPTIONS);
