@@ -1,5 +1,7 @@
 package ringwatch.node.machine;
 
+import ringwatch.base.loop.Nanos;
+import java.util.concurrent.locks.LockSupport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +60,7 @@ import ringwatch.tools.generate.Part;
 
 /**
  * One of 32 nodes takes its share of a full-size import, from the log's entries to its stores. Arguments: an empty
- * folder, then pairs of a part and millions of its rows, such as {@code HISTORY 50}. With {@code -Dportions=true} it gets
+ * folder, then pairs of a part and millions of its rows, such as {@code HISTORY 50}, which comes last. With {@code -Dportions=true} it gets
  * only its portion of the history, as from parcels.
  */
 public final class ImportBenchmark implements GraphWriter.Listener {
@@ -152,7 +154,8 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         long start = System.nanoTime();
         long logBytes = load(part, rows);
         double seconds = (System.nanoTime() - start) / 1e9;
-        facts.flush();
+        if (part == Part.HISTORY) { settle(); }
+facts.flush();
         System.out.printf(
                 "%s: %.0f rows/s; bytes a row: log %.1f, edges %.2f, facts %.2f; entry ms: p50 %d, p99 %d, max %d%n",
                 part,
@@ -172,7 +175,17 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         });
     }
 
-    private long load(Part part, long rows) {
+    /** What {@code import} waits for in the end. It counts towards the threads' times. */
+private void settle() {
+long start = System.nanoTime();
+var notice = Proposal.CODEC.encode(new Proposal.Notice(0, entries * ENTRY_ROWS, new long[0]));
+var last = Envelope.open(new ReplicatedLog.Entry(entries + 1, 1, Envelope.seal(Formats.NEWEST, 0, List.of(notice))));
+front.execute(() -> apply(last));
+while (checkpointer.isSettling()) { front.execute(() -> checkpointer.tick(ledger)); LockSupport.parkNanos(Nanos.millis(20)); }
+System.out.printf("Settled in %.1f s%n", (System.nanoTime() - start) / 1e9);
+}
+
+private long load(Part part, long rows) {
         var making = new ArrayDeque<CompletableFuture<ReplicatedLog.Entry>>();
         long logBytes = 0;
         for (long row = 0; row < rows || !making.isEmpty(); ) {
@@ -274,7 +287,10 @@ public final class ImportBenchmark implements GraphWriter.Listener {
             var nanos = Files.readString(task.toPath().resolve("schedstat")).split(" ", 2)[0];
             micros.merge(name, Long.parseLong(nanos) / 1000, Long::sum);
         }
-        return micros;
+        // A compaction's helper threads end with it.
+long all = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1000;
+micros.put("ended threads", all - micros.values().stream().mapToLong(Long::longValue).sum());
+return micros;
     }
 
     private static long bytesIn(Path folder) {
