@@ -123,7 +123,7 @@ The new build has other changes too, such as plain files for transfers.
 
 At full size, on 33 graph nodes with 18 loaders, `07bea257` took 4.8 minutes for the reference data. That is no better than before, and we had expected three.
 RocksDB's compactions and entering facts were 46 percent of a node's samples. History ran at about 1.6 million rows a second in its first 80 s, which is twice the old rate and half of what the target needs.
-No thread had over a fifth of a node's samples and the loaders were half idle, so something waits, and we have not found what.
+No thread had over a fifth of a node's samples and the loaders were half idle, so something waits, and we did not find what. [It was the starved machines](loading-in-ten-minutes.md), or so a later run suggests.
 
 We guessed that the pipeline was too shallow: a node sends no more once a chunk has waited 700 ms for its notice, and a notice waits for every group.
 "import: let parcels wait two seconds for their notice" allowed 2 s at the node and the loader. In a simulation whose groups stall in turn it gave 2,540 and 2,495 rows a second,
