@@ -1,7 +1,5 @@
 package ringwatch.sim;
 
-
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,17 +22,25 @@ class CopiedFilterTest {
     private static final int MULES = 400;
 
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
-    private final List<Transfer> fromMules = Stream.generate(cluster.world::harmless).limit(MULES).toList();
+    private final List<Transfer> fromMules =
+            Stream.generate(cluster.world::harmless).limit(MULES).toList();
     private final Host starting = cluster.followers().getLast();
 
     CopiedFilterTest() {
         var first = cluster.hosts.getFirst();
-        cluster.clients.save(first, null, fromMules.stream().<Event>map(paid -> new Event.Flagged(paid.payer(), Flag.MULE, false)).toList());
+        cluster.clients.save(
+                first,
+                null,
+                fromMules.stream()
+                        .<Event>map(paid -> new Event.Flagged(paid.payer(), Flag.MULE, false))
+                        .toList());
         cluster.runUntil("the flags are saved", cluster.clients::areIdle);
         new ParcelsTest.Loader(cluster).load(first, fromMules);
         cluster.runUntil("the history is saved", cluster.clients::areIdle);
         cluster.runFor(ofSeconds(3));
-        cluster.faults.changeFiles(starting, name -> name.startsWith(FilterFiles.HEAD), _ -> Optional.empty()).run();
+        cluster.faults
+                .changeFiles(starting, name -> name.startsWith(FilterFiles.HEAD), _ -> Optional.empty())
+                .run();
     }
 
     @Test
@@ -59,13 +65,13 @@ class CopiedFilterTest {
         assertThatItKnowsTheMules();
     }
 
-    
-
-private void assertThatItKnowsTheMules() {
+    private void assertThatItKnowsTheMules() {
         var other = cluster.world.harmless();
-        var toNeighbour = new Transfer(other.id(), other.payer(), fromMules.getLast().payee(), 100, 2, false, null);
+        var toNeighbour =
+                new Transfer(other.id(), other.payer(), fromMules.getLast().payee(), 100, 2, false, null);
         cluster.decide(starting, toNeighbour);
         cluster.healAndCheck();
-        assertThat(cluster.alertsFor(toNeighbour)).anyMatch(alert -> alert.evidence().kind() == Reason.NEAR_MULE);
+        assertThat(cluster.alertsFor(toNeighbour))
+                .anyMatch(alert -> alert.evidence().kind() == Reason.NEAR_MULE);
     }
 }

@@ -1,7 +1,5 @@
 package ringwatch.node.machine;
 
-import ringwatch.base.loop.Nanos;
-import java.util.concurrent.locks.LockSupport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,11 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Invariant;
@@ -154,8 +154,10 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         long start = System.nanoTime();
         long logBytes = load(part, rows);
         double seconds = (System.nanoTime() - start) / 1e9;
-        if (part == Part.HISTORY) { settle(); }
-facts.flush();
+        if (part == Part.HISTORY) {
+            settle();
+        }
+        facts.flush();
         System.out.printf(
                 "%s: %.0f rows/s; bytes a row: log %.1f, edges %.2f, facts %.2f; entry ms: p50 %d, p99 %d, max %d%n",
                 part,
@@ -176,16 +178,20 @@ facts.flush();
     }
 
     /** What {@code import} waits for in the end. It counts towards the threads' times. */
-private void settle() {
-long start = System.nanoTime();
-var notice = Proposal.CODEC.encode(new Proposal.Notice(0, entries * ENTRY_ROWS, new long[0]));
-var last = Envelope.open(new ReplicatedLog.Entry(entries + 1, 1, Envelope.seal(Formats.NEWEST, 0, List.of(notice))));
-front.execute(() -> apply(last));
-while (checkpointer.isSettling()) { front.execute(() -> checkpointer.tick(ledger)); LockSupport.parkNanos(Nanos.millis(20)); }
-System.out.printf("Settled in %.1f s%n", (System.nanoTime() - start) / 1e9);
-}
+    private void settle() {
+        long start = System.nanoTime();
+        var notice = Proposal.CODEC.encode(new Proposal.Notice(0, entries * ENTRY_ROWS, new long[0]));
+        var last = Envelope.open(
+                new ReplicatedLog.Entry(entries + 1, 1, Envelope.seal(Formats.NEWEST, 0, List.of(notice))));
+        front.execute(() -> apply(last));
+        while (checkpointer.isSettling()) {
+            front.execute(() -> checkpointer.tick(ledger));
+            LockSupport.parkNanos(Nanos.millis(20));
+        }
+        System.out.printf("Settled in %.1f s%n", (System.nanoTime() - start) / 1e9);
+    }
 
-private long load(Part part, long rows) {
+    private long load(Part part, long rows) {
         var making = new ArrayDeque<CompletableFuture<ReplicatedLog.Entry>>();
         long logBytes = 0;
         for (long row = 0; row < rows || !making.isEmpty(); ) {
@@ -288,9 +294,12 @@ private long load(Part part, long rows) {
             micros.merge(name, Long.parseLong(nanos) / 1000, Long::sum);
         }
         // A compaction's helper threads end with it.
-long all = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1000;
-micros.put("ended threads", all - micros.values().stream().mapToLong(Long::longValue).sum());
-return micros;
+        long all =
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1000;
+        micros.put(
+                "ended threads",
+                all - micros.values().stream().mapToLong(Long::longValue).sum());
+        return micros;
     }
 
     private static long bytesIn(Path folder) {

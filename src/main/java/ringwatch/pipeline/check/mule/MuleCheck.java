@@ -129,9 +129,11 @@ public final class MuleCheck implements Check, Packer.Mules {
     }
 
     /** For the exchange of filters between nodes. */
-public Filters filters() { return filters; }
+    public Filters filters() {
+        return filters;
+    }
 
-/** Whether the event is worth {@linkplain #prepare preparing}. */
+    /** Whether the event is worth {@linkplain #prepare preparing}. */
     boolean bringsNeighbours(Event event) {
         return filters.bringsNeighbours(event);
     }

@@ -1,7 +1,5 @@
 package ringwatch.pipeline.check.mule;
 
-import ringwatch.pipeline.check.mule.filter.LateCopy;
-import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
@@ -32,6 +31,7 @@ import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
+import ringwatch.pipeline.check.mule.filter.LateCopy;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.reference.ReferenceData;
@@ -83,21 +83,21 @@ class MuleOracleTest {
     }
 
     /** A copy may be older or newer than the start, and arrive at any moment of the node's own reads. */
-@Test
-void agreesWhileNodesThatStartWithoutAFilterCopyOne() {
-int adopted = 0;
-for (long seed = 0; seed < WORLDS; seed++) {
-var world = new World(seed, new EnumMap<>(Reason.class), seed % 4 == 0 ? 2 : 0);
-world.copiesFilters = true;
-world.preparePercent = seed % 3 == 0 ? 4 : 0;
-world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
-world.run();
-adopted += world.adopted;
-}
-assertThat(adopted).isGreaterThan(WORLDS / 2);
-}
+    @Test
+    void agreesWhileNodesThatStartWithoutAFilterCopyOne() {
+        int adopted = 0;
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, new EnumMap<>(Reason.class), seed % 4 == 0 ? 2 : 0);
+            world.copiesFilters = true;
+            world.preparePercent = seed % 3 == 0 ? 4 : 0;
+            world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
+            world.run();
+            adopted += world.adopted;
+        }
+        assertThat(adopted).isGreaterThan(WORLDS / 2);
+    }
 
-/** The rows and identifiers that mules are given also come before, during and long after the reads for them. */
+    /** The rows and identifiers that mules are given also come before, during and long after the reads for them. */
     @Test
     void agreesWhileLinksArePrepared() {
         var found = new EnumMap<Reason, Long>(Reason.class);
@@ -197,9 +197,9 @@ assertThat(adopted).isGreaterThan(WORLDS / 2);
         private final Set<Name> flaggedSuspects = new HashSet<>();
         private long keptPositions = Long.MAX_VALUE;
         private final List<BooleanSupplier> copies = new ArrayList<>();
-private boolean copiesFilters;
-private int adopted;
-private boolean isGraded;
+        private boolean copiesFilters;
+        private int adopted;
+        private boolean isGraded;
         private boolean startsEarly;
         private final LogTail tail;
         private final LongArrayList voids = new LongArrayList();
@@ -274,7 +274,11 @@ private boolean isGraded;
                 if (chance(2) && (suspects == 0 || seed % 4 == 0)) {
                     restart(anyNode());
                 }
-                if (copiesFilters) { copyFilters(); } if (chance(50)) { announceAndJudge();
+                if (copiesFilters) {
+                    copyFilters();
+                }
+                if (chance(50)) {
+                    announceAndJudge();
                 }
                 for (int rounds = random.nextInt(6); rounds > 0; rounds--) {
                     runRound();
@@ -293,15 +297,22 @@ private boolean isGraded;
         }
 
         private void copyFilters() {
-if (chance(3)) {
-graph.stop(nodes.removeLast().check);
-startNode(new MemoryDisk(), Math.min(log.size(), random.nextInt(30)));
-}
-if (copies.isEmpty()) { LateCopy.of(nodes.getFirst().check.filters(), nodes.getLast().check.filters()).ifPresent(copies::add); }
-if (!copies.isEmpty() && chance(40) && copies.removeFirst().getAsBoolean()) { adopted++; }
-}
+            if (chance(3)) {
+                graph.stop(nodes.removeLast().check);
+                startNode(new MemoryDisk(), Math.min(log.size(), random.nextInt(30)));
+            }
+            if (copies.isEmpty()) {
+                LateCopy.of(
+                                nodes.getFirst().check.filters(),
+                                nodes.getLast().check.filters())
+                        .ifPresent(copies::add);
+            }
+            if (!copies.isEmpty() && chance(40) && copies.removeFirst().getAsBoolean()) {
+                adopted++;
+            }
+        }
 
-private void prepare() {
+        private void prepare() {
             var flag = new Event.Flagged(account(), Flag.MULE, false);
             var flags = List.<Event>of(flag, new Event.Flagged(account(), Flag.MULE, false));
             nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(flags));
@@ -401,7 +412,7 @@ private void prepare() {
             var check = new MuleCheck(
                     graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
             LateCopy.expectAt(check.filters());
-nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
+            nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }
 
         private void runRound() {

@@ -19,7 +19,7 @@ final class AccountLoader {
     private final boolean scans;
     private final Runnable onMules;
     private int unfinished;
-private boolean isStopped;
+    private boolean isStopped;
 
     AccountLoader(Keys keys, Notices notices, AccountTable table, boolean scans, Runnable onMules) {
         this.keys = keys;
@@ -30,9 +30,11 @@ private boolean isStopped;
     }
 
     /** Its table is replaced. */
-void stop() { isStopped = true; }
+    void stop() {
+        isStopped = true;
+    }
 
-/** Starts what is due, unless something is under way. */
+    /** Starts what is due, unless something is under way. */
     void advance() {
         if (unfinished > 0) {
             return;
@@ -76,7 +78,10 @@ void stop() { isStopped = true; }
     }
 
     private void onPage(EventPage page, Runnable done) {
-        if (isStopped) { return; } page.events().forEach(table::add);
+        if (isStopped) {
+            return;
+        }
+        page.events().forEach(table::add);
         if (--unfinished == 0) {
             done.run();
             advance();

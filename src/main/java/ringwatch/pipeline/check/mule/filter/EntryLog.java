@@ -18,9 +18,12 @@ public final class EntryLog {
     /** All entries at one moment. It costs a copy of the tail alone. */
     record Image(int chunkBits, List<byte[]> chunks, byte[] tail) {
         static Image empty(int chunkBits) {
-            return new Image(chunkBits, List.of(), new byte[0]); }
+            return new Image(chunkBits, List.of(), new byte[0]);
+        }
 
-long bytes() { return ((long) chunks.size() << chunkBits) + tail.length; }
+        long bytes() {
+            return ((long) chunks.size() << chunkBits) + tail.length;
+        }
     }
 
     public static final int NONE = -1;

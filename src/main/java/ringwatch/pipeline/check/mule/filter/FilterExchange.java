@@ -23,20 +23,22 @@ import ringwatch.cluster.mesh.Transport.Way;
 public final class FilterExchange {
     private static final Logger LOG = LoggerFactory.getLogger(FilterExchange.class);
     private static final long REVIEW_NANOS = Nanos.millis(250);
-private static final long FIRST_PEER_NANOS = Nanos.millis(5);
+    private static final long FIRST_PEER_NANOS = Nanos.millis(5);
 
     /** A peer that has sent nothing for so long is left, and an image of which nothing was wanted is let go. */
     private static final long PATIENCE_NANOS = Nanos.seconds(3);
 
     private static final int PIECES_AT_ONCE = 4;
 
-    /** For an image that reaches at least this position. */ @WireId(430) record Wanted(int format, long position) {}
+    /** For an image that reaches at least this position. */
+    @WireId(430)
+    record Wanted(int format, long position) {}
 
     /** A log's pieces are its full chunks, and then its tail. Those of the table come first. */
     record Shape(int chunkBits, int pieces) {}
 
     /** No two images have one number of a copy, so their pieces never mix. */
-@WireId(431)
+    @WireId(431)
     record Offer(long copy, long through, Footprint size, Shape table, Filter.State state, Shape filter) {}
 
     @WireId(432)
@@ -53,7 +55,7 @@ private static final long FIRST_PEER_NANOS = Nanos.millis(5);
     private final Supplier<List<Integer>> checkers;
     private final Map<Integer, Offered> offered = new HashMap<>();
     private long lastCopy;
-private int tries;
+    private int tries;
     private @Nullable Download download;
 
     private FilterExchange(Loop loop, Mesh mesh, Filters filters, Supplier<List<Integer>> checkers, long incarnation) {
@@ -70,13 +72,13 @@ private int tries;
                 download.take(piece);
             }
         });
-        }
+    }
 
-/** Before the node starts. The checkers are the nodes that run checks and are up. */
-public static void join(Loop loop, Mesh mesh, Filters filters, Supplier<List<Integer>> checkers, long incarnation) {
-var exchange = new FilterExchange(loop, mesh, filters, checkers, incarnation);
-filters.whenCopyIsWanted(() -> loop.execute(exchange::review));
-}
+    /** Before the node starts. The checkers are the nodes that run checks and are up. */
+    public static void join(Loop loop, Mesh mesh, Filters filters, Supplier<List<Integer>> checkers, long incarnation) {
+        var exchange = new FilterExchange(loop, mesh, filters, checkers, incarnation);
+        filters.whenCopyIsWanted(() -> loop.execute(exchange::review));
+    }
 
     private void review() {
         var position = filters.wantsCopyThrough();
@@ -85,10 +87,11 @@ filters.whenCopyIsWanted(() -> loop.execute(exchange::review));
             return;
         } else if (download == null || loop.nowNanos() - download.heardNanos >= PATIENCE_NANOS) {
             download = null;
-            var peers = checkers.get().stream().filter(node -> node != mesh.self()).toList();
+            var peers =
+                    checkers.get().stream().filter(node -> node != mesh.self()).toList();
             if (!peers.isEmpty()) {
                 int peer = peers.get((mesh.self() + tries++) % peers.size());
-                mesh.send(peer, new Wanted( FilterFiles.FORMAT, position.getAsLong()));
+                mesh.send(peer, new Wanted(FilterFiles.FORMAT, position.getAsLong()));
             }
         } else if (loop.nowNanos() - download.heardNanos >= REVIEW_NANOS) {
             download.askAgain();
@@ -102,8 +105,7 @@ filters.whenCopyIsWanted(() -> loop.execute(exchange::review));
         }
     }
 
-    
-private void onWanted(int from, Wanted wanted) {
+    private void onWanted(int from, Wanted wanted) {
         filters.completeImage()
                 .filter(image -> wanted.format == FilterFiles.FORMAT && image.through() >= wanted.position)
                 .ifPresent(image -> {
@@ -111,7 +113,9 @@ private void onWanted(int from, Wanted wanted) {
                     var table = cut(image.table(), pieces);
                     var filter = cut(image.filter(), pieces);
                     keep(from, ++lastCopy, pieces);
-                    mesh.send(from, new Offer(lastCopy, image.through(), filters.sizeOf(image), table, image.state(), filter));
+                    mesh.send(
+                            from,
+                            new Offer(lastCopy, image.through(), filters.sizeOf(image), table, image.state(), filter));
                 });
     }
 
@@ -125,7 +129,9 @@ private void onWanted(int from, Wanted wanted) {
 
     private void keep(int asker, long number, List<byte[]> pieces) {
         offered.put(asker, new Offered(number, pieces, loop.nowNanos()));
-        loop.after(PATIENCE_NANOS, () -> offered.values().removeIf(image -> loop.nowNanos() - image.usedNanos >= PATIENCE_NANOS));
+        loop.after(
+                PATIENCE_NANOS,
+                () -> offered.values().removeIf(image -> loop.nowNanos() - image.usedNanos >= PATIENCE_NANOS));
     }
 
     private static Shape cut(EntryLog.Image log, List<byte[]> pieces) {

@@ -29,7 +29,9 @@ public final class FilterFiles {
     private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);
 
     private record Head(String cluster, long through, int maxBytes, Listing table, Filter.State state, Listing filter) {
-        Footprint size() { return new Footprint(maxBytes, table.bytes(), filter.bytes()); }
+        Footprint size() {
+            return new Footprint(maxBytes, table.bytes(), filter.bytes());
+        }
     }
 
     private record Listing(int chunkBits, List<String> chunks, byte[] tail) {
@@ -55,7 +57,9 @@ public final class FilterFiles {
 
     static void reportNone(long position) {
         if (position > 0) {
-            LOG.info("No sound mule filter is stored for position {}, so one is copied from a peer or built from the shards", position);
+            LOG.info(
+                    "No sound mule filter is stored for position {}, so one is copied from a peer or built from the shards",
+                    position);
         }
     }
 

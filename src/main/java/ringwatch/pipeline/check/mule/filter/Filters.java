@@ -1,10 +1,10 @@
 package ringwatch.pipeline.check.mule.filter;
 
-import java.util.OptionalLong;
-import java.util.Objects;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -40,13 +40,13 @@ public final class Filters {
     private final Thresholds limits;
     private final Optional<FilterFiles> files;
     private final HeapAccount.Holding memory;
-    
+
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
     private final SavedEvents.Sieve bearsOnFilters = new Following();
     private final Consumer<Saved> follow = this::follow;
     private final Consumer<Saved> prefetch = this::prefetch;
     private volatile Notices notices;
-private volatile LinkGraph.Context context;
+    private volatile LinkGraph.Context context;
     private AccountLoader loader;
     /** Lowest floor first. Each change makes a new array. */
     private volatile Filter[] filters = {};
@@ -55,23 +55,35 @@ private volatile LinkGraph.Context context;
     private volatile long start = -1;
 
     /** Null unless the node has started without a filter, and has no warm one yet. */
-private @Nullable NoticeTape tape;
+    private @Nullable NoticeTape tape;
 
-private @Nullable Runnable onCopyWanted;
+    private @Nullable Runnable onCopyWanted;
 
-/** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
+    /** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
     public Filters(Keys keys, Thresholds limits, Optional<FilterFiles> files, HeapAccount heap) {
-        this(keys, limits, files, new HeapAccount.Holding(heap), files.flatMap(kept -> kept.read(limits)), Optional.empty());
-}
+        this(
+                keys,
+                limits,
+                files,
+                new HeapAccount.Holding(heap),
+                files.flatMap(kept -> kept.read(limits)),
+                Optional.empty());
+    }
 
-/** One with an {@code heir} only makes an image ready for that one, and has its lock. */
-private Filters(Keys keys, Thresholds limits, Optional<FilterFiles> files, HeapAccount.Holding memory, Optional<Image> stored, Optional<Filters> heir) {
-this.memory = memory;
-this.notices = new Notices(heir.orElse(this));
+    /** One with an {@code heir} only makes an image ready for that one, and has its lock. */
+    private Filters(
+            Keys keys,
+            Thresholds limits,
+            Optional<FilterFiles> files,
+            HeapAccount.Holding memory,
+            Optional<Image> stored,
+            Optional<Filters> heir) {
+        this.memory = memory;
+        this.notices = new Notices(heir.orElse(this));
         this.keys = keys;
         this.limits = limits;
         this.files = files;
-        
+
         context = newContext(stored.map(Image::table).orElse(EntryLog.Image.empty(limits.chunkBits())));
         loader = newLoader();
         stored.ifPresent(image -> {
@@ -139,76 +151,93 @@ this.notices = new Notices(heir.orElse(this));
             begin(through);
         }
         take(through, events);
-if (tape != null) {
-tape.add(through, events);
-tape = isWarm() ? null : tape;
-}
-notices.count = notices.count + 1;
+        if (tape != null) {
+            tape.add(through, events);
+            tape = isWarm() ? null : tape;
+        }
+        notices.count = notices.count + 1;
         notices.isBulk = events.size() > MOST_LIVE_EVENTS && events instanceof SavedEvents packed && packed.isBulk();
         advance();
-}
+    }
 
-/** Before the first notice. The task must not wait. */
-void whenCopyIsWanted(Runnable task) { onCopyWanted = task; }
+    /** Before the first notice. The task must not wait. */
+    void whenCopyIsWanted(Runnable task) {
+        onCopyWanted = task;
+    }
 
-/** The position that another node's image must reach to be of use here, for as long as any would be. */
-synchronized OptionalLong wantsCopyThrough() { return tape == null || isWarm() ? OptionalLong.empty() : OptionalLong.of(tape.after()); }
+    /** The position that another node's image must reach to be of use here, for as long as any would be. */
+    synchronized OptionalLong wantsCopyThrough() {
+        return tape == null || isWarm() ? OptionalLong.empty() : OptionalLong.of(tape.after());
+    }
 
-synchronized Optional<Image> completeImage() { return following().filter(Filter::isComplete).findFirst().map(this::imageOf); }
+    synchronized Optional<Image> completeImage() {
+        return following().filter(Filter::isComplete).findFirst().map(this::imageOf);
+    }
 
-Footprint sizeOf(Image image) { return new Footprint(limits.maxBytes(), image.table.bytes(), image.filter.bytes()); }
+    Footprint sizeOf(Image image) {
+        return new Footprint(limits.maxBytes(), image.table.bytes(), image.filter.bytes());
+    }
 
-boolean hasRoomFor(Footprint size) { return size.suits(limits); }
+    boolean hasRoomFor(Footprint size) {
+        return size.suits(limits);
+    }
 
-/** Puts another node's image in the place of all that is here, and returns whether it did. Indexing it takes seconds, outside the lock. */
-boolean adopt(Image image) {
-var copy = new Filters(keys, limits, files, memory, Optional.of(image), Optional.of(this));
-boolean[] isAdopted = {false};
-notices.change(() -> {
-isAdopted[0] = wantsCopyThrough().orElse(Long.MAX_VALUE) <= image.through;
-if (isAdopted[0]) { takeOver(copy, Objects.requireNonNull(tape)); }
-});
-return isAdopted[0];
-}
+    /** Puts another node's image in the place of all that is here, and returns whether it did. Indexing it takes seconds, outside the lock. */
+    boolean adopt(Image image) {
+        var copy = new Filters(keys, limits, files, memory, Optional.of(image), Optional.of(this));
+        boolean[] isAdopted = {false};
+        notices.change(() -> {
+            isAdopted[0] = wantsCopyThrough().orElse(Long.MAX_VALUE) <= image.through;
+            if (isAdopted[0]) {
+                takeOver(copy, Objects.requireNonNull(tape));
+            }
+        });
+        return isAdopted[0];
+    }
 
-private void takeOver(Filters copy, NoticeTape missed) {
-copy.notices.background = notices.background;
-copy.notices.count = notices.count;
-copy.notices.lastReference = copy.notices.through;
-copy.take(missed.after(), List.of());
-missed.notices().forEach(notice -> copy.take(notice.through(), notice.events()));
-tape = null;
-loader.stop();
-Stream.of(filters).forEach(Filter::close);
-// The copy reaches at least as far. So a check that reads these with no lock finds a table for any position that it was promised.
-context = copy.context;
-filters = copy.filters;
-notices = copy.notices;
-loader = newLoader();
-advance();
-}
+    private void takeOver(Filters copy, NoticeTape missed) {
+        copy.notices.background = notices.background;
+        copy.notices.count = notices.count;
+        copy.notices.lastReference = copy.notices.through;
+        copy.take(missed.after(), List.of());
+        missed.notices().forEach(notice -> copy.take(notice.through(), notice.events()));
+        tape = null;
+        loader.stop();
+        Stream.of(filters).forEach(Filter::close);
+        // The copy reaches at least as far. So a check that reads these with no lock finds a table for any position
+        // that it was promised.
+        context = copy.context;
+        filters = copy.filters;
+        notices = copy.notices;
+        loader = newLoader();
+        advance();
+    }
 
-private void take(long through, List<Saved> events) {
-if (SavedEvents.lacksLegs(events)) {
-// The legs of mules are here, but not those of accounts whose flags are still on their way.
-Stream.of(filters).forEach(Filter::expectNoFlag);
-}
-SavedEvents.sift(events, keys, bearsOnFilters, follow);
-notices.lastReference = Math.max(notices.lastReference, SavedEvents.lastReferenceRowIn(events));
-notices.isCurrent = through >= notices.through;
-notices.through = Math.max(through, notices.through);
-}
+    private void take(long through, List<Saved> events) {
+        if (SavedEvents.lacksLegs(events)) {
+            // The legs of mules are here, but not those of accounts whose flags are still on their way.
+            Stream.of(filters).forEach(Filter::expectNoFlag);
+        }
+        SavedEvents.sift(events, keys, bearsOnFilters, follow);
+        notices.lastReference = Math.max(notices.lastReference, SavedEvents.lastReferenceRowIn(events));
+        notices.isCurrent = through >= notices.through;
+        notices.through = Math.max(through, notices.through);
+    }
 
-private void advance() {
-if (notices.isCurrent) {
-loader.advance();
-if (filters.length == 0) { reachBack(start); }
-shed();
-for (var filter : filters) { filter.advance(); }
-renew();
-}
-memory.resize(bytes());
-}
+    private void advance() {
+        if (notices.isCurrent) {
+            loader.advance();
+            if (filters.length == 0) {
+                reachBack(start);
+            }
+            shed();
+            for (var filter : filters) {
+                filter.advance();
+            }
+            renew();
+        }
+        memory.resize(bytes());
+    }
 
     /** For a check that waits. The reads that an import has put off go at once, since no further notice may ever come. */
     public void hurry() {
@@ -264,9 +293,12 @@ memory.resize(bytes());
                 .filter(Filter::isWarm)
                 .findFirst()
                 .or(() -> following().findFirst())
-                .map(this::imageOf); }
+                .map(this::imageOf);
+    }
 
-private Image imageOf(Filter filter) { return new Image(notices.through, table().log().image(), filter.state(), filter.graph.log.image()); }
+    private Image imageOf(Filter filter) {
+        return new Image(notices.through, table().log().image(), filter.state(), filter.graph.log.image());
+    }
 
     /** Files that are older than the node's start lack events that the log will not bring again. */
     private void begin(long through) {
@@ -275,7 +307,12 @@ private Image imageOf(Filter filter) { return new Image(notices.through, table()
             filters = new Filter[0];
             context = newContext(EntryLog.Image.empty(limits.chunkBits()));
             loader = newLoader();
-            notices.through = through; if (onCopyWanted != null && through > 0) { tape = new NoticeTape(through, limits.maxBytes()); onCopyWanted.run(); } }
+            notices.through = through;
+            if (onCopyWanted != null && through > 0) {
+                tape = new NoticeTape(through, limits.maxBytes());
+                onCopyWanted.run();
+            }
+        }
         if (notices.through == 0) {
             table().onLoaded(AccountTable.MULES);
             table().onLoaded(AccountTable.EXEMPTIONS);

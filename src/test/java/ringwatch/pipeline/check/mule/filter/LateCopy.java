@@ -8,9 +8,11 @@ public final class LateCopy {
     private LateCopy() {}
 
     /** Before the first notice. */
-public static void expectAt(Filters filters) { filters.whenCopyIsWanted(() -> {}); }
+    public static void expectAt(Filters filters) {
+        filters.whenCopyIsWanted(() -> {});
+    }
 
-/** Takes the image now. The result hands it over, and says whether it was adopted. */
+    /** Takes the image now. The result hands it over, and says whether it was adopted. */
     public static Optional<BooleanSupplier> of(Filters from, Filters to) {
         return from.completeImage().map(image -> () -> to.adopt(image));
     }
