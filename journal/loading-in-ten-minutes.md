@@ -44,7 +44,7 @@ Compactions are left out, since the builds end with different debts. The last to
 | Piles merge nine at a time | Each edge is rewritten twice, and not four times | Counted in `MergePolicyTest`. With seven, a second round fell just before the end, and made it 2.7 times |
 | zstd at level -1 for transfers | They are mostly random bytes | 165 ns for 300, and 47.6 bytes for 45.7. Level 1 had that size at 250 ns, and smaller hash tables gained nothing |
 | A node whose writer lags asks for no chunks | Checking, packing and sending are a fifth of a node's work, and the only part that another can do | Not measured apart. The worst lag fell from 17 s to 10, and no longer set the pace |
-| Six of 33 may straggle, for three | See above | Never needed in the second run |
+| Six of 33 may straggle, for three | See above | Never needed since: at most three were far behind |
 | The loader lets go of a chunk's rows once it is encoded | Its collector took 36 percent | Not measured apart |
 | A chunk's node is probed after a second of silence, for 100 ms | There were three probes for each chunk | Not measured apart |
 | A part of `generate` holds its flags back while others send identifiers | From the first mule on, every node unpacks every row. That cost a third of the rate for 25 s | Not measured apart |
@@ -66,6 +66,20 @@ Scale 0.25, once each, on different hosts. The first had 18 loaders and the seco
 Identifiers now fill the log. The 750,000 flags took 8 s, since the shards were asked about each. So the ledger now tells for flags too when nobody else has written one.
 The last compaction left cores idle, and got four threads for two. Files of ids got LZ4 for zstd. With both, and two merges at once, 60 million rows settled in 6.7 s for 9.4 on one overloaded machine, in one run each.
 These three came after that run.
+
+## Full size
+
+One run with nine loaders took **600 s**, which meets the target with nothing to spare, and is twice the goal. The run of 21.4 minutes had much busier hosts, so not all of the difference is ours.
+During the history the median graph machine lost 0.11 of a core to steal, five lost over 0.3, and the worst 1.1. For 20 s one lost 2.1.
+
+| Seconds | What | Million rows a second | Busy cores of the median graph machine |
+| --- | --- | --- | --- |
+| 0 to 115 | Reference data | 3.9, falling to 2.4 with the identifiers | 2.1 to 2.7 |
+| To 200 | History, beside the compaction of the reference data | 3.2 to 3.9 | 3.3 to 3.7 |
+| To 485 | History | 4.9, falling to 3.8 and then 3.2 as loaders ended | 2.6 to 3.4 |
+| To 600 | Merging. The median node was done after 75 s, and the rest was the wait for the last few | | 3.2 |
+
+Three nodes ended the history 24 to 36 s behind. The fullest disk had 3.0 GB free at its lowest, and 6.4 in the end. No machine had under 1.3 GiB of memory available.
 
 ## Not built
 

@@ -1,6 +1,5 @@
 package ringwatch.node;
 
-import ringwatch.pipeline.check.mule.filter.FilterExchange;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +45,7 @@ import ringwatch.pipeline.check.lists.ListKeeper;
 import ringwatch.pipeline.check.lists.ListQuestions;
 import ringwatch.pipeline.check.mule.ComingFlags;
 import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.mule.filter.FilterExchange;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.pipeline.check.suite.Checks;
@@ -196,7 +196,14 @@ final class Parts {
 
         legExchange = new LegExchange(
                 readLoops.background(), mesh, rings, () -> ledger.placement().checkers(), presence::isUp);
-        FilterExchange.join(readLoops.background(), mesh, mules.filters(), () -> ledger.placement().checkers().stream().filter(presence::isUp).toList(), machine.incarnation());
+        FilterExchange.join(
+                readLoops.background(),
+                mesh,
+                mules.filters(),
+                () -> ledger.placement().checkers().stream()
+                        .filter(presence::isUp)
+                        .toList(),
+                machine.incarnation());
         legCacheFiles = new LegCacheFiles(
                 storage.upkeepLoop, machine.disk(), config.id().toString(), rings);
 
