@@ -99,17 +99,7 @@ class MirrorsTest {
     @Test
     void randomRunsKeepEveryPromise() {
         assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 24), seed -> {
-                    var cluster = new SimulatedCluster(seed, scheduler -> {
-                        var plain = Shape.draw(scheduler);
-                        int mirrors = (int) scheduler.between(1, 5);
-                        return new Shape(
-                                        plain.nodes() + mirrors,
-                                        plain.logOnly(),
-                                        plain.shards(),
-                                        plain.checkpointEvery(),
-                                        plain.rebuildAfter())
-                                .withMirrorsAmongLast(mirrors);
-                    });
+                    var cluster = new SimulatedCluster(seed, Shape::drawMirrored);
                     Seeds.play(
                             seed,
                             cluster,

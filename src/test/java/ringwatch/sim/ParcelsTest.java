@@ -174,6 +174,23 @@ class ParcelsTest {
     }
 
     /** Gives how many parcels the log cited. */
+    @Test
+    void mirrorsGetTheirPortionsUnderFaults() {
+        var parcels = new AtomicLong();
+        var failures = Seeds.failuresAmong(FIRST_SEED, SEEDS / 5, seed -> {
+            var cluster = inParcels(new SimulatedCluster(seed, Shape::drawMirrored));
+            new Loader(cluster).spreadOver(Nanos.seconds(4));
+            var _ = Seeds.play(seed, cluster, mischief -> {
+                mischief.play();
+                cluster.runUntil("the import is sent", () -> cluster.scheduler.now() > Nanos.seconds(4));
+            });
+            parcels.addAndGet(cluster.witness.parcels.size());
+        });
+
+        assertThat(failures).isEmpty();
+        assertThat(parcels.get()).isGreaterThan(SEEDS);
+    }
+
     private static long runUnderFaults(long seed) {
         boolean resizes = seed % 4 == 1;
         var cluster = inParcels(new SimulatedCluster(

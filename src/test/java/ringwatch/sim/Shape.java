@@ -75,6 +75,13 @@ record Shape(
                 scheduler.chance(0.25) ? Duration.ofMillis(scheduler.between(500, 1500)) : Duration.ofMinutes(10));
     }
 
+    static Shape drawMirrored(Scheduler scheduler) {
+        var plain = draw(scheduler);
+        int mirrors = (int) scheduler.between(1, 5);
+        return new Shape(plain.nodes + mirrors, plain.logOnly, plain.shards, plain.checkpointEvery, plain.rebuildAfter)
+                .withMirrorsAmongLast(mirrors);
+    }
+
     ClusterConfig config(long keySeed) {
         return config(keySeed, null);
     }
