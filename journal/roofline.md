@@ -101,3 +101,25 @@ The front loops took 5.4 cores, and 5.7 at half the rate at full size, so their 
 | µs, on an overloaded machine | 45 | 241 to 273 | 206 to 223 |
 
 The last row's "before" already has the cached lists. None of this was measured on many machines.
+
+## The checks at full size
+
+Two runs at 60,000 a second on 33 + 5 machines, for each transfer that was decided. The first shed a fifth of its load, and the second passed. They had other hosts, and differ in [the search](no-single-cure-for-rounds.md) and in much else.
+
+| | Needs | `27751d00` | The later run |
+| --- | --- | ---: | ---: |
+| The check loops, µs | 105 | 374 | 298 |
+| Their sockets' thread, µs | | 207 | 165 |
+| Questions | About 3 | 6.3 | 6.4 |
+| KB of questions and answers | | 4.4 | 3.5 |
+| KB of garbage, all threads | | 173 | 168 |
+
+| Share of a graph node's profile | `27751d00` | The later run |
+| --- | ---: | ---: |
+| Listing edges at the shards | 5.9% | 9.1% |
+| The hunt along known legs | 7.9% | 4.5% |
+| Reading transfers for evidence | 3.0% | 4.1% |
+| Scans of RocksDB, mostly for paths to mules | 3.8% | 3.9% |
+
+Both kinds of thread took as many cores as before, 17.9 and 9.9, for a quarter more decisions. Much of that is fixed, so part of the fall is only the higher rate. The loops are still near three times their need.
+We did not find out why listing rose. It now packs its answers, and the runs have gained a way to be read from disk.
