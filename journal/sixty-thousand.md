@@ -117,3 +117,7 @@ Those nodes took 5 to 20% more processor in each loop, while clients gave them a
 ## The fifth question
 
 Does full size now load in ten minutes, sustain 60,000 a second for ten more, and lose a site? The same machines answer that, on a new seed.
+
+## The sixth question
+
+Do 66 graph nodes carry half as much again as 33? The model says so, but it has no feed that fills a link. The full-size data is loaded and measured already, so 33 mirrors are added to it, which also times their rebuild.
