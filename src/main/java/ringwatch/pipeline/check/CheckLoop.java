@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -55,7 +54,7 @@ final class CheckLoop {
     /** The ledger's owed checks bound it, and the next. */
     private final Queue<Waiting> inTime = new PriorityBlockingQueue<>();
 
-    private final ArrayDeque<CheckRun> late = new ArrayDeque<>();
+    private final LateChecks late = new LateChecks();
 
     private final List<CheckRun> lateUnderWay = new ArrayList<>();
     private final AtomicInteger waitingInTime = new AtomicInteger();
@@ -164,7 +163,7 @@ final class CheckLoop {
 
     private void putOff(List<CheckRun> runs) {
         runs.forEach(CheckRun::dropHeadStarts);
-        late.addAll(runs);
+        runs.forEach(late::add);
         if (!hasLate) {
             hasLate = true;
             lateSinceNanos = loop.nowNanos();
