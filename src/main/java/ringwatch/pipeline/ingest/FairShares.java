@@ -37,7 +37,7 @@ final class FairShares {
     private static final double LEAST_FITTING_PART = 1.0 / 64;
 
     /** In a flood the senders want over so many times the highest total, of so long that no stall or cut makes one. */
-    private static final double FLOOD = 1.75;
+    private static final double FLOOD = 1.25;
 
     private static final long FLOOD_MEMORY_NANOS = Nanos.seconds(20);
 

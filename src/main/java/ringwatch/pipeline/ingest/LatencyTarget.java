@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.check.Timeline;
 
 /**
@@ -13,9 +14,9 @@ final class LatencyTarget {
 
     /** The shares of answers that may be slow, and late. Noisy hosts make some late at any load. */
     private record Tolerance(double slow, double late) {
-        /** Positive while both are kept. */
-        double margin(ClusterLoad load) {
-            return Math.min(1 - load.slowShare() / slow, 1 - load.lateShare() / late);
+        /** Positive while they are kept. */
+        double margin(ClusterLoad load, boolean heedsSlow) {
+            return Math.min(heedsSlow ? 1 - load.slowShare() / slow : 1, 1 - load.lateShare() / late);
         }
     }
 
@@ -27,16 +28,19 @@ final class LatencyTarget {
     /** More are late only in a stall, which says nothing of the load. */
     private static final double LATE_IN_STALL = 0.5;
 
-    /** The target is at least this multiple of the base, and rests so far above it. */
+    /** Up to this multiple of the base there is no queue. The target rests so far above the base. */
     private static final double LEAST_OF_BASE = 1.2;
 
     private static final double QUEUE_NANOS = 30e6;
     private static final double NOISE_OF_BASE = 0.75;
 
+    /** Answers that take this multiple of the log's time have met a queue, even if the base has learnt it. */
+    private static final double QUEUED_OF_LOG = 3;
+
     /** A quick cluster may have this much, and a slow one no more than that. */
     private static final double AMPLE_NANOS = 45e6;
 
-    private static final double HIGHEST_NANOS = 115e6;
+    static final long HIGHEST_NANOS = Nanos.millis(115);
 
     /** The target rises by at most this much in a period, and falls up to so many times as fast. */
     private static final double STEP_NANOS = 0.5e6;
@@ -89,29 +93,33 @@ final class LatencyTarget {
         return (long) Math.min(targetNanos, Math.max(AMPLE_NANOS, leastNanos()));
     }
 
-    /** For a period with answers. */
-    void endPeriod(ClusterLoad load, boolean isHolding, boolean isFlooded) {
+    /** For a period with answers. Unless it may tighten, it does not stay below {@link #roomyNanos}. */
+    void endPeriod(ClusterLoad load, boolean isHolding, boolean mayTighten) {
         baseNanos = (double) load.levels().baseNanos();
         targetNanos = (double) load.levels().targetNanos();
         if (load.lateShare() < LATE_IN_STALL) {
             learnBase(load, isHolding);
         }
+        double lowestNanos = mayTighten ? 0 : Math.min((double) roomyNanos(), targetNanos + 2 * STEP_NANOS);
         if (load.lateShare() < LATE_IN_STALL || isHolding) {
             targetNanos += STEP_NANOS * Math.max(-MOST_STEPS_DOWN, steps(load, isHolding));
         }
-        targetNanos = Math.clamp(targetNanos, isFlooded ? leastNanos() : (double) roomyNanos(), HIGHEST_NANOS);
+        targetNanos = Math.clamp(Math.max(targetNanos, lowestNanos), AMPLE_NANOS / 2, HIGHEST_NANOS);
     }
 
     /** The base may be that of a far lighter load, so while the target holds load back it rises for as long as the answers allow. */
     private double steps(ClusterLoad load, boolean isHolding) {
+        // Searches of many rounds are slow at any load, so near the base only late answers count.
+        boolean heedsSlow = targetNanos > Math.min((double) roomyNanos(), QUEUED_OF_LOG * (double) load.logNanos());
         return isHolding
-                ? Math.min(HOLDING.margin(load), load.latencyNanos() > quickNanos() ? 1 : 0)
-                : Math.min(OPEN.margin(load), targetNanos < restingNanos() ? 1 : -1);
+                ? Math.min(HOLDING.margin(load, heedsSlow), !heedsSlow || load.latencyNanos() > quickNanos() ? 1 : 0)
+                : Math.min(OPEN.margin(load, heedsSlow), targetNanos < restingNanos() ? 1 : -1);
     }
 
     private void learnBase(ClusterLoad load, boolean isHolding) {
         double latency = (double) load.latencyNanos();
-        periodsAbove = latency > targetNanos ? periodsAbove + 1 : 0;
+        // The backlog of a stall makes answers slow and few, as a base that is too low would.
+        periodsAbove = latency > Math.max(targetNanos, (double) roomyNanos()) && !load.hasOverdue() ? periodsAbove + 1 : 0;
         boolean isCalm = !isHolding && !load.hasQueue() && load.lateShare() < OPEN.late / 2;
         if (periods == 0 || (isCalm && periods < FIRST_PERIODS)) {
             moveBase(latency, ++periods);

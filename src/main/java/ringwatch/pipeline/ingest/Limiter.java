@@ -20,7 +20,11 @@ final class Limiter {
 
     private static final long PAUSE_NANOS = Nanos.millis(60);
     private static final long FLOOR_MEMORY_NANOS = Nanos.seconds(25);
+
+    /** Multiples of the time that the log takes. In an overload, some of that is a wait for the nodes' own cores. */
     private static final double ROOM_OF_LOG = 1.7;
+
+    private static final double ROOM_OF_LOG_IN_OVERLOAD = 1.25;
     private static final int LEAST_LIMIT = 4;
     private static final int SMALLEST_CLUSTER = 5;
 
@@ -122,12 +126,12 @@ final class Limiter {
     boolean isOverdue(Submission submission, long nowNanos) {
         long expectedNanos = Math.max(latencyNanos, ownLatencyNanos);
         long spareNanos = Timeline.BUDGET_NANOS - expectedNanos;
-        long patienceNanos = overload.isShedding() && !submission.hasBegun()
-                ? PATIENCE_IN_OVERLOAD_NANOS
-                : Math.clamp(
-                        spareNanos - expectedNanos,
-                        PATIENCE_IN_OVERLOAD_NANOS * (overload.isShedding() ? 1 : 2),
-                        PATIENCE_NANOS);
+        boolean mayBeShed = overload.isShedding() && !submission.hasBegun();
+        long leastNanos = mayBeShed && isFlooded
+                ? LEAST_PATIENCE_NANOS
+                : PATIENCE_IN_OVERLOAD_NANOS * (overload.isShedding() ? 1 : 2);
+        long patienceNanos = Math.clamp(
+                spareNanos - expectedNanos, leastNanos, mayBeShed ? PATIENCE_IN_OVERLOAD_NANOS : PATIENCE_NANOS);
         patienceNanos =
                 Math.min(patienceNanos, Math.max(LEAST_PATIENCE_NANOS, spareNanos * 2 / 3 - LEAST_PATIENCE_NANOS));
         return nowNanos - submission.queuedNanos > patienceNanos
@@ -167,10 +171,10 @@ final class Limiter {
     void endPeriod(Load.Answers own, boolean hasBulk, boolean isFlooded) {
         this.isFlooded = isFlooded;
         throughput.endPeriod(own.count() - own.late());
-        overload.endPeriod(cluster, latencyNanos > Math.max(target.nanos(), roomNanos()), loop.nowNanos());
+        overload.endPeriod(cluster, isSlow(), loop.nowNanos());
         if (cluster.hasAnswers()) {
             latencyNanos = cluster.latencyNanos();
-            target.endPeriod(cluster, overload.isShedding() || hasBulk, isFlooded);
+            target.endPeriod(cluster, overload.isShedding() || hasBulk, isFlooded && provenRate.isNearlyMet());
             provenRate.endPeriod(cluster, overload.isShedding(), isFlooded);
             limit.steer(latencyNanos, target.nanos(), cluster.lateShare());
         } else if (inFlight() == 0 && !cluster.hasQueue()) {
@@ -236,11 +240,11 @@ final class Limiter {
     private double floor() {
         double leastPerNano = FairShares.LEAST_PER_SECOND / Nanos.seconds(1);
         double least = leastPerNano * (double) latencyNanos / Math.min(SMALLEST_CLUSTER, cluster.busyNodes());
-        double proven = throughput.in(FLOOR_NANOS);
+        double proven = Math.max(throughput.in(FLOOR_NANOS), cluster.throughput().in(FLOOR_NANOS) / cluster.busyNodes());
         if (overload.isYoung()) {
             // Two requests often meet by chance.
             double pair = Math.min(2 * requestSize, throughput.in(Nanos.seconds(1)));
-            proven = Math.max(overload.isSaturated() ? proven : throughput.in(roomNanos() + PAUSE_NANOS), pair);
+            proven = Math.max(overload.isSaturated() ? proven : throughput.in(Math.min(target.roomyNanos() + PAUSE_NANOS, LatencyTarget.HIGHEST_NANOS)), pair);
         }
         return Math.max(Math.max(LEAST_LIMIT, least), Math.max(proven, ownPart() * provenRate.in(roomNanos())));
     }
@@ -250,8 +254,15 @@ final class Limiter {
         return Math.max(1.0 / cluster.busyNodes(), isFlooded ? 0 : cluster.partOfferedTo(self));
     }
 
+    /** Whether the latency is over its target, with more in flight than the proven rate needs. */
+    private boolean isSlow() {
+        return latencyNanos > target.nanos()
+                && (latencyNanos > roomNanos() || cluster.throughput().in(latencyNanos) > provenRate.in(roomNanos()));
+    }
+
     /** Answers that take so long say nothing against the load. A log that is far away or short of a core is no quicker under less. */
     private long roomNanos() {
-        return Math.max(target.roomyNanos(), isFlooded ? 0 : (long) (ROOM_OF_LOG * (double) cluster.logNanos()));
+        double ofLog = isFlooded ? 0 : overload.isShedding() ? ROOM_OF_LOG_IN_OVERLOAD : ROOM_OF_LOG;
+        return Math.max(target.roomyNanos(), (long) (ofLog * (double) cluster.logNanos()));
     }
 }

@@ -40,6 +40,9 @@ final class Overload {
     /** An overload ends so long after the last was shed, and sooner if that was few. */
     private static final long CALM_NANOS = Nanos.seconds(1);
 
+    /** A node joins in once the others' shedding has earned this much. What one of them sheds after a pause of its own is less. */
+    private static final long JOIN_NANOS = Nanos.millis(250);
+
     /** A pause sheds some at any load, which must not keep an overload going. It takes this share, and a period earns only so many more. */
     private static final double LEAST_SHED = 0.02;
 
@@ -102,7 +105,7 @@ final class Overload {
         sheddingLeftNanos = stands(load, isSlow, nowNanos)
                 ? CALM_NANOS
                 : Math.clamp(sheddingLeftNanos + gainedNanos, 0, (double) CALM_NANOS);
-        isShedding = sheddingLeftNanos > 0;
+        isShedding = sheddingLeftNanos > (isShedding ? 0 : JOIN_NANOS);
     }
 
     private boolean stands(ClusterLoad load, boolean isSlow, long nowNanos) {

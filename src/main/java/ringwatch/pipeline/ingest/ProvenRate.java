@@ -9,15 +9,27 @@ final class ProvenRate {
     /** It is the mean of about so many periods. */
     private static final int PERIODS = 40;
 
+    /** Of the share that is late at any load, which the first second of a flood must not raise. */
+    private static final int USUAL_PERIODS = 200;
+
     /** A flood proves this share of the best rate that it brought, which came with too many timeouts. */
     private static final double OF_FLOOD = 0.6;
 
     /** With more late than this, less load would have more decided in time. */
     private static final double MOST_LATE = 0.05;
 
+    /** In a flood much is refused anyway, so there only this share more than usual may be late. */
+    private static final double MORE_LATE_IN_FLOOD = 0.003;
+
+    /** Fewer timeouts are not worth more than the rest of the proven rate, as a mean of so many periods. */
+    private static final double LEAST_KEPT = 0.8;
+
+    private static final int LATELY_PERIODS = 10;
     private static final double TRUST_STEP = 0.025;
 
     private double perPeriod;
+    private double lately;
+    private double usualLateShare;
 
     /** From 0 to 1. It falls while most periods of an overload have too many late, as when the cluster has lost capacity. */
     private double trust = 1;
@@ -27,16 +39,25 @@ final class ProvenRate {
         return trust * perPeriod * (double) nanos / Admission.PERIOD_NANOS;
     }
 
+    boolean isNearlyMet() {
+        return lately > LEAST_KEPT * perPeriod;
+    }
+
     /** For a period with answers. While load is held back, a lower rate may be the limits' own doing, and so proves nothing. */
     void endPeriod(ClusterLoad load, boolean isShedding, boolean isFlooded) {
         double best = load.throughput().in(Admission.PERIOD_NANOS);
         double rate = isFlooded ? OF_FLOOD * best : Math.min(load.throughput().lately(), best);
+        lately += (load.throughput().lately() - lately) / LATELY_PERIODS;
         boolean isLate = load.lateShare() > MOST_LATE;
         if (rate > perPeriod || !(isShedding || load.hasQueue() || isLate)) {
             perPeriod += (rate - perPeriod) / PERIODS;
         }
+        if (!isShedding && !load.hasOverdue()) {
+            usualLateShare += (Math.min(load.lateShare(), MOST_LATE) - usualLateShare) / USUAL_PERIODS;
+        }
+        double mostLate = isFlooded && isNearlyMet() ? usualLateShare + MORE_LATE_IN_FLOOD : MOST_LATE;
         // By their number, since the few answers of a stall are all late.
-        boolean hasFailed = isShedding && load.latePerPeriod() > MOST_LATE * trust * perPeriod;
+        boolean hasFailed = isShedding && load.latePerPeriod() > mostLate * Math.max(lately, trust * perPeriod);
         trust = Math.clamp(trust + (hasFailed ? -TRUST_STEP : TRUST_STEP), 0, 1);
     }
 }
