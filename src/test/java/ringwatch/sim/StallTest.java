@@ -39,6 +39,23 @@ class StallTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {250, 600})
+    void transfersThatComeAfterAStallDoNotWaitForItsLateChecks(int millis) {
+        var cluster = Bottleneck.CHECKS.cluster(4);
+        var banks = new Banks(cluster);
+        int rate = Bottleneck.CHECKS.percent(75);
+        cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(3)));
+        banks.send(rate, ofSeconds(5));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.millis(millis)));
+        banks.send(rate, ofSeconds(5));
+
+        cluster.healAndCheck();
+        assertThat(banks.all().refused()).isZero();
+        assertThat(banks.between(5 + millis / 1000.0, 10).timeouts()).isLessThan(rate / 20);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aLeaderWhoseFrontLoopStandsStillIsReplaced(long seed) {
         var cluster = SimulatedCluster.withSeed(seed);

@@ -22,6 +22,9 @@ final class InFlight {
     /** One that has been in flight for longer is hardly going to be in time. */
     private static final long YOUNG_NANOS = Nanos.millis(100);
 
+    /** After this a late check needs the room, since its alerts are due. */
+    private static final long GIVES_WAY_NANOS = Nanos.millis(1800);
+
     private final Ledger ledger;
     private final SearchCosts searches;
 
@@ -32,6 +35,7 @@ final class InFlight {
     private int size;
     private int costly;
     private int overdue;
+    private int timedOut;
     private long added;
     private int answers;
     private int slow;
@@ -49,9 +53,9 @@ final class InFlight {
         return size - costly;
     }
 
-    /** So many of those were overdue when they were let in. */
-    int uncheckedOverdue() {
-        return overdue;
+    /** So many of those can no longer be in time, and give way to the others. */
+    int givingWay() {
+        return overdue + timedOut;
     }
 
     int unchecked() {
@@ -63,7 +67,8 @@ final class InFlight {
         return (int) Math.min(size(), added - pastAdded.at(nowNanos - YOUNG_NANOS));
     }
 
-    void add(int transfers, long nowNanos) {
+    void add(int transfers, boolean areOverdue, long nowNanos) {
+        overdue += areOverdue ? transfers : 0;
         size += transfers;
         added += transfers;
         pastAdded.note(nowNanos, added);
@@ -85,15 +90,15 @@ final class InFlight {
 
     void removeChecked(long nowNanos) {
         costly = 0;
-        overdue = 0;
+        timedOut = 0;
         unchecked.removeIf(ticket -> {
             boolean isDone = !isRunning(ticket, nowNanos);
             if (isDone) {
                 remove(ticket, nowNanos);
             } else if (ticket.submission.sender.isCostly()) {
                 costly++;
-            } else if (ticket.wasOverdue) {
-                overdue++;
+            } else if (!ticket.wasOverdue && givesWay(ticket, nowNanos)) {
+                timedOut++;
             }
             return isDone;
         });
@@ -110,6 +115,11 @@ final class InFlight {
         return taken;
     }
 
+    /** Writers keep the log's order, so only one that is written does. */
+    private boolean givesWay(Ticket ticket, long nowNanos) {
+        return ticket.position <= ledger.announcedThrough() && nowNanos - ticket.letInNanos < GIVES_WAY_NANOS;
+    }
+
     private boolean isRunning(Ticket ticket, long nowNanos) {
         return ledger.owed().contains(ticket.position)
                 && !searches.isHard(ticket.position)
@@ -119,6 +129,7 @@ final class InFlight {
     /** One that was overdue is answered before its check begins, so it is timed only now. That it is late says nothing of the cluster. */
     private void remove(Ticket ticket, long nowNanos) {
         size--;
+        overdue -= ticket.wasOverdue ? 1 : 0;
         ticket.submission.sender.inFlight--;
         if (ticket.wasOverdue && !searches.isHard(ticket.position)) {
             time(ticket, nowNanos);

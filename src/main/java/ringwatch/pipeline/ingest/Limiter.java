@@ -138,8 +138,9 @@ final class Limiter {
                 || (!submission.isSpared && nowNanos - submission.arrivedNanos > Math.max(PATIENCE_NANOS, spareNanos));
     }
 
-    void onLetIn(Sender sender, int transfers) {
-        inFlight.add(transfers, loop.nowNanos());
+    void onLetIn(Submission submission, int transfers) {
+        var sender = submission.sender;
+        inFlight.add(transfers, submission.isOverdue, loop.nowNanos());
         limit.onUsed(inFlight());
         sender.given += transfers;
         sender.inFlight += transfers;
@@ -230,10 +231,10 @@ final class Limiter {
     private int inTheWay() {
         if (inFlight() < limit() || overload.isShedding()) {
             return inFlight();
-        } else if (cluster.hasOverdue()) {
-            return inFlight() - inFlight.uncheckedOverdue();
         }
-        return Math.max(inFlight.young(loop.nowNanos()), inFlight() - (int) throughput.in(SLACK_NANOS));
+        int inTime = cluster.hasOverdue() ? inFlight() - inFlight.givingWay() : inFlight.young(loop.nowNanos());
+        int mostLate = (int) throughput.in(SLACK_NANOS) * (cluster.hasOverdue() ? 2 : 1);
+        return Math.max(inTime, inFlight() - mostLate);
     }
 
     /** However slow the answers are, it allows the rate that any cluster can carry. */

@@ -70,7 +70,7 @@ final class Pacer {
             inFlight += count;
             limit.onUsed(inFlight);
             admission.onAdmitted(next.sender, count);
-            admission.limiter.onLetIn(next.sender, count);
+            admission.limiter.onLetIn(next, count);
             lines.accept(next, count);
         }
     }

@@ -62,7 +62,7 @@ final class WaitingRoom {
         if (movesIfOverdue(submission, nowNanos)) {
             return;
         } else if (isEmpty() && !admission.isShedding() && limiter.hasRoomFor(submission)) {
-            limiter.onLetIn(submission.sender, submission.waiting());
+            limiter.onLetIn(submission, submission.waiting());
             letIn.accept(submission, submission.waiting());
         } else {
             (submission.isSpared ? withinShare : overShare).add(submission);
@@ -110,7 +110,7 @@ final class WaitingRoom {
                 return false;
             }
             queue.serve(next, lines);
-            limiter.onLetIn(next.sender, lines);
+            limiter.onLetIn(next, lines);
             turns.add(new Turn(next, lines));
         }
         return true;
