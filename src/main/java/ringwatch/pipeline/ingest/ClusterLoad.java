@@ -98,10 +98,13 @@ final class ClusterLoad {
         return TRIPS * Arrays.stream(tripNanos).min().orElseThrow();
     }
 
-    /** A node's part of all that is being sent. */
+    /** In a period. */
+    double offered() {
+        return nodes.values().stream().mapToDouble(Heard::offered).sum() / 2;
+    }
+
     double partOfferedTo(int node) {
-        return offeredTo(node)
-                / (1 + nodes.values().stream().mapToDouble(Heard::offered).sum());
+        return offeredTo(node) / (1 + 2 * offered());
     }
 
     double slowShare() {

@@ -28,6 +28,9 @@ final class Limiter {
     private static final int LEAST_LIMIT = 4;
     private static final int SMALLEST_CLUSTER = 5;
 
+    /** A load of this share of the proven rate needs no shedding. */
+    private static final double FITTING = 0.9;
+
     /** What is decided in this time may be in flight beyond the limit: for senders within their share, and after a pause. */
     private static final long SLACK_NANOS = Nanos.millis(250);
 
@@ -172,7 +175,8 @@ final class Limiter {
     void endPeriod(Load.Answers own, boolean hasBulk, boolean isFlooded) {
         this.isFlooded = isFlooded;
         throughput.endPeriod(own.count() - own.late());
-        overload.endPeriod(cluster, isSlow(), loop.nowNanos());
+        boolean fits = cluster.offered() < FITTING * provenRate.in(Admission.PERIOD_NANOS);
+        overload.endPeriod(cluster, isSlow(), fits, loop.nowNanos());
         if (cluster.hasAnswers()) {
             latencyNanos = cluster.latencyNanos();
             target.endPeriod(cluster, overload.isShedding() || hasBulk, isFlooded && provenRate.isNearlyMet());

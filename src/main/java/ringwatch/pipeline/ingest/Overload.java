@@ -46,7 +46,6 @@ final class Overload {
     /** A pause sheds some at any load, which must not keep an overload going. It takes this share, and a period earns only so many more. */
     private static final double LEAST_SHED = 0.02;
 
-    private static final double LEAST_SHED_IF_QUICK = 0.1;
     private static final int MOST_GAINED = 2;
 
     private volatile boolean isShedding;
@@ -100,9 +99,11 @@ final class Overload {
      * When some nodes shed, all do. Else the others would queue what those refuse.
      *
      * @param isSlow the latency is over its target, which is how a slight excess begins
+     * @param fits all that is sent, with its resends, is well within the proven rate. So only pauses are being shed
      */
-    void endPeriod(ClusterLoad load, boolean isSlow, long nowNanos) {
-        double gainedNanos = Admission.PERIOD_NANOS * Math.min(MOST_GAINED, load.shedPerAnswer() / (isSlow ? LEAST_SHED : LEAST_SHED_IF_QUICK) - 1);
+    void endPeriod(ClusterLoad load, boolean isSlow, boolean fits, long nowNanos) {
+        double gained = fits ? -MOST_GAINED : Math.min(MOST_GAINED, load.shedPerAnswer() / LEAST_SHED - 1);
+        double gainedNanos = gained * Admission.PERIOD_NANOS;
         sheddingLeftNanos = stands(load, isSlow, nowNanos)
                 ? CALM_NANOS
                 : Math.clamp(sheddingLeftNanos + gainedNanos, 0, (double) CALM_NANOS);
