@@ -108,6 +108,8 @@ public final class MutualTls {
     private void dropPeers(Predicate<List<X509Certificate>> isUnwanted) {
         peers.forEach((channel, chain) -> {
             if (isUnwanted.test(chain)) {
+                // Its own thread may read on before it gets to closing it.
+                peers.remove(channel);
                 Doorway.drop(channel);
             }
         });
@@ -120,7 +122,6 @@ public final class MutualTls {
     /** It looks after the handshake, since one that resumes a session asks no trust manager. */
     private final class Revocation extends ChannelInboundHandlerAdapter {
         private final SslHandler tls;
-        private boolean isRefused;
 
         Revocation(SslHandler tls) {
             this.tls = tls;
@@ -129,7 +130,7 @@ public final class MutualTls {
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess() && !admits(context.channel())) {
-                isRefused = true;
+                peers.remove(context.channel());
                 // At once, or what was waiting for the handshake would still be sent.
                 context.channel().unsafe().close(context.channel().voidPromise());
             }
@@ -138,7 +139,7 @@ public final class MutualTls {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
-            if (isRefused) {
+            if (!peers.containsKey(context.channel())) {
                 ReferenceCountUtil.release(bytes);
             } else {
                 context.fireChannelRead(bytes);
