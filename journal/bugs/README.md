@@ -232,6 +232,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Clocks and retention
 
+- [A stamp was refused just after a seat had moved](time/a-moved-seat-cost-a-stamp.md)
 - [A clock that stepped back and forth made a retention forget early](time/a-flapping-clock-forgot-early.md)
 - [A shorter retention needed room before it gave any](time/a-retention-needed-room-first.md)
 - [A node that woke repeated a refusal of stamps that had ended](time/a-woken-node-repeated-a-refusal.md)

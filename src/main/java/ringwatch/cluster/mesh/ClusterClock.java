@@ -1,5 +1,6 @@
 package ringwatch.cluster.mesh;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
@@ -80,10 +81,13 @@ public final class ClusterClock {
 
     /** The median is known only to within a round trip. This node's own clock stands wherever it could be the median. */
     public Time read(long nowNanos) {
-        var fresh = seats.get().stream()
+        // A member that has just lost its seat stands in until its successor has been heard.
+        var fresh = Stream.concat(seats.get().stream(), readings.keySet().stream())
+                .distinct()
                 .map(readings::get)
                 .filter(Objects::nonNull)
                 .filter(reading -> reading.isFresh(nowNanos))
+                .limit(ClusterConfig.LOG_SEATS)
                 .toList();
         long median = fresh.isEmpty()
                 ? ownMicros()
