@@ -74,8 +74,8 @@ final class LatencyTarget {
 
     /** The base, and room for its noise. Only in a flood is the target less. */
     long roomyNanos() {
-        return (long)
-                Math.clamp(baseNanos + Math.min(NOISE_OF_BASE * baseNanos, QUEUE_NANOS), QUEUE_NANOS, HIGHEST_NANOS);
+        return (long) Math.clamp(
+                baseNanos + Math.min(NOISE_OF_BASE * baseNanos, QUEUE_NANOS), QUEUE_NANOS, (double) HIGHEST_NANOS);
     }
 
     /** An answer that is quicker than this met no queue to speak of. */
@@ -104,7 +104,7 @@ final class LatencyTarget {
         if (load.lateShare() < LATE_IN_STALL || isHolding) {
             targetNanos += STEP_NANOS * Math.max(-MOST_STEPS_DOWN, steps(load, isHolding));
         }
-        targetNanos = Math.clamp(Math.max(targetNanos, lowestNanos), AMPLE_NANOS / 2, HIGHEST_NANOS);
+        targetNanos = Math.clamp(Math.max(targetNanos, lowestNanos), AMPLE_NANOS / 2, (double) HIGHEST_NANOS);
     }
 
     /** The base may be that of a far lighter load, so while the target holds load back it rises for as long as the answers allow. */
@@ -119,7 +119,8 @@ final class LatencyTarget {
     private void learnBase(ClusterLoad load, boolean isHolding) {
         double latency = (double) load.latencyNanos();
         // The backlog of a stall makes answers slow and few, as a base that is too low would.
-        periodsAbove = latency > Math.max(targetNanos, (double) roomyNanos()) && !load.hasOverdue() ? periodsAbove + 1 : 0;
+        periodsAbove =
+                latency > Math.max(targetNanos, (double) roomyNanos()) && !load.hasOverdue() ? periodsAbove + 1 : 0;
         boolean isCalm = !isHolding && !load.hasQueue() && load.lateShare() < OPEN.late / 2;
         if (periods == 0 || (isCalm && periods < FIRST_PERIODS)) {
             moveBase(latency, ++periods);
@@ -139,10 +140,10 @@ final class LatencyTarget {
     }
 
     private double leastNanos() {
-        return Math.clamp(LEAST_OF_BASE * baseNanos, AMPLE_NANOS / 2, HIGHEST_NANOS);
+        return Math.clamp(LEAST_OF_BASE * baseNanos, AMPLE_NANOS / 2, (double) HIGHEST_NANOS);
     }
 
     private double restingNanos() {
-        return Math.clamp(baseNanos + QUEUE_NANOS, AMPLE_NANOS, HIGHEST_NANOS);
+        return Math.clamp(baseNanos + QUEUE_NANOS, AMPLE_NANOS, (double) HIGHEST_NANOS);
     }
 }

@@ -237,7 +237,7 @@ final class Limiter {
             return inFlight();
         }
         int inTime = cluster.hasOverdue() ? inFlight() - inFlight.givingWay() : inFlight.young(loop.nowNanos());
-        int mostLate = (int) throughput.in(SLACK_NANOS) * (cluster.hasOverdue() ? 2 : 1);
+        int mostLate = ((int) throughput.in(SLACK_NANOS)) * (cluster.hasOverdue() ? 2 : 1);
         return Math.max(inTime, inFlight() - mostLate);
     }
 
@@ -245,11 +245,16 @@ final class Limiter {
     private double floor() {
         double leastPerNano = FairShares.LEAST_PER_SECOND / Nanos.seconds(1);
         double least = leastPerNano * (double) latencyNanos / Math.min(SMALLEST_CLUSTER, cluster.busyNodes());
-        double proven = Math.max(throughput.in(FLOOR_NANOS), cluster.throughput().in(FLOOR_NANOS) / cluster.busyNodes());
+        double proven =
+                Math.max(throughput.in(FLOOR_NANOS), cluster.throughput().in(FLOOR_NANOS) / cluster.busyNodes());
         if (overload.isYoung()) {
             // Two requests often meet by chance.
             double pair = Math.min(2 * requestSize, throughput.in(Nanos.seconds(1)));
-            proven = Math.max(overload.isSaturated() ? proven : throughput.in(Math.min(target.roomyNanos() + PAUSE_NANOS, LatencyTarget.HIGHEST_NANOS)), pair);
+            proven = Math.max(
+                    overload.isSaturated()
+                            ? proven
+                            : throughput.in(Math.min(target.roomyNanos() + PAUSE_NANOS, LatencyTarget.HIGHEST_NANOS)),
+                    pair);
         }
         return Math.max(Math.max(LEAST_LIMIT, least), Math.max(proven, ownPart() * provenRate.in(roomNanos())));
     }
