@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.tls.MutualTls;
@@ -34,11 +35,17 @@ final class Link {
     private final Seat seat;
     private final Message.Hello hello;
     private final Optional<MutualTls> tls;
+    private final Supplier<Channel> sockets;
     private @Nullable Connection connection;
     private long calls = Frame.NO_CALL;
     private boolean refused;
 
     Link(LogLoop loop, Seat seat, Message.Hello hello, Optional<MutualTls> tls) {
+        this(loop, seat, hello, tls, EpollSocketChannel::new);
+    }
+
+    Link(LogLoop loop, Seat seat, Message.Hello hello, Optional<MutualTls> tls, Supplier<Channel> sockets) {
+        this.sockets = sockets;
         this.loop = loop;
         this.seat = seat;
         this.hello = hello;
@@ -101,14 +108,14 @@ final class Link {
     }
 
     private final class Connection extends SimpleChannelInboundHandler<Frame> {
-        final Channel channel = new EpollSocketChannel();
+        final Channel channel = sockets.get();
         final Map<Long, CompletableFuture<Message>> owed = new HashMap<>();
         int silentTicks;
         boolean hasAnswered;
 
         void connect(InetSocketAddress address) {
             var _ = channel.connect(address).addListener(attempt -> {
-                var cause = attempt.cause();
+                var cause = attempt.isSuccess() ? refuseIfSelfConnected() : attempt.cause();
                 refused = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
                 if (cause == null) {
                     channel.flush();
@@ -116,6 +123,18 @@ final class Link {
                     drop(cause);
                 }
             });
+        }
+
+        /**
+         * A socket that dials a closed port on its own machine may draw that very port, and TCP then connects it to itself. It would
+         * take its calls for answers, and keep the member from listening again. It must not linger either.
+         */
+        private @Nullable Throwable refuseIfSelfConnected() {
+            if (!channel.isActive() || !channel.localAddress().equals(channel.remoteAddress())) {
+                return null;
+            }
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            return new ConnectException("Nobody listens on " + seat.address());
         }
 
         void send(Frame frame) {

@@ -1,0 +1,54 @@
+package ringwatch.cluster.log.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class LinkTest {
+    @Test
+    void aCallThatReachesItselfIsRefusedAndLeavesThePortToItsMember() throws Exception {
+        int port = Members.freePort();
+        var answer = new CompletableFuture<Message>();
+        try (var loop = new LogLoop(answer::completeExceptionally)) {
+            var link = new Link(
+                    loop,
+                    new Seat(1, "127.0.0.1:" + port),
+                    new Message.Hello("cluster", 0, 1),
+                    Optional.empty(),
+                    LinkTest::socketThatDrawsThePortItDials);
+
+            loop.execute(() -> {
+                var _ = link.call(new Message.RollCall()).thenAccept(answer::complete);
+            });
+
+            assertThat(answer.get(30, TimeUnit.SECONDS)).isInstanceOf(Message.Refused.class);
+            assertThat(link.isRefused()).isTrue();
+            assertThatNoException()
+                    .isThrownBy(() -> new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close());
+        }
+    }
+
+    private static Channel socketThatDrawsThePortItDials() {
+        var channel = new EpollSocketChannel();
+        channel.pipeline().addLast(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void connect(
+                    ChannelHandlerContext context, SocketAddress remote, SocketAddress local, ChannelPromise promise) {
+                var _ = context.connect(remote, remote, promise);
+            }
+        });
+        return channel;
+    }
+}
