@@ -427,3 +427,23 @@ The history had been shaped to add no reason, so the judge never read it, but a 
 
 Running the suite under `strict` would have left the default untested, and accepting either strength for hubs would have been weaker. Instead the import writes the spokes into the record, and the judge counts them.
 The record that had failed then passed, with its spokes made again from their seed.
+
+## Mirrors and rebuilds, on a crowded machine
+
+An independent tester ran these on `c4c46246`, once each, on five or six shared cores of a machine whose 32 had a load of 120 to 340. They found no loss, wrong answer or duplicate.
+Every judged run missed promises about time, and on that machine none can tell whether the product is to blame.
+
+| Run | Transfers | Checks of safety that held | Ordinary load: p99, timeouts | Failures |
+| --- | --- | --- | --- | --- |
+| `rebuild` | 19,921 | 25 of 25 | 1,586 ms, 59% | **After all seven were killed, they got ready but approved no five probes in 60 s.** So the retention's part did not run |
+| Two mirrors are added to five nodes under load | 2,477 | 25 | 334 ms, 12% | |
+| Then an original is killed, a flood comes, and a member is killed and started with 12,000 entries of log (4 MB). It was ready in 19 s, nearly all of them its warm-up | 59,944 | 24 | 216 ms, 2.4% | **The original [could not start again](bugs/cluster/a-link-connected-to-itself.md),** so it showed no feeds at the end |
+| Five nodes and three mirrors, with TLS: one, two and three originals frozen; two mirrors frozen; an original cut off with its mirror, and from it; an import; hard searches; two originals killed, and back with an empty and an old disk | 7,344 | 25 | 414 ms, 22% | |
+
+**The failure of `rebuild` is not explained.** By our mistake a cluster of eight started on the same six cores during its last fault, and commits took over 400 ms. The lead also changed six times in 30 s, though all members shared those cores.
+The suite needs a run on a quiet machine. That other cluster timed out every transfer of the calm banks, and `doctor.py` then ended with a traceback, since it needs one that did not. Its second start, in the last row, left the doctored records out.
+
+Not run: `long`, `--timed`, a mirror that is killed or loses its disk, and a log of gigabytes. `upkeep` was broken off for want of memory after two faults, from which it had recovered, and its record was not judged.
+
+**8,218 new runs of the simulator passed, and none failed.** Their seeds began at 31, 32 and 33 million. 1,574 had mirrors, which in 344 joined during the faults while a node left.
+Seed 41 of `RestoringTest` failed on `418d4efa` because a right answer took 266 ms. [This cure](bugs/checks/a-rebuilt-node-inherited-no-checks.md) alone, applied to that commit, makes it pass.
