@@ -89,4 +89,8 @@ For one of 33 graph nodes and a second, at 60,000. The split is from the model a
 
 Any change of timing flipped some of the simulator's stories of overload. We ran two on more seeds. The load that stays a fifth over the capacity missed its limit on six of eight seeds under the old routing, and on seven under the new.
 On busy hosts the last refusal came at 17.0 s, give or take 0.8, against a limit of 18, with or without strain in the choice of helpers. The old routing missed that on one seed of eight.
-Where checks are the limit, that story also timed out a tenth to a third more than under the old routing, over four seeds. We did not find out why.
+Where checks are the limit, that story also timed out a tenth to a third more than under the old routing, over four seeds.
+
+**We then blamed luck for too much.** At first a helper's strain and its round trips counted against it, beside the queue that it tells. Both lag, so we suspect that checks stayed at home long after a burst.
+The burst after a slow hand-over timed out 85 where 50 may, and 66 when they only chose among helpers. Now only another site counts against a helper, and that story passes.
+A flood of costly mule checks on two cores got 3 to 9 transfers of another bank refused, on three seeds of three, and under the old routing on none of four. It timed out about half as many. Leaving strain out of the routes or out of a node's own queue did not cure that, nor did this.

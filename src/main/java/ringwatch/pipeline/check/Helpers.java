@@ -50,7 +50,7 @@ public final class Helpers {
         this.turn = self;
     }
 
-    /** A helper's queue counts as no shorter than its handicap, in which that queue shows too. */
+    /** A helper's handicap counts as if its queue were so much longer. */
     int choose(long ownQueueNanos, IntToLongFunction handicapNanos, long nowNanos) {
         long least = ownQueueNanos - DETOUR_NANOS;
         if (least <= 0) {
@@ -62,7 +62,7 @@ public final class Helpers {
         for (int i = 0; i < nodes.size() && least > 0; i++) {
             int node = nodes.get((turn + i) % nodes.size());
             if (node != self && canCheck.test(node)) {
-                long nanos = Math.max(queueNanos(node, nowNanos), handicapNanos.applyAsLong(node));
+                long nanos = queueNanos(node, nowNanos) + handicapNanos.applyAsLong(node);
                 best = nanos < least ? node : best;
                 least = Math.min(least, nanos);
             }

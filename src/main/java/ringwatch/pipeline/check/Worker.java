@@ -50,9 +50,6 @@ public final class Worker {
     /** A check waits for its node's threads more than once, so strain counts this many times beside a queue. */
     private static final int STRAIN_WEIGHT = 2;
 
-    /** Round trips differ by this much between nodes that are equally near. */
-    private static final long NEAR_NANOS = Nanos.millis(2);
-
     private static final int LOT_OF_UNKNOWN_CHECKS = 8;
 
     /** Past this the oldest is dropped. Its owner has long since turned to another node. */
@@ -202,10 +199,18 @@ public final class Worker {
         return least + writerNanos + STRAIN_WEIGHT * presence.strains().starvedNanos();
     }
 
-    /** What a check would lose at another node, because that is strained or far away. */
+    /** What a check would lose by going to a node in another site. A helper's strain is part of the queue that it tells. */
     long handicapNanos(int node) {
-        return STRAIN_WEIGHT * presence.strains().excessNanos(node)
-                + Math.max(0, distanceNanos.applyAsLong(node) - NEAR_NANOS);
+        return Objects.equals(siteOf(node), siteOf(mesh.self())) ? 0 : distanceNanos.applyAsLong(node);
+    }
+
+    private @Nullable String siteOf(int node) {
+        for (var member : ledger.placement().members()) {
+            if (member.id() == node) {
+                return member.site();
+            }
+        }
+        return null;
     }
 
     /** From any thread: how long work has been waiting for one of the quick loops. */
