@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.feed.Follower;
 import ringwatch.cluster.ledger.Envelope;
@@ -63,7 +64,7 @@ final class Relay implements Follower.Listener {
         });
         parts.front.execute(() -> {
             if (ledger.index() > 0) {
-                begin(parts.storage.restoredFrom.whole());
+                beginFromCheckpoint();
             }
             parts.follower.onLogChanged();
             parts.placementController.start();
@@ -92,9 +93,7 @@ final class Relay implements Follower.Listener {
 
     @Override
     public void onEntry(Envelope.Opened entry) {
-        if (!begun) {
-            begin(parts.storage.restoredFrom.whole());
-        }
+        beginFromCheckpoint();
         reach(entry.format());
         pipeline.apply(entry);
     }
@@ -108,8 +107,16 @@ final class Relay implements Follower.Listener {
         }
     }
 
+    /** The mesh and the log are open before the start's own task is queued, so an entry may come first. */
+    private void beginFromCheckpoint() {
+        if (!begun) {
+            begin(parts.storage.restoredFrom.whole());
+        }
+    }
+
     /** An empty node begins only when it knows whether it starts from the log's first entry or from a copy of the ledger. */
     private void begin(BitSet wholeShards) {
+        Invariant.check(!begun, "a node begins once", ledger.index());
         begun = true;
         var state = ledger.state();
         pipeline.tellChecks(state.announcedThrough(), List.of());

@@ -65,6 +65,9 @@ final class Host {
     /** Some of a transfer's checks end up to this much later than the others. */
     long lingerNanos;
 
+    /** The thread that starts the node stalls this long before it hands a loop any task, while the others run. */
+    long starterStallNanos;
+
     /** Told when a check ends here. */
     Consumer<Seen> observer = _ -> {};
 
@@ -128,7 +131,7 @@ final class Host {
                                 this::endCheck,
                                 seen -> observer.accept(seen)));
                 node.introduce(shape.added());
-                node.start();
+                machine.handOnLate(starterStallNanos, node::start);
                 service = node;
             });
         }

@@ -31,8 +31,12 @@ final class SimulatedLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         machine.pass(CrashPoint.BEFORE_HANDING_ON);
-        tasks.add(new Task(task, scheduler.now()));
-        wake();
+        if (machine.lateNanos() > 0) {
+            after(machine.lateNanos(), task);
+        } else {
+            tasks.add(new Task(task, scheduler.now()));
+            wake();
+        }
     }
 
     @Override

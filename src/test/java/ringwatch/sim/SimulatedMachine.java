@@ -46,6 +46,7 @@ final class SimulatedMachine implements Machine, Transport {
     private int passesLeft;
     private boolean alive = true;
     private boolean frozen;
+    private long lateNanos;
 
     SimulatedMachine(Scheduler scheduler, Host host) {
         this.scheduler = scheduler;
@@ -54,6 +55,17 @@ final class SimulatedMachine implements Machine, Transport {
         this.storage = new SimulatedStorage(this, host.drive);
         this.incarnation = scheduler.random.nextLong();
         this.clockOffsetNanos = scheduler.random.nextLong();
+    }
+
+    /** The tasks that the work hands on reach their loops only after the delay. */
+    void handOnLate(long delayNanos, Runnable work) {
+        lateNanos = delayNanos;
+        work.run();
+        lateNanos = 0;
+    }
+
+    long lateNanos() {
+        return lateNanos;
     }
 
     @Override

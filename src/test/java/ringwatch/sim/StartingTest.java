@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Row;
 
 class StartingTest {
@@ -62,6 +63,44 @@ class StartingTest {
         cluster.runFor(ofSeconds(3));
 
         assertThat(cluster.hosts).filteredOn(host -> !host.isReady()).containsExactly(slow);
+    }
+
+    @Test
+    void entriesMayOvertakeTheThreadThatStartsANode() {
+        slow.starterStallNanos = Nanos.millis(500);
+        slow.kill();
+        cluster.flood(10_000, ofMillis(600));
+        slow.start();
+
+        cluster.runUntil("it is back", slow::isReady);
+
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void aShardThatIsBeingFetchedKeepsWhatSuchEntriesBring() {
+        cluster.shrinkPages();
+        cluster.hosts.forEach(Host::kill);
+        cluster.hosts.forEach(Host::start);
+        cluster.runUntilCalm();
+        cluster.flood(4000, ofMillis(500));
+        cluster.runFor(ofSeconds(1));
+        cluster.awaitTrim();
+        cluster.faults.emptyDisk(slow);
+        slow.start();
+        cluster.runUntil(
+                "it fetches",
+                () -> slow.status().filter(status -> status.writtenIndex() > 0).isPresent());
+
+        slow.starterStallNanos = Nanos.seconds(2);
+        slow.restartGently();
+        cluster.runUntil("it has stopped", () -> slow.status().isEmpty());
+        var ring = cluster.openRing(8);
+        cluster.runUntil("it is back", slow::isReady);
+        cluster.decide(slow, ring.closingLeg());
+
+        cluster.healAndCheck();
+        assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
     }
 
     private void startAllWithOneCold() {
