@@ -102,6 +102,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A bridged partition timed transfers out](cluster/a-bridged-partition-timed-out.md)
 - [A node that had been cut off saved a transfer a second time](cluster/a-cut-off-node-saved-a-transfer-again.md)
 - [`init` took host names that no node could call](cluster/a-host-that-no-node-could-call.md)
+- [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
 - [A link of the log connected to itself, and a killed node could not start again](cluster/a-link-connected-to-itself.md)
 - [A proposal that met its leader stepping down could end the node](cluster/a-proposal-met-a-leader-stepping-down.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](cluster/a-ready-node-that-shows-no-alert.md)
