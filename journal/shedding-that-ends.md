@@ -65,7 +65,18 @@ We had taken the misses at 65,000 a second there for the same fault. They are mo
 So the newer code was no better, and in its tail worse. Its compilers took 1.1 to 1.4 cores against 0.8, and each of its runs also sent a flood, which made its graph denser for the next.
 Offered 80,000, it decided about 50,000 to 55,000 on 21 cores, of which checks took 10, HTTP 3 and writers 2, while the client took 5. The check loops were awake for 85 to 90 percent of the time.
 
+## A pause's refusals no longer count
+
+After the story's backlog was gone, up to 3 percent were still shed, which is over the 2 that keep shedding going. A request that sat out its node's pause is overdue before it has asked for room.
+It is still refused while shedding lasts, but no longer prolongs that. The last refusal came so many seconds after the stall, on seeds 56 to 59. We did not try this on real nodes.
+
+| Bottleneck | Before | After |
+| --- | --- | --- |
+| Checks | 6.5; 7.0; 5.9; 5.5 | 6.0; 6.8; 5.7; 5.5 |
+| Writers | 7.0; 6.8; 6.4; 6.6 | 6.5; 6.5; 5.5; 6.6 |
+
 ## Still open
 
 - A flood's first seconds still time out many: 38,000 in the worst of the three runs above.
-- On hosts that pause, each pause sheds a few while shedding lasts, which draws it out. In the story of busy hosts the last refusal comes 6 to 9.5 s after the stall, by the seed, and its limit is 8. Ending once the load fits the proven rate did not clearly change that.
+- The story of busy hosts allows refusals for 8 s after the stall, and earlier builds took 6 to 9.5, by the seed. Ending once the load fits the proven rate did not clearly change that.
+  Its margin stays small: at 65 percent of the capacity, the backlog of 2 s takes 3.7 s even without pauses, and a resend waits up to 1.5 s.

@@ -24,6 +24,9 @@ its head start. A ring check then did not end in time. Restore stories showed it
 
 **Tests.** `TimePromisesTest.theBurstAfterASlowHandOver…` counts the transfers that came 120 ms or more into the pause: 36 to 117 on a seed timed out. `CheckLoopTest` has the order of head starts.
 
+**It came back** while [strain counted against helpers](../../starved-machines.md). In one trace, the weakest node was avoided until the burst, and then gathered a queue of 130 ms. Its askers had probably never heard what a check costs there.
+Seeds 17 to 28, in fours, timed out 58, 24 and 11. Taking an unheard helper for as slow as the slowest gave 24, 11 and 19. Dropping that handicap gave 20, 8 and 18 by itself, so only that was kept.
+
 **Cost.** Each check passes a locked heap and a few readings of the clock. A burst's questions leave in more, smaller messages. A helper's assignment has another format.
 
 **Still open.** The story allows 84 timeouts, and about half of all seeds have more, so it now runs twenty. A transfer that arrives in the first 45 ms of such a pause cannot be in time, whatever the checks do.

@@ -144,7 +144,9 @@ final class WaitingRoom {
         boolean sheds = (admission.isShedding() && !submission.isSpared)
                 || nowNanos - submission.arrivedNanos >= LONGEST_WAIT_NANOS;
         if (sheds) {
-            admission.onShed(submission.waiting());
+            // One that a pause made overdue before it got here shows no lack of room, and so must not keep an overload
+            // going.
+            admission.onShed(nowNanos == submission.queuedNanos ? 0 : submission.waiting());
             submission.refuseRest(OVERLOADED);
         }
         return sheds;
