@@ -26,6 +26,10 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [copying-a-shard](copying-a-shard.md) | How a node with an empty disk gets its shards | Current |
 | [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |
 | [sites](sites.md) | No site's loss is fatal | Current |
+| [a-site-returns](a-site-returns.md) | Why a site's return did more harm than its loss | Current |
+| [round-trips-between-sites](round-trips-between-sites.md) | From six round trips to three or five | Current |
+| [starved-machines](starved-machines.md) | Moving work by strain, and a budget for urgent packets | Current |
+| [mirrors](mirrors.md) | Further zones on the same data | Current |
 | [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
 | [certificates](certificates.md) | New certificates without a restart | Current |
 | [rolling-upgrades](rolling-upgrades.md) | The format in force, and testing against a release that does not exist | Current |
@@ -45,6 +49,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [the-checks-cost](the-checks-cost.md) | Less garbage and a cache of transfers, and why the checks got no cheaper | Current |
 | [holding-thirty-thousand](holding-thirty-thousand.md) | Every later run at full size, and which loop answers a question | Current |
 | [the-whole-checks-tail](the-whole-checks-tail.md) | Which checks are late under the default rules, and why edges that no leg continues are still listed | Current |
+| [no-single-cure-for-rounds](no-single-cure-for-rounds.md) | Every idea for the longest searches, ranked | Current |
 | [cached-lists](cached-lists.md) | Which lists every node keeps | Current |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements | Replaced by rounds-at-full-size |
 | [hard-searches](hard-searches.md) | One sender's hard searches stay its own | Current |
@@ -63,6 +68,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [formats-that-grow](formats-that-grow.md) | Format tags against numbered fields, and what a new rule or check touches | Current |
 | [one-account-of-the-heap](one-account-of-the-heap.md) | Bounds that cannot add up to more than the heap | Current |
 | [edge-storage](edge-storage.md) | Sorted runs under a recent part | Current |
+| [edges-beyond-memory](edges-beyond-memory.md) | A summary and a cache of blocks, over unchanged files | Current |
 | [fact-storage](fact-storage.md) | RocksDB's settings | Current for ids and reference data |
 | [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
 | [packs](packs.md) | Many facts under one key of RocksDB | Replaced by the next |
@@ -70,6 +76,11 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [ten-minutes-on-one-machine](ten-minutes-on-one-machine.md) | What grows while a high rate is held | Current |
 | [retention](retention.md) | Forgetting | Current |
 | [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |
+| [archive](archive.md) | Copying the log, and restoring on each host | Current |
+| [a-full-cluster](a-full-cluster.md) | Forgetting edges before refusing | Current |
+| [aging-history](aging-history.md) | Imported history leaves by its own times | Current |
+| [copying-the-mule-filter](copying-the-mule-filter.md) | Copying and building at once | Current |
+| [loading-in-ten-minutes](loading-in-ten-minutes.md) | Less processor time for each row | Current |
 | [import-in-chunks](import-in-chunks.md) | Parallel imports that keep a file's order | Current |
 | [a-nodes-share-of-an-import](a-nodes-share-of-an-import.md) | A node unpacks only its own rows | Current |
 | [import-depth](import-depth.md) | How many chunks are under way | Current, but for its limits |
@@ -82,7 +93,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | --- | --- | --- |
 | [admission](admission.md) | How much to let in | Replaced by one-queue |
 | [rationing](rationing.md) | When refusals begin and end, and whom they meet | Replaced by the next |
-| [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current |
+| [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current, as changed by the next |
+| [shedding-that-ends](shedding-that-ends.md) | Why shedding fed itself on busy hosts | Current |
 | [http-layer](http-layer.md) | Which thread runs a request | Current, but for the number of loops |
 | [the-way-in](the-way-in.md) | What HTTP, the front loop and the writer cost, and the JVM flags that did not pay | Current |
 | [bounding-clients](bounding-clients.md) | The memory that clients can hold | Current |
@@ -102,6 +114,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [holds-that-expire](holds-that-expire.md) | Expiry with no stored cursor | Current |
 | [outcomes](outcomes.md) | What became of a payment, with no guessed match | Current |
 | [following-the-money](following-the-money.md) | Reports of fraud, and traces | Current |
+| [signing-in](signing-in.md) | Sessions as tokens, and names that last | Current |
 | [exports](exports.md) | Each result exactly once | Current |
 
 ## The process, tests and tools
@@ -126,7 +139,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 | Entry | Measures | Code |
 | --- | --- | --- |
-| [sixty-thousand](sixty-thousand.md) | Full size under the default rules, and what keeps it from 60,000 a second | 0.2.0 |
+| [sixty-thousand](sixty-thousand.md) | Full size under the default rules, from 38,000 a second to 60,000, and 66 nodes | 0.2.0 |
+| [figures-at-thirty-thousand](figures-at-thirty-thousand.md) | Full size, smaller clusters and floods under `strict` | Up to `842b30a7` |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The main job before and after the fixes up to that commit | `9def077` |
 | [roofline](roofline.md) | What a transfer needs, and what it took | 0.1.0 |
 | [full-size](full-size.md) | 1.5 billion transfers on 37 machines | Up to 0.1.0 |
