@@ -165,6 +165,12 @@ public final class Admission {
         return overload.mayDrain(underWay.get() - inFlight.size());
     }
 
+    /** Shares lag behind a flood, so a sender that seemed the largest when its request came may since have proved within its own. */
+    boolean spares(Submission submission) {
+        submission.isSpared |= shares.isWithin(submission.sender);
+        return submission.isSpared;
+    }
+
     /** For the lines of a large request, which get what the others leave. */
     boolean hasRoomForBulk(Submission submission) {
         return inFlight.size() < limiter.limit()

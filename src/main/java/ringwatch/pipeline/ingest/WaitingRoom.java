@@ -141,7 +141,7 @@ final class WaitingRoom {
 
     /** Returns whether it has refused the overdue request. */
     private boolean sheds(Submission submission, long nowNanos) {
-        boolean sheds = (admission.isShedding() && !submission.isSpared)
+        boolean sheds = (admission.isShedding() && !admission.spares(submission))
                 || nowNanos - submission.arrivedNanos >= LONGEST_WAIT_NANOS;
         if (sheds) {
             // One that a pause made overdue before it got here shows no lack of room, and so must not keep an overload
