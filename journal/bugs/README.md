@@ -193,6 +193,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Overload and timeouts
 
+- [A calm bank was shed for what it seemed as a flood began](overload/a-share-was-judged-too-early.md)
 - [The burst after a pause timed itself out (open in part)](overload/a-burst-timed-itself-out.md)
 - [One bank's flood timed out a calm bank for as long as it lasted](overload/a-flood-timed-out-a-calm-bank.md)
 - [A restored cluster refused banks for the checks that it had inherited](overload/a-restored-cluster-refused.md)
