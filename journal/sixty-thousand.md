@@ -118,6 +118,32 @@ Those nodes took 5 to 20% more processor in each loop, while clients gave them a
 
 Does full size now load in ten minutes, sustain 60,000 a second for ten more, and lose a site? The same machines answer that, on a new seed.
 
+**It loaded in 600 s and sustained 60,000 a second.** [The manual](../docs/performance.md#full-size) has the figures. Neither build is a commit of this history, since each merged work that had not landed yet.
+
+| Runs, in order | Build |
+| --- | --- |
+| The load, the ten minutes, and the sites | `af236dad`, with the searches' changes through `fa419b94` and the routing's through `c2c59318` |
+| After a restart: 75,000, the stall, the flood, and 66 nodes | `c4c46246`, with the three changes to admission that landed before `d1e95bc1` |
+
+- **We cannot share the gain out.** The hosts stole 0.35 of a core, where the failed runs' had stolen 0.33 to 0.64, and no older build ran beside it. Each change's entry has what it gains in a model or by itself.
+- Rounds caused 45% of the timeouts, one peer 32% and the log 13%. The first two minutes timed out 0.11%, and the last three 0.02%. The lead moved twice, and no second near that had over 430 timeouts.
+- **At 75,000 the log takes over,** with 52% of the timeouts. Each of its trips grows from about 9 ms to 15. We suspect the feed: four followers send 260 MB a second, and two send nearly all of it when the others are starved.
+- We meant to cut off the leader's site, but the lead left it 29 s before. So that case is measured only at a quarter of the size. The clients were still checking the ten minutes' approvals meanwhile, at a low priority.
+- While the site was away, two of the three remaining members lost up to 2.1 cores for ten seconds, which timed out 9,000 transfers. The archive's lag peaked at 3.8 s, at the cut.
+- In the flood the cluster decided a half more than it sustains, which is the opposite of what it did before. Its clients saw more timeouts once they only resent, and we did not find out why.
+
 ## The sixth question
 
 Do 66 graph nodes carry half as much again as 33? The model says so, but it has no feed that fills a link. The full-size data is loaded and measured already, so 33 mirrors are added to it, which also times their rebuild.
+
+**Not shown.** 100,000 a second timed out 0.17% in 80 s, with 148 busy cores. That is 1.67 times what 33 nodes sustain, and under half of what those timed out at 75,000. We should have run 90,000, which is what we had asked: ten seconds of the ramp around it had 0.03%.
+
+- Rounds caused 54% of the timeouts, and the log 30%. Two followers each fed 110 to 135 MB a second.
+- A transfer cost more than on 33 nodes at 75,000: the front loops 147 µs against 92, and the writers 99 against 66. Twice as many nodes follow the log and write.
+- One graph machine vanished as the run ended. Like the two before, it had shown no steal at all in the minutes before. The others had 1.7 GB of memory or more to spare.
+
+## Next
+
+1. Spread or shrink the feed, which is the next limit for 33 nodes and for 66.
+2. Seat a fourth member soon after a site is lost, and replace a starved leader sooner.
+3. Find why listing at the shards rose from 6 to 9 percent of a node.
