@@ -142,6 +142,11 @@ Do 66 graph nodes carry half as much again as 33? The model says so, but it has 
 - A transfer cost more than on 33 nodes at 75,000: the front loops 147 µs against 92, and the writers 99 against 66. Twice as many nodes follow the log and write.
 - One graph machine vanished as the run ended. Like the two before, it had shown no steal at all in the minutes before. The others had 1.7 GB of memory or more to spare.
 
+## On one machine again
+
+At a rate that both carry, the new code [answers sooner than `842b30a7`, and takes a tenth more processor](../docs/performance.md#one-machine), in all three pairs. It also grades its findings, which the old does not.
+So five nodes have gained no capacity, and 80,000 a second on 32 cores is still out of reach.
+
 ## Next
 
 1. Spread or shrink the feed, which is the next limit for 33 nodes and for 66.
