@@ -10,4 +10,7 @@ The default ports lie below that range, as do those of all tests.
 `Link` now takes such a connection for a refused one. It closes it with a reset, since a socket that lingers would hold the port for another minute.
 `LinkTest` binds a link's socket to the port that it dials. Before the cure, its call came back as the answer.
 
+A review of that cure found the same in the mesh's links, where it was worse. The echoed greeting has no known kind and was passed over, and each later frame counted as the dead node's.
+So a node could have answered its own pings and requests in that node's name. Nobody saw it happen. Both kinds of link now ask `Dial`, and `PeerLinkTest` heard its own frames before.
+
 Any other outgoing connection can still draw a stopped node's port in that range. Only ports outside it, or in `net.ipv4.ip_local_reserved_ports`, are safe from that.

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.net.Dial;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.machine.SentCounts.Cause;
 import ringwatch.node.machine.Turns.Haste;
@@ -164,8 +165,8 @@ final class PeerLink {
                 .ioBuffer(Integer.BYTES + hello.length)
                 .writeInt(hello.length)
                 .writeBytes(hello));
-        var _ = connecting.addListener(result -> {
-            if (result.isSuccess()) {
+        var _ = connecting.addListener(_ -> {
+            if (Dial.failureOf(connecting) == null) {
                 made.flush();
                 dialling.onConnected.run();
             } else {

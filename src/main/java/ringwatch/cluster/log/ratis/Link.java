@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.net.Dial;
 import ringwatch.base.tls.MutualTls;
 
 /**
@@ -114,8 +115,9 @@ final class Link {
         boolean hasAnswered;
 
         void connect(InetSocketAddress address) {
-            var _ = channel.connect(address).addListener(attempt -> {
-                var cause = attempt.isSuccess() ? refuseIfSelfConnected() : attempt.cause();
+            var attempt = channel.connect(address);
+            var _ = attempt.addListener(_ -> {
+                var cause = Dial.failureOf(attempt);
                 refused = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
                 if (cause == null) {
                     channel.flush();
@@ -123,18 +125,6 @@ final class Link {
                     drop(cause);
                 }
             });
-        }
-
-        /**
-         * A socket that dials a closed port on its own machine may draw that very port, and TCP then connects it to itself. It would
-         * take its calls for answers, and keep the member from listening again. It must not linger either.
-         */
-        private @Nullable Throwable refuseIfSelfConnected() {
-            if (!channel.isActive() || !channel.localAddress().equals(channel.remoteAddress())) {
-                return null;
-            }
-            channel.config().setOption(ChannelOption.SO_LINGER, 0);
-            return new ConnectException("Nobody listens on " + seat.address());
         }
 
         void send(Frame frame) {

@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.SocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.net.DrawsThePortItDials;
 
 class LinkTest {
     @Test
@@ -42,13 +39,7 @@ class LinkTest {
 
     private static Channel socketThatDrawsThePortItDials() {
         var channel = new EpollSocketChannel();
-        channel.pipeline().addLast(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void connect(
-                    ChannelHandlerContext context, SocketAddress remote, SocketAddress local, ChannelPromise promise) {
-                var _ = context.connect(remote, remote, promise);
-            }
-        });
+        channel.pipeline().addLast(new DrawsThePortItDials());
         return channel;
     }
 }
