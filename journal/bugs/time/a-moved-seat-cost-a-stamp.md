@@ -9,3 +9,7 @@
 **Fix.** While fewer than five readings are fresh, that of a former member counts too. A stamp still rests on three machines' clocks.
 
 **Test.** `ClusterClockTest`. That seed, replayed with only this change, stamps the transfer.
+
+**That fix let one seat count twice,** as a review found. The former member stood in for any member that was unheard, not only for its successor.
+Take a site with two seats and a wrong time server, one of whose seats moves within the site while a member elsewhere is down. For up to 2 s, three wrong clocks agreed.
+Now the former member's reading goes when its successor is first heard. `ClusterClockTest` has that story too.

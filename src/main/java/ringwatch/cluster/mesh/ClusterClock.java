@@ -70,7 +70,13 @@ public final class ClusterClock {
 
     public void hear(int member, long itsWallMicros, long askedNanos, long answeredNanos) {
         var reading = new Reading(itsWallMicros, askedNanos, answeredNanos);
-        if (reading.isFresh(answeredNanos)) {
+        var members = seats.get();
+        if (reading.isFresh(answeredNanos) && members.contains(member)) {
+            var earlier = readings.get(member);
+            if (earlier == null || !earlier.isFresh(answeredNanos)) {
+                // It may be a successor, and one seat must never count twice: both its holders may share a site's wrong time.
+                readings.keySet().retainAll(members);
+            }
             readings.put(member, reading);
             var time = read(answeredNanos);
             if (time.agreement == Agreement.AGREED) {

@@ -25,4 +25,18 @@ class ClusterClockTest {
         clock.hear(5, NOW - HOUR, 0, 0);
         assertThat(clock.read(0).agreement()).isEqualTo(Agreement.DISPUTED);
     }
+
+    @Test
+    void aSeatThatMovesWithinASiteGivesItsWrongTimeNoThirdClock() {
+        var seats = new ArrayList<>(List.of(0, 1, 2, 3, 4));
+        var clock = new ClusterClock(() -> NOW, () -> seats);
+        seats.subList(0, 4).forEach(member -> clock.hear(member, member < 2 ? NOW + HOUR : NOW, 0, 0));
+
+        seats.set(0, 5);
+        clock.hear(5, NOW + HOUR, 0, 0);
+
+        assertThat(clock.read(0).agreement()).isEqualTo(Agreement.DISPUTED);
+        clock.hear(0, NOW + HOUR, 0, 0);
+        assertThat(clock.read(0).agreement()).isEqualTo(Agreement.DISPUTED);
+    }
 }
