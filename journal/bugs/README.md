@@ -8,6 +8,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A caller in a port's first moment could end its node](api/a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](api/a-change-held-up-in-the-network.md)
 - [After a restore, a disabled token's request could be approved](api/a-disabled-tokens-request-was-approved.md)
+- [A handshake outlived its authority](api/a-handshake-outlived-its-authority.md)
 - [A change that got 504 was saved however late, and undid newer ones](api/a-late-copy-undid-newer-changes.md)
 - [A position from before a restore guarded nothing](api/a-position-from-before-a-restore.md)
 - [A restore brought back revoked tokens, and did not say so](api/a-restore-revived-tokens-unsaid.md)

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -88,11 +89,11 @@ public final class MutualTls {
     }
 
     public void secureAccepted(Channel channel) {
-        secure(channel, contexts.accepting.newHandler(channel.alloc()));
+        secure(channel, first -> first.accepting.newHandler(channel.alloc()));
     }
 
     public void secureDialled(Channel channel, String host, int port) {
-        secure(channel, contexts.connecting.newHandler(channel.alloc(), host, port));
+        secure(channel, first -> first.connecting.newHandler(channel.alloc(), host, port));
     }
 
     /** For good, since ids are never used again. Connections that are open end too. */
@@ -115,16 +116,22 @@ public final class MutualTls {
         });
     }
 
-    private void secure(Channel channel, SslHandler tls) {
-        channel.pipeline().addLast(tls, new Revocation(tls));
+    private void secure(Channel channel, Function<Contexts, SslHandler> handshake) {
+        var first = contexts;
+        var tls = handshake.apply(first);
+        channel.pipeline().addLast(tls, new Revocation(tls, first));
     }
 
     /** It looks after the handshake, since one that resumes a session asks no trust manager. */
     private final class Revocation extends ChannelInboundHandlerAdapter {
         private final SslHandler tls;
 
-        Revocation(SslHandler tls) {
+        /** The handshake trusts these to its end, also if others have been adopted by then. */
+        private final Contexts first;
+
+        Revocation(SslHandler tls, Contexts first) {
             this.tls = tls;
+            this.first = first;
         }
 
         @Override
@@ -153,7 +160,8 @@ public final class MutualTls {
                         .toList();
                 peers.put(channel, chain);
                 var _ = channel.closeFuture().addListener(_ -> peers.remove(channel));
-                return isOfMember(chain);
+                var present = contexts;
+                return isOfMember(chain) && (present.equals(first) || isTrusted(present.trust, chain));
             } catch (SSLPeerUnverifiedException _) {
                 return false;
             }
