@@ -17,7 +17,9 @@ public final class Dial {
      */
     public static @Nullable Throwable failureOf(ChannelFuture attempt) {
         var channel = attempt.channel();
-        if (!attempt.isSuccess() || !channel.isActive() || !channel.localAddress().equals(channel.remoteAddress())) {
+        if (!attempt.isSuccess()
+                || !channel.isActive()
+                || !channel.localAddress().equals(channel.remoteAddress())) {
             return attempt.cause();
         }
         channel.config().setOption(ChannelOption.SO_LINGER, 0);

@@ -74,7 +74,8 @@ public final class ClusterClock {
         if (reading.isFresh(answeredNanos) && members.contains(member)) {
             var earlier = readings.get(member);
             if (earlier == null || !earlier.isFresh(answeredNanos)) {
-                // It may be a successor, and one seat must never count twice: both its holders may share a site's wrong time.
+                // It may be a successor, and one seat must never count twice: both its holders may share a site's wrong
+                // time.
                 readings.keySet().retainAll(members);
             }
             readings.put(member, reading);

@@ -177,7 +177,12 @@ final class Inbox {
 
     /** The server's method of the same name goes through another thread and back. */
     private CompletableFuture<AppendEntriesReplyProto> submit(AppendEntriesRequestProto request) throws IOException {
-        return ((RaftServerAsynchronousProtocol) division()).appendEntriesAsync(request);
+        var division = division();
+        if (!division.getInfo().isAlive()) {
+            // Ratis would refuse it too, but log an error with a stack trace.
+            throw new RaftException("This member is closing");
+        }
+        return ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
     }
 
     private Message onNotice(Message.Commit commit) throws IOException {
