@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster, scraped as the job "ringwatch". docs/operations.md says what to do about each.
+# Prometheus alert rules for one cluster, scraped as the job "ringwatch". See docs/monitoring.md.
 groups:
   - name: ringwatch
     rules:
