@@ -47,7 +47,7 @@ Five real nodes on six cores of a busy machine, just restarted, took 50 payments
 
 **Tests.** `HeapBudgetTest` for the sizes and the sum, `HubRoomTest` for giving way and for no room, and `KeptEdgesTest.selectedEdgesCountUntilTheHubIsForgotten`.
 
-**Cost.** From about 0.5 to 6 GiB, the table and a filter are full sooner: at 121 MiB of entries in place of 171 on a heap of 1 GiB, and at 427 in place of 512 on 3 GiB. The brief's full size needs under 400 for both together.
+**Cost.** From about 0.5 to 6 GiB, the table and a filter are full sooner: at 121 MiB of entries in place of 171 on a heap of 1 GiB, and at 427 in place of 512 on 3 GiB. Meridian's full size needs under 400 for both together.
 
 **Left.** A third filter, and a backtest's filter and hubs, were outside the sum until [one account of the heap](../../one-account-of-the-heap.md), which also changed these sizes. What a verdict cannot do without enters a filter whatever its size.
 A part of a `KeyIndex` with over 1.5 million keys in all can still waste a region.
