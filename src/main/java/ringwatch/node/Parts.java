@@ -283,10 +283,12 @@ final class Parts {
         checkpointer.alsoSave(mules::save);
 
         upgrade = new Upgrade(
-                new Upgrade.Node(config.id(), front, ledger, presence, storage.queue, writer, checkpointer),
+                new Upgrade.Node(
+                        config.id(), front, ledger, presence, storage.queue, storage.copies, writer, checkpointer),
                 machine::loop,
                 mesh,
                 stores,
+                machine.pageSize(),
                 machine.disk());
 
         comingFlags =

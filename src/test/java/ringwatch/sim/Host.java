@@ -19,6 +19,7 @@ import ringwatch.base.model.Event;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.reads.FailureLog;
 import ringwatch.node.Node;
+import ringwatch.node.upgrade.Respelling;
 import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
@@ -80,6 +81,12 @@ final class Host {
     long writerStalledUntilNanos;
     long otherwiseStalledUntilNanos;
 
+    /** Its stores are upgraded as if an earlier release had written them. */
+    boolean isOfEarlierRelease;
+
+    /** Whether that upgrade has entered lost edges. */
+    boolean wasMended;
+
     /** How often a process found its data damaged, and wiped it. */
     int wipes;
 
@@ -115,6 +122,10 @@ final class Host {
     void start() {
         if (!machine.isAlive()) {
             scheduler.trace("start", id);
+            if (isOfEarlierRelease && Respelling.prepare(config, drive.disk)) {
+                Respelling.run(config, id, drive.disk, drive.facts);
+                wasMended |= drive.disk.list().stream().anyMatch(name -> name.contains("-lost-"));
+            }
             machine = new SimulatedMachine(scheduler, this);
             committedAtStart = log.lastIndex();
             logMember.onStarted();
@@ -266,7 +277,7 @@ final class Host {
         }
     }
 
-    private void killAndRestartSoon() {
+    void killAndRestartSoon() {
         kill();
         scheduler.after(scheduler.between(Nanos.millis(20), Nanos.millis(400)), this::start);
     }

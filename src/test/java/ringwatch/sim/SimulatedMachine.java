@@ -13,6 +13,7 @@ import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.log.RestoredLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Machine;
+import ringwatch.node.upgrade.Upgrade;
 import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.store.Damaged;
@@ -199,6 +200,8 @@ final class SimulatedMachine implements Machine, Transport {
             // The host knows already.
         } catch (Damaged damage) {
             host.onDamaged(damage);
+        } catch (Upgrade.RestartWanted _) {
+            host.killAndRestartSoon();
         } catch (RuntimeException e) {
             throw new AssertionError("Node " + host.id + " failed on its loop " + loop.name + ": " + e, e);
         } finally {

@@ -2,32 +2,42 @@ package ringwatch.node.upgrade;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.OldNames;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Sealed;
+import ringwatch.pipeline.write.GraphWriter;
 import ringwatch.store.Aliases;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactKey;
-import ringwatch.store.Facts;
 import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 import ringwatch.store.legacy.StrayIds;
 import ringwatch.store.reference.StoredEvents;
 
-/** The stored events that have old names or {@link Aliases}, shard by shard, in files beside the checkpoint. Owned by one thread. */
+/**
+ * The stored events that have old names or {@link Aliases}, shard by shard, and the transfers whose edges this node has lost. They lie
+ * in files beside the checkpoint. Owned by one thread.
+ */
 final class Findings {
     static final String FILE = "old-names";
 
     private static final int PAGE_EVENTS = 4096;
+
+    private static final String LOST_LEGS = FILE + "-lost-";
+
     private static final Codec<Action> ACTION = Codec.of(Action.class);
 
     /** The format rises with each release that spells names anew, so that a node searches again. */
@@ -46,10 +56,19 @@ final class Findings {
     }
 
     /** One shard's list is whole. When it was made, the log was announced through this position. */
-    record Listing(int shard, int pages, long announcedThrough, boolean hasStrayIds) {}
+    record Listing(
+            int shard,
+            int pages,
+            long announcedThrough,
+            boolean hasStrayIds,
+            @Since(4) @Nullable EdgeCounts edges) {}
 
     /** A backup may be unpacked over the folder of a cluster whose upgrade was done. */
-    private record Index(String cluster, Stage stage, List<Listing> listings) {}
+    private record Index(
+            String cluster,
+            Stage stage,
+            List<Listing> listings,
+            @Since(4) int lostPages) {}
 
     private record EarlierListing(int shard, int pages, long announcedThrough) {}
 
@@ -61,6 +80,7 @@ final class Findings {
     private final Disk disk;
     private final TreeMap<Integer, Listing> listings = new TreeMap<>();
     private Stage stage = Stage.SEARCHING;
+    private int lostPages;
 
     Findings(UUID clusterId, Disk disk) {
         this.cluster = clusterId.toString();
@@ -71,6 +91,7 @@ final class Findings {
                 .filter(index -> index.cluster.equals(cluster))
                 .ifPresent(index -> {
                     stage = index.stage;
+                    lostPages = index.lostPages;
                     index.listings.forEach(listing -> listings.put(listing.shard, listing));
                 });
     }
@@ -96,7 +117,7 @@ final class Findings {
     /** Also makes the listings durable. */
     void reach(Stage next) {
         stage = next;
-        disk.replace(FILE, INDEX.seal(new Index(cluster, stage, listings())));
+        disk.replace(FILE, INDEX.seal(new Index(cluster, stage, listings(), lostPages)));
     }
 
     List<Listing> listings() {
@@ -108,7 +129,8 @@ final class Findings {
     }
 
     boolean isEmpty() {
-        return listings.values().stream().allMatch(listing -> listing.pages == 0 && !listing.hasStrayIds);
+        return lostPages == 0
+                && listings.values().stream().allMatch(listing -> listing.pages == 0 && !listing.hasStrayIds);
     }
 
     /** Where the announced position stood until the first node had upgraded. */
@@ -119,13 +141,30 @@ final class Findings {
                 .orElse(0);
     }
 
+    /** By shard, once all are listed. */
+    List<EdgeCounts> edgeCounts() {
+        return listings.values().stream()
+                .map(listing -> Objects.requireNonNull(listing.edges))
+                .toList();
+    }
+
+    void addLostLegs(List<Saved> legs) {
+        disk.replace(LOST_LEGS + lostPages++, PAGE.seal(new Page(legs)));
+    }
+
+    Stream<Saved> lostLegs() {
+        return IntStream.range(0, lostPages).boxed().flatMap(page -> eventsIn(LOST_LEGS + page).stream());
+    }
+
     /** Its pages must be stored already. */
     void add(Listing listing) {
         listings.put(listing.shard, listing);
     }
 
     /** Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread. */
-    Listing search(Facts facts, int shard, long announcedThrough, StrayIds strays) {
+    Listing search(GraphWriter.Stores stores, int shard, long announcedThrough, StrayIds strays) {
+        var keys = stores.keys();
+        var edges = new EdgeCounts(stores.cutoffs().latest().edges(), announcedThrough, new int[keys.shards()]);
         var page = new ArrayList<Saved>();
         int[] pages = {0};
         boolean[] hasStrayIds = {false};
@@ -134,10 +173,11 @@ final class Findings {
             page.clear();
         };
         for (var table : List.of(Table.TRANSFERS, Table.REFERENCE, Table.ACTIONS)) {
-            facts.scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
+            stores.facts().scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
                 var found = eventOf(table, key, value);
                 if (found.isPresent() && found.get().event() instanceof Event.Payment payment) {
                     hasStrayIds[0] |= strays.include(payment.transfer().id());
+                    edges.add(keys, found.get().position(), payment.transfer());
                 }
                 found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event())
                                 || Aliases.include(saved.event()))
@@ -151,7 +191,7 @@ final class Findings {
         if (!page.isEmpty()) {
             turn.run();
         }
-        return new Listing(shard, pages[0], announcedThrough, hasStrayIds[0]);
+        return new Listing(shard, pages[0], announcedThrough, hasStrayIds[0], edges);
     }
 
     void store(int shard, int page, byte[] sealed) {
@@ -169,16 +209,19 @@ final class Findings {
     List<Supplier<List<Saved>>> pages() {
         return listings.values().stream()
                 .flatMap(listing -> IntStream.range(0, listing.pages).mapToObj(page -> nameOf(listing.shard, page)))
-                .<Supplier<List<Saved>>>map(
-                        name -> () -> disk.read(name).flatMap(PAGE::open).orElseThrow(() -> damaged(name)).events)
+                .<Supplier<List<Saved>>>map(name -> () -> eventsIn(name))
                 .toList();
     }
 
     /** From now on this node tells others that there is nothing to respell. */
     void deletePages() {
-        listings.replaceAll((shard, listing) -> new Listing(shard, 0, listing.announcedThrough, false));
+        listings.replaceAll((shard, listing) -> new Listing(shard, 0, listing.announcedThrough, false, listing.edges));
         reach(Stage.DONE);
         disk.list().stream().filter(name -> name.startsWith(FILE + "-")).forEach(disk::delete);
+    }
+
+    private List<Saved> eventsIn(String name) {
+        return disk.read(name).flatMap(PAGE::open).orElseThrow(() -> damaged(name)).events;
     }
 
     private byte[] verified(String name) {

@@ -35,7 +35,7 @@ final class NameSearch {
     private static final int SHARDS_AT_ONCE = 3;
 
     @WireId(600)
-    record ListingsWanted() {}
+    record ListingsWanted(List<Integer> shards) {}
 
     @WireId(601)
     record Listings(List<Listing> listings) {}
@@ -76,7 +76,14 @@ final class NameSearch {
         this.stores = stores;
         this.disk = disk;
         this.findings = new Findings(cluster, disk);
-        mesh.listen(ListingsWanted.class, loop, (from, _) -> mesh.send(from, new Listings(findings.listings())));
+        mesh.listen(
+                ListingsWanted.class,
+                loop,
+                (from, wanted) -> mesh.send(
+                        from,
+                        new Listings(findings.listings().stream()
+                                .filter(listing -> wanted.shards.contains(listing.shard()))
+                                .toList())));
         mesh.listen(Listings.class, loop, this::onListings);
         mesh.listen(
                 PageWanted.class,
@@ -113,8 +120,7 @@ final class NameSearch {
         }
         fetch = fetch != null && shards.contains(fetch.listing.shard()) ? null : fetch;
         var strays = new StrayIds(ledger.grants());
-        for (var listing :
-                disk.readEach(shards, shard -> findings.search(stores.facts(), shard, announcedThrough, strays))) {
+        for (var listing : disk.readEach(shards, shard -> findings.search(stores, shard, announcedThrough, strays))) {
             // A shard that moved away meanwhile was being erased.
             if (ledger.placement().shardsOf(mesh.self()).get(listing.shard())) {
                 findings.add(listing);
@@ -124,7 +130,7 @@ final class NameSearch {
     }
 
     private void tick() {
-        if (whenListed != null && IntStream.range(0, stores.keys().shards()).allMatch(findings::has)) {
+        if (whenListed != null && unlisted().isEmpty()) {
             findings.reach(Stage.SEARCHING);
             whenListed.run();
             whenListed = null;
@@ -134,7 +140,7 @@ final class NameSearch {
             ask(fetch);
         } else {
             fetch = null;
-            ledger.placement().members().forEach(member -> mesh.send(member.id(), new ListingsWanted()));
+            ledger.placement().members().forEach(member -> mesh.send(member.id(), new ListingsWanted(unlisted())));
         }
         loop.after(TICK_NANOS, this::tick);
     }
@@ -164,8 +170,15 @@ final class NameSearch {
         } else {
             findings.add(fetch.listing);
             fetch = null;
-            mesh.send(from, new ListingsWanted());
+            mesh.send(from, new ListingsWanted(unlisted()));
         }
+    }
+
+    private List<Integer> unlisted() {
+        return IntStream.range(0, stores.keys().shards())
+                .filter(shard -> !findings.has(shard))
+                .boxed()
+                .toList();
     }
 
     private void ask(Fetch next) {

@@ -33,7 +33,7 @@ import ringwatch.store.reference.ReferenceData;
 
 /**
  * Rewrites the stores of a node that is not running, as if the events that were found had always had today's names. Each
- * keeps its position. It also indexes the {@link StrayIds} and {@link Aliases}.
+ * keeps its position. It also indexes the {@link StrayIds} and {@link Aliases}, and enters the {@link LostEdges}.
  * Every step can be repeated, so after a crash it all runs again.
  */
 public final class Respelling {
@@ -111,6 +111,7 @@ public final class Respelling {
                 .keepWhatAnySpellingHad(pages, MERGED_AT_ONCE);
         indexStrayIds();
         facts.flush();
+        findings.lostLegs().forEach(leg -> noteEdges(leg, OldNames.respell(leg.event())));
         var edges = RunEdgeStore.open(disk, keys, checkpoint.manifest());
         whole.stream()
                 .forEach(shard ->
@@ -145,9 +146,7 @@ public final class Respelling {
             }
             addFacts(old, gone::add);
             addFacts(now, fresh::add);
-            if (old.event() instanceof Event.Payment was && now.event() instanceof Event.Payment is && isInGraph(old)) {
-                noteEdges(old.position(), was.transfer(), is.transfer());
-            }
+            noteEdges(old, now.event());
             if (now.event() instanceof Event.Payment payment
                     && now.position() > ledger.erasable().records()) {
                 Transfers.factsOf(keys.shard(payment.transfer().id()), now.position(), payment).stream()
@@ -171,6 +170,12 @@ public final class Respelling {
             default -> ReferenceData.factsOf(keys, saved);
         };
         all.stream().filter(fact -> whole.get(fact.shard())).forEach(to);
+    }
+
+    private void noteEdges(Saved old, Event now) {
+        if (old.event() instanceof Event.Payment was && now instanceof Event.Payment is && isInGraph(old)) {
+            noteEdges(old.position(), was.transfer(), is.transfer());
+        }
     }
 
     private void noteEdges(long position, Transfer old, Transfer now) {

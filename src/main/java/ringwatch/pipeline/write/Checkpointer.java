@@ -108,7 +108,7 @@ public final class Checkpointer {
     private long piledBytes;
     private long piledNanos;
     private Runnable alsoSave = () -> {};
-    private BooleanSupplier leavesOutFetched = () -> false;
+    private BooleanSupplier isUpgrading = () -> false;
 
     public Checkpointer(
             Checkpoint last,
@@ -143,9 +143,9 @@ public final class Checkpointer {
         alsoSave = save;
     }
 
-    /** Before the start. A shard that is left out is fetched again after a crash. */
-    public void leaveOutFetchedShardsWhile(BooleanSupplier condition) {
-        leavesOutFetched = condition;
+    /** Before the start. Meanwhile nothing is erased, and a fetched shard is left out of checkpoints, to be fetched again after a crash. */
+    public void keepOldStateWhile(BooleanSupplier condition) {
+        isUpgrading = condition;
     }
 
     /** From any thread. */
@@ -266,7 +266,7 @@ public final class Checkpointer {
     private void freeze(LedgerState state) {
         boolean findsNothing = stores.edges().recentBytes() == 0;
         var sealing = stores.edges().freeze();
-        int[] whole = holdings.onFreeze(leavesOutFetched.getAsBoolean());
+        int[] whole = holdings.onFreeze(isUpgrading.getAsBoolean());
         queue.waitWhile(() -> stores.edges().recentBytes() >= pace.maxRecentBytes() + 2 * extraBytes);
         loops.upkeep().execute(() -> {
             unhurried(() -> store(new Checkpoint(cluster, state, sealing.get(), whole)));
@@ -279,7 +279,9 @@ public final class Checkpointer {
         stores.facts().compact(compaction);
         checkpoint.writeTo(disk, stores.facts());
         stores.edges().onCheckpointed();
-        eraser.onCheckpointed(checkpoint.ledger().erasable());
+        if (!isUpgrading.getAsBoolean()) {
+            eraser.onCheckpointed(checkpoint.ledger().erasable());
+        }
         loops.write().execute(() -> onDurable(checkpoint.ledger().index()));
         merging.request();
     }

@@ -61,7 +61,7 @@ public final class ShardPages {
         answers.serve(FactsFrom.class, FactPage.class, this::factPage);
     }
 
-    private FactPage factPage(int shard, FactsFrom ask) {
+    public FactPage factPage(int shard, FactsFrom ask) {
         var page = new SortedFacts.Builder(FIRST_PAGE_BYTES);
         facts.scan(shard, ask.table, FactKey.NONE, ask.from, (key, value) -> {
             page.add(key, value);

@@ -5,6 +5,8 @@ import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import ringwatch.store.Direction;
 import ringwatch.store.EdgeStore;
@@ -14,6 +16,8 @@ import ringwatch.store.Ref;
 /** Changes announced edges of one shard, which only an upgrade does, on a store that no other thread uses. */
 public final class ShardEdit {
     private static final int EDGES_AT_ONCE = 1 << 20;
+
+    private static final int EDGES_PER_LOOK = 1 << 16;
 
     private record Edge(long account, Direction direction, long other, long amount, long time, long ref) {}
 
@@ -28,15 +32,19 @@ public final class ShardEdit {
         this.announcedThrough = announcedThrough;
     }
 
+    /** Visits the ref of each of a shard's edges. This alone is safe beside other threads. */
+    public static void forEachRef(EdgeStore store, int shard, long announcedThrough, LongConsumer visitor) {
+        forEachPage(store, shard, announcedThrough, EDGES_PER_LOOK, edges -> {
+            for (int i = 0; i < edges.size(); i++) {
+                visitor.accept(edges.ref(i));
+            }
+        });
+    }
+
     /** Takes out the edges of some positions. All the others pass through memory, packed. */
     public void remove(LongPredicate position) {
         var kept = new ArrayList<Page>();
-        byte[] from = {};
-        do {
-            var page = store.page(shard, announcedThrough, from, EDGES_AT_ONCE);
-            kept.add(without(Pages.read(page), position));
-            from = page.next();
-        } while (from.length > 0);
+        forEachPage(store, shard, announcedThrough, EDGES_AT_ONCE, edges -> kept.add(without(edges, position)));
         store.drop(shard);
         load(kept);
     }
@@ -58,6 +66,15 @@ public final class ShardEdit {
         added.clear();
         long maxRef = Shard.lastRefOf(announcedThrough);
         load(List.of(Pages.write(scratch.get(0).sources(), maxRef, new byte[0], EDGES_AT_ONCE)));
+    }
+
+    private static void forEachPage(EdgeStore store, int shard, long through, int maxEdges, Consumer<Run> visitor) {
+        byte[] from = {};
+        do {
+            var page = store.page(shard, through, from, maxEdges);
+            visitor.accept(Pages.read(page));
+            from = page.next();
+        } while (from.length > 0);
     }
 
     private void load(List<Page> pages) {

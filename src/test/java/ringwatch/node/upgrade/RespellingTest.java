@@ -31,7 +31,9 @@ import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Clusters;
 import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.pipeline.write.GraphWriter;
 import ringwatch.pipeline.write.Writes;
 import ringwatch.store.Direction;
 import ringwatch.store.Disk;
@@ -86,8 +88,11 @@ class RespellingTest {
                     .writeTo(stored.disk, stored.facts);
             var findings = new Findings(CONFIG.id(), stored.disk);
             IntStream.of(shards)
-                    .forEach(shard ->
-                            findings.add(findings.search(stored.facts, shard, announced, new StrayIds(List.of()))));
+                    .forEach(shard -> findings.add(findings.search(
+                            new GraphWriter.Stores(KEYS, edges, stored.facts, new Cutoffs()),
+                            shard,
+                            announced,
+                            new StrayIds(List.of()))));
             findings.reach(Findings.Stage.LISTED);
             return stored;
         }
