@@ -1,6 +1,6 @@
 # Figures of the parts, from older builds
 
-The manual gives only figures of today's code. These were measured before the stores, the admission and the checks were rebuilt, and were not repeated.
+The manual gives only figures of today's code. These were measured before later changes to the stores, the admission and the checks, and were not repeated.
 They show the order of magnitude, and how to measure again. [The figures of release 0.1.0](figures-of-0.1.0.md) has those of whole clusters.
 
 ## Commands
@@ -127,3 +127,42 @@ trips through the log that led to the verdict, so a check that is through by its
 | 3 million transfers in each | 100 | 3 | 1 |
 | 75 million in each | 300 | 48 | 45 |
 | 75 million in each, with a window of one day | 300 | 0 | 0 |
+
+## The stores
+
+Each store was measured alone, the live facts three times and the rest once, on a 32-core AMD EPYC virtual machine that other work kept at a load of 6 to 190.
+So times are pessimistic, and elapsed times most of all. The data is synthetic, and the files were in the page cache.
+The tables of edges and of an import are from release 0.1.0. [The journal](loading-in-ten-minutes.md) has newer figures for an import.
+
+| Edges: a full-size node of 24 shards and 300 million entries | |
+| --- | --- |
+| Bytes a transfer: after the import; after an hour of live traffic | 49.0; 47.1 |
+| Runs a shard, likewise | 5.0; 4.3 |
+| CPU an entry in the import: making and adding; sealing; merging | 0.37; 0.66; 1.13 µs |
+| The import: elapsed; written | 627 s; 62 GB |
+| CPU for `announce` and `freeze`: p99.9; worst | 0.2; 2.2 ms |
+| CPU for a slice of any account; of one picked by its traffic | 1.5 to 2.1; 2.9 to 3.1 µs |
+| CPU for a slice of 32 edges from a hub of 2 million | 20 to 21 µs |
+| CPU an entry in a rebuild: sending; loading | 0.12; 0.13 µs |
+
+| Facts: 20 million transfers | |
+| --- | --- |
+| Bytes a transfer with its id | 64 |
+| CPU a transfer, with compaction and making the data | 3.9 µs |
+| A batch of 500 transfers: p99; worst | 1; 67 ms |
+| Just after a restart, reading a new id; a known id; a transfer | 8; 36; 13 µs |
+| Opening | 333 ms |
+
+| Live facts: 3.4 million transfers with rows and alerts, on 6 million past ones in 22 shards | |
+| --- | --- |
+| CPU a transfer: appending; entering RocksDB; flushes; compactions | 1.3; 0.6; 0.5; 4.2 to 4.5 µs |
+| Bytes a transfer; files in all | 106; 124 |
+| Reading a past transfer; a live one | 12 to 13; 11 to 12 µs |
+
+| An import: one node with a tenth of the shards reads every row | Accounts | Identifiers | History |
+| --- | --- | --- | --- |
+| Rows a second | 1.6 million | 2.3 million | 1.9 million |
+| CPU a row: the writer; all threads | 0.50; 1.4 µs | 0.39; 0.9 µs | 0.46; 1.3 µs |
+| An entry of 10,000 rows: p99; worst | 36; 122 ms | 15; 347 ms | 16; 143 ms |
+
+Decision rows and alerts come on top of these bytes.
