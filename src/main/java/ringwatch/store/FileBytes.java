@@ -23,8 +23,13 @@ public interface FileBytes {
     /** A part, which the disk can no longer change. Throws {@link Damaged} if the disk does not give it. */
     MemorySegment read(long offset, int length);
 
-    /** The same in two steps. The device works on all the reads that a thread has begun before it asks for the first result. */
-    default Supplier<MemorySegment> begin(long offset, int length) {
+    /**
+     * The same in two steps. The device works on all the reads that a thread has begun before it asks for the first result.
+     *
+     * @param onRequest runs unless the read joins one that was begun before
+     */
+    default Supplier<MemorySegment> begin(long offset, int length, Runnable onRequest) {
+        onRequest.run();
         return () -> read(offset, length);
     }
 

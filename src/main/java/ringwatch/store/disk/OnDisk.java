@@ -39,11 +39,11 @@ record OnDisk(StoredFile file, @Nullable DirectFile direct, Function<IOException
 
     /** After any failure the ordinary read meets it again, and names it. */
     @Override
-    public Supplier<MemorySegment> begin(long offset, int length) {
+    public Supplier<MemorySegment> begin(long offset, int length, Runnable onRequest) {
         if (direct == null) {
-            return FileBytes.super.begin(offset, length);
+            return FileBytes.super.begin(offset, length, onRequest);
         }
-        var begun = ReadQueue.begin(direct, offset, length);
+        var begun = ReadQueue.begin(direct, offset, length, onRequest);
         return () -> {
             var bytes = begun.await();
             return bytes == null ? read(offset, length) : MemorySegment.ofArray(bytes);

@@ -23,6 +23,9 @@ final class ReadQueue {
     private static final int PAGE_BYTES = 4096;
     private static final int BUFFER_BYTES = 2 * MOST_READS * PAGE_BYTES;
 
+    /** Two reads with no more between them make one request, since its size hardly adds to its cost. */
+    private static final int MOST_GAP_BYTES = 2 * PAGE_BYTES;
+
     // Of struct iocb and struct io_event, in words. Both begin with the caller's own number, and operation 0 is a read.
     private static final int REQUEST_WORDS = 8;
     private static final int EVENT_WORDS = 4;
@@ -46,6 +49,14 @@ final class ReadQueue {
             this.length = length;
         }
 
+        private long start() {
+            return offset & -PAGE_BYTES;
+        }
+
+        private long end() {
+            return Math.ceilDiv(offset + length, PAGE_BYTES) * PAGE_BYTES;
+        }
+
         /** Null if it failed in any way. */
         byte @Nullable [] await() {
             if (waitsIn != null) {
@@ -60,6 +71,14 @@ final class ReadQueue {
         boolean covers(Read read) {
             return file.equals(read.file) && start <= read.offset && read.offset + read.length <= end;
         }
+
+        boolean leadsTo(Read read) {
+            return file.equals(read.file) && start <= read.offset && read.start() <= end + MOST_GAP_BYTES;
+        }
+
+        long placeOf(long offset) {
+            return place + offset - start;
+        }
     }
 
     private final Abi abi;
@@ -70,7 +89,6 @@ final class ReadQueue {
     private final MemorySegment events = Arena.ofAuto().allocate(JAVA_LONG, MOST_READS * EVENT_WORDS);
     private final List<Read> reads = new ArrayList<>();
     private final List<Request> requests = new ArrayList<>();
-    private long usedBytes;
 
     private ReadQueue(Abi abi, long context) {
         this.abi = abi;
@@ -78,10 +96,12 @@ final class ReadQueue {
         Libc.CLEANER.register(this, () -> call(abi.ioDestroy(), context, 0, 0, 0));
     }
 
-    static Read begin(DirectFile file, long offset, int length) {
+    /** {@code onRequest} runs unless it shares an earlier read's request. */
+    static Read begin(DirectFile file, long offset, int length, Runnable onRequest) {
         var read = new Read(file, offset, length);
-        if (length <= BUFFER_BYTES - 2 * PAGE_BYTES) {
-            OF_THREAD.get().ifPresent(queue -> queue.add(read));
+        var queue = length <= BUFFER_BYTES - 2 * PAGE_BYTES ? OF_THREAD.get().orElse(null) : null;
+        if (queue == null || queue.add(read)) {
+            onRequest.run();
         }
         return read;
     }
@@ -97,32 +117,50 @@ final class ReadQueue {
         }
     }
 
-    private void add(Read read) {
-        int request = 0;
-        while (request < requests.size() && !requests.get(request).covers(read)) {
-            request++;
+    /** Returns whether that took a new request. */
+    private boolean add(Read read) {
+        int covering = 0;
+        while (covering < requests.size() && !requests.get(covering).covers(read)) {
+            covering++;
         }
-        read.request = request < requests.size() ? request : request(read);
+        boolean isNew = covering == requests.size() && !extendLast(read);
+        if (isNew) {
+            request(read);
+        }
+        read.request = Math.min(covering, requests.size() - 1);
         read.waitsIn = this;
         reads.add(read);
+        return isNew;
     }
 
-    private int request(Read read) {
-        long start = read.offset & -PAGE_BYTES;
-        long bytes = Math.ceilDiv(read.offset + read.length - start, PAGE_BYTES) * PAGE_BYTES;
-        if (requests.size() == MOST_READS || usedBytes + bytes > BUFFER_BYTES) {
+    /** Only the last has room after it in the buffer. */
+    private boolean extendLast(Read read) {
+        var last = requests.isEmpty() ? null : requests.getLast();
+        if (last == null || !last.leadsTo(read) || last.placeOf(read.end()) > BUFFER_BYTES) {
+            return false;
+        }
+        requests.set(requests.size() - 1, new Request(last.file, last.start, read.end(), last.place));
+        return true;
+    }
+
+    private void request(Read read) {
+        if (requests.size() == MOST_READS || usedBytes() + read.end() - read.start() > BUFFER_BYTES) {
             drain();
         }
-        int number = requests.size();
-        long[] words = {
-            number, 0, (long) read.file.descriptor << Integer.SIZE, buffer.address() + usedBytes, bytes, start, 0, 0
-        };
+        requests.add(new Request(read.file, read.start(), read.end(), usedBytes()));
+    }
+
+    private long usedBytes() {
+        return requests.isEmpty() ? 0 : requests.getLast().placeOf(requests.getLast().end);
+    }
+
+    private void describe(int number, Request request) {
+        long descriptor = (long) request.file.descriptor << Integer.SIZE;
+        long bytes = request.end - request.start;
+        long[] words = {number, 0, descriptor, buffer.address() + request.place, bytes, request.start, 0, 0};
         long at = (long) number * REQUEST_WORDS * Long.BYTES;
         MemorySegment.copy(words, 0, blocks, JAVA_LONG, at, REQUEST_WORDS);
         pointers.setAtIndex(JAVA_LONG, number, blocks.address() + at);
-        requests.add(new Request(read.file, start, start + bytes, usedBytes));
-        usedBytes += bytes;
-        return number;
     }
 
     private void drain() {
@@ -137,12 +175,14 @@ final class ReadQueue {
         }
         reads.clear();
         requests.clear();
-        usedBytes = 0;
     }
 
     /** Gives each request's bytes, or an error below 0. It waits for all, through any signal, since they write to the buffer. */
     private long[] run(int count) {
         var given = new long[count];
+        for (int number = 0; number < count; number++) {
+            describe(number, requests.get(number));
+        }
         for (long open = call(abi.ioSubmit(), context, count, pointers.address(), 0); open > 0; ) {
             long ended = call(abi.ioGetEvents(), context, open, open, events.address());
             for (long event = 0; event < ended; event++, open--) {

@@ -79,8 +79,7 @@ final class ColdEntries {
 
     private Runnable begin(int first, int last, boolean isWorthCaching, Consumer<Window> then) {
         var window = windowFor(first, last);
-        var begun = origin.file().begin(window.start(), placeIn(window, last + 1));
-        cache.onDiskRead();
+        var begun = origin.file().begin(window.start(), placeIn(window, last + 1), cache::onDiskRead);
         return () -> {
             window.entries().copyFrom(begun.get());
             for (int block = first; block <= last; block++) {

@@ -63,14 +63,14 @@ class DiskContractTest {
             int length = 1 + random.nextInt(i % 100 == 99 ? bytes.length : 5_000);
             int offset = i % 7 == 0 ? bytes.length - length : random.nextInt(bytes.length - length + 1);
             fetches.add(() -> {
-                var begun = file.begin(offset, length);
+                var begun = file.begin(offset, length, () -> {});
                 return () -> assertThat(begun.get().toArray(ValueLayout.JAVA_BYTE))
                         .isEqualTo(Arrays.copyOfRange(bytes, offset, offset + length));
             });
         }
 
         Fetch.all(fetches);
-        assertThatThrownBy(() -> file.begin(bytes.length - 1, 2).get()).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> file.begin(bytes.length - 1, 2, () -> {}).get()).isInstanceOf(Damaged.class);
     }
 
     @Test
