@@ -21,8 +21,8 @@ final class ColdPart extends SortedEdges {
 
     private static final int MOST_AHEAD = 128 * ZONE_EDGES;
 
-    /** So many other parts of a band are fetched along. The amounts that can follow a leg span no more. */
-    private static final int MOST_FELLOWS = 3;
+    /** So many other parts of a band are fetched along. A doubling of amounts spans no more. */
+    private static final int MOST_FELLOWS = 8;
 
     private final ColdAccount account;
     private final Run run;
@@ -107,6 +107,12 @@ final class ColdPart extends SortedEdges {
     @Override
     boolean zoneOverlaps(int index, long minAmount, long maxAmount) {
         return run.zoneOverlaps(index, minAmount, maxAmount);
+    }
+
+    /** A longer one is of one bucket, and ends within a zone of where the band does. */
+    @Override
+    boolean isCountedWhole() {
+        return to - from > AT_ONCE;
     }
 
     /** It reads entries only if some share the key's bucket and period. */

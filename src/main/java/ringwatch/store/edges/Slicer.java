@@ -231,7 +231,9 @@ final class Slicer implements Source.Parts {
 
     private int sizeOf(Rest rest) {
         var edges = rest.edges;
-        if (rest.bucket == WHOLE_PART) {
+        if (edges.isCountedWhole()) {
+            return rest.high - rest.low;
+        } else if (rest.bucket == WHOLE_PART) {
             int start = edges.seek(rest.low, rest.high, SortKey.of(firstBucket(band), 0));
             return edges.seek(start, rest.high, SortKey.of(lastBucket(band) + 1, 0)) - start;
         }

@@ -36,6 +36,11 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
     /** False only if no edge in the zone of this one has an amount in the range. */
     abstract boolean zoneOverlaps(int index, long minAmount, long maxAmount);
 
+    /** Whether a slice counts all that it leaves of a part as remaining, since finding the band's far end might need the disk. */
+    boolean isCountedWhole() {
+        return false;
+    }
+
     /** The first index in part of one list whose sort key is at least {@code key}, or else {@code to}. */
     int seek(int from, int to, long key) {
         int zoneStart = zoneStart(from, to, key);

@@ -120,6 +120,19 @@ class ColdRunsTest {
     }
 
     @Test
+    void aSliceOfAHubCountsWhatRemainsWithoutReadingTheFarEnd() {
+        IntStream.range(0, 2 * EDGES).forEach(_ -> addEdge(HUB, random.nextLong(LAST_TIME)));
+        addAndKeepAThird();
+
+        for (var direction : Direction.values()) {
+            var band = new Band(HUB, direction, 7_000, 9_000, LAST_TIME / 7, LAST_TIME * 6 / 7);
+            assertThat(readsFor(() -> store.prefetch(List.of(band)))).isPositive();
+
+            withoutWaiting(() -> models.get(HUB).checkSlice(store, band, 32, position));
+        }
+    }
+
+    @Test
     void aPassThatIsRefusedOnItsWayMissesNoEdge() {
         addAndKeepAThird();
         var pass = store.open(HUB, position);
