@@ -45,6 +45,9 @@ final class Storage {
 
     /** On a loop that may wait for the disk, but not for long. */
     void watchDisk(Loop loop) {
-        loop.every(LOOK_NANOS, () -> room.look(loop.nowNanos()));
+        loop.every(LOOK_NANOS, () -> {
+            room.look(loop.nowNanos());
+            copies.setCold(stores.edges().memory().coldBytes() > stores.edges().runBytes() / 2);
+        });
     }
 }

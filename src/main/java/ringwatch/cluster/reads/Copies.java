@@ -9,6 +9,7 @@ public final class Copies {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile BitSet whole = new BitSet();
     private volatile long writtenIndex;
+    private volatile boolean areCold;
 
     /** The shards that may be read. Each change gives a new object, which is never altered. */
     public BitSet whole() {
@@ -17,6 +18,15 @@ public final class Copies {
 
     public long writtenIndex() {
         return writtenIndex;
+    }
+
+    /** Whether most of their edges are on disk. It changes only which copies this node asks. */
+    boolean areCold() {
+        return areCold;
+    }
+
+    public void setCold(boolean cold) {
+        areCold = cold;
     }
 
     public void setWhole(BitSet shards) {

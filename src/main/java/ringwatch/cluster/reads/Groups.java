@@ -1,9 +1,10 @@
 package ringwatch.cluster.reads;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,12 @@ import ringwatch.base.config.Mirrors;
 import ringwatch.base.config.Sites;
 import ringwatch.cluster.ledger.Placement;
 
-/** One placement as one node routes by it: the shards that have the same copies form a group. It never changes. */
+/**
+ * One placement as one node routes by it: the shards that have the same copies and home form a group. It never changes.
+ *
+ * <p>While edges are cold, a small cluster in one site <i>pools</i> its caches: all askers of a shard have one home, so that its
+ * copies do not cache the same blocks. In a large one that would treble each node's busy links.
+ */
 final class Groups {
     /**
      * @param shards as {@link BitSet#toLongArray}
@@ -27,26 +33,38 @@ final class Groups {
         }
     }
 
+    private record Key(Set<Integer> built, Set<Integer> all, int pooledHome) {}
+
     private final long version;
+    private final boolean poolsCaches;
     private final Group[] byShard;
     private final int count;
 
     Groups(Placement placement, int self) {
-        var shardsByCopies = new LinkedHashMap<List<Set<Integer>>, BitSet>();
+        this(placement, self, false);
+    }
+
+    Groups(Placement placement, int self, boolean isCold) {
+        var sites = placement.sites();
+        var holders = placement.holders();
+        var mirrors = new Mirrors(placement.staying());
+        version = versionOf(placement, isCold);
+        poolsCaches = isCold && sites.names().size() <= 1 && holders.size() < Placement.MIN_NODES_FOR_ZONES;
+        int[] pooled = poolsCaches ? pooledHomes(placement.copies(), holders) : new int[placement.copies().size()];
+        var shardsByKey = new LinkedHashMap<Key, BitSet>();
         for (int shard = 0; shard < placement.copies().size(); shard++) {
             var copies = placement.copies().get(shard);
-            var key = List.of(Set.copyOf(copies.subList(0, Placement.COPIES)), Set.copyOf(copies));
-            shardsByCopies.computeIfAbsent(key, _ -> new BitSet()).set(shard);
+            var key = new Key(Set.copyOf(copies.subList(0, Placement.COPIES)), Set.copyOf(copies), pooled[shard]);
+            shardsByKey.computeIfAbsent(key, _ -> new BitSet()).set(shard);
         }
-        version = placement.version();
         byShard = new Group[placement.copies().size()];
-        var sites = placement.sites();
-        var mirrors = new Mirrors(placement.staying());
         int number = 0;
-        for (var shards : shardsByCopies.values()) {
+        for (var shards : shardsByKey.values()) {
             var listed = placement.copies().get(shards.nextSetBit(0));
-            var copies =
-                    withMirrors(homeFirst(listed, placement.holders(), sites, mirrors.originalOf(self)), mirrors, self);
+            int home = poolsCaches
+                    ? pooled[shards.nextSetBit(0)]
+                    : home(listed.subList(0, Placement.COPIES), holders, sites, mirrors.originalOf(self));
+            var copies = withMirrors(homeFirst(listed, listed.indexOf(home)), mirrors, self);
             int built = copies.length - (listed.size() - Placement.COPIES);
             var group = new Group(number++, shards.toLongArray(), copies, built);
             shards.stream().forEach(shard -> byShard[shard] = group);
@@ -54,8 +72,17 @@ final class Groups {
         count = number;
     }
 
+    /** Groups of one version have the same numbers. */
+    static long versionOf(Placement placement, boolean isCold) {
+        return 2 * placement.version() + (isCold ? 1 : 0);
+    }
+
     long version() {
         return version;
+    }
+
+    boolean poolsCaches() {
+        return poolsCaches;
     }
 
     int count() {
@@ -92,9 +119,22 @@ final class Groups {
         return items;
     }
 
-    private static int[] homeFirst(List<Integer> copies, List<Integer> holders, Sites sites, int self) {
-        var built = new ArrayList<>(copies.subList(0, Placement.COPIES));
-        int home = built.indexOf(home(built, holders, sites, self));
+    /** Each shard's first holder that is not yet home to its share. That parts few of the shards which have the same copies. */
+    private static int[] pooledHomes(List<List<Integer>> copies, List<Integer> holders) {
+        int share = Math.ceilDiv(copies.size(), holders.size());
+        var homeTo = new Int2IntOpenHashMap();
+        var homes = new int[copies.size()];
+        for (int shard = 0; shard < homes.length; shard++) {
+            homes[shard] = Collections.min(
+                    copies.get(shard).subList(0, Placement.COPIES),
+                    Comparator.comparing((Integer node) -> !holders.contains(node))
+                            .thenComparingInt(node -> Math.max(share, homeTo.get((int) node) + 1)));
+            homeTo.addTo(homes[shard], 1);
+        }
+        return homes;
+    }
+
+    private static int[] homeFirst(List<Integer> copies, int home) {
         return IntStream.range(0, copies.size())
                 .map(i -> copies.get(i < Placement.COPIES ? (home + i) % Placement.COPIES : i))
                 .toArray();

@@ -26,6 +26,9 @@ final class Routes {
     private static final long LEAST_TOLL_NANOS = Nanos.millis(2);
     private static final long MOST_TOLL_NANOS = Nanos.millis(8);
 
+    /** On top, while caches are pooled: another copy has few of the blocks, and would push out its own to read them. */
+    private static final long POOL_TOLL_NANOS = Nanos.millis(10);
+
     /** Questions leave home or return only once that has looked better for so long. One slow answer, or a pause, is left to hedges. */
     private static final long SETTLE_NANOS = Nanos.millis(100);
 
@@ -78,6 +81,7 @@ final class Routes {
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Map<Integer, Choice> choices = new ConcurrentHashMap<>();
     private final Trips overall = new Trips();
+    private volatile long leastTollNanos = LEAST_TOLL_NANOS;
 
     Routes(int self, IntToLongFunction strainNanos) {
         this.self = self;
@@ -90,6 +94,10 @@ final class Routes {
         if (node != self) {
             overall.add(tripNanos, now);
         }
+    }
+
+    void setCachesPooled(boolean arePooled) {
+        leastTollNanos = LEAST_TOLL_NANOS + (arePooled ? POOL_TOLL_NANOS : 0);
     }
 
     void onAbsent(int node, long now) {
@@ -110,7 +118,7 @@ final class Routes {
     }
 
     double costWithTollNanos(int node) {
-        return (1 + TOLL_SHARE) * costNanos(node) + LEAST_TOLL_NANOS + lot(node) * (MOST_TOLL_NANOS - LEAST_TOLL_NANOS);
+        return (1 + TOLL_SHARE) * costNanos(node) + leastTollNanos + lot(node) * (MOST_TOLL_NANOS - LEAST_TOLL_NANOS);
     }
 
     /** Whether one more message for a group goes to the other copy. */

@@ -76,6 +76,7 @@ public final class Shards {
     private final Mesh mesh;
     private final Ledger ledger;
     private final Presence presence;
+    private final Copies copies;
     private final Questions questions;
     private final int quickLoops;
     private final int answerOnly;
@@ -112,6 +113,7 @@ public final class Shards {
         this.urgency = new Allowance(Nanos.seconds(1) / URGENT_PER_SECOND, URGENT_SAVED, loops.front.nowNanos());
         this.quickLoops = loops.quick.size();
         this.answerOnly = loops.answerOnly;
+        this.copies = copies;
         this.groups = new Groups(ledger.placement(), mesh.self());
         Arrays.stream(Sent.values()).forEach(why -> sent.put(why, new LongAdder()));
         for (var loop : Stream.concat(
@@ -193,8 +195,10 @@ public final class Shards {
     Groups groups() {
         var placement = ledger.placement();
         var known = groups;
-        if (known.version() != placement.version()) {
-            known = new Groups(placement, mesh.self());
+        boolean isCold = copies.areCold();
+        if (known.version() != Groups.versionOf(placement, isCold)) {
+            known = new Groups(placement, mesh.self(), isCold);
+            routes.setCachesPooled(known.poolsCaches());
             groups = known;
         }
         return known;
