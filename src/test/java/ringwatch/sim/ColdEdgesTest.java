@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Reason;
 import ringwatch.pipeline.check.lists.CachingNode;
@@ -69,9 +71,7 @@ class ColdEdgesTest {
         var cluster = cold(SimulatedCluster.withSeed(3));
         var ring = cluster.openRing(8);
         cluster.awaitTrim();
-        var rotten = cluster.followers().subList(0, 2);
-        rotten.forEach(host -> host.drive.wasSpoilt = true);
-        rotten.forEach(host -> zeroRuns(host.drive.disk));
+        var rotten = rotFollowers(cluster, 2);
 
         cluster.clients.submitOnce(rotten.getFirst(), List.of(ring.closingLeg()), _ -> {});
         cluster.runUntil("the rot is found", () -> rotten.getFirst().wipes == 1);
@@ -80,6 +80,62 @@ class ColdEdgesTest {
 
         assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
         assertThat(rotten).allMatch(host -> host.wipes == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupOfColdRunsRestoresThoughSomeHaveRotted(boolean haveRotted) {
+        var cluster = withSmallPages();
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+        var rotten = rotFollowers(cluster, haveRotted ? 1 : 0);
+        var backup = new SimulatedBackup(cluster);
+
+        backup.start();
+        cluster.runUntil("the backup is done", backup::isDone);
+
+        cluster.runUntil("the rot is found", () -> rotten.stream().allMatch(host -> host.wipes == 1));
+        assertTheRingCloses(cold(SimulatedCluster.restoredFrom(backup, 4)), ring);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEmptyDiskIsRebuiltFromColdRunsThoughSomeHaveRotted(boolean haveRotted) {
+        var cluster = withSmallPages();
+        var ring = cluster.openRing(8);
+        cluster.awaitTrim();
+        var rotten = rotFollowers(cluster, haveRotted ? 1 : 0);
+        var rebuilt = cluster.followers().getLast();
+
+        cluster.faults.emptyDisk(rebuilt);
+        rebuilt.start();
+        cluster.runUntil("it is rebuilt", rebuilt::isReady);
+
+        cluster.runUntil("the rot is found", () -> rotten.stream().allMatch(host -> host.wipes == 1));
+        assertTheRingCloses(cluster, ring);
+    }
+
+    private static SimulatedCluster withSmallPages() {
+        var cluster = cold(new SimulatedCluster(3, _ -> Shape.FIVE_NODES));
+        cluster.shrinkPages();
+        cluster.runUntilCalm();
+        cluster.save(Stream.generate(cluster.world::past).limit(200).toList());
+        return cluster;
+    }
+
+    private static List<Host> rotFollowers(SimulatedCluster cluster, int count) {
+        var rotten = cluster.followers().subList(0, count);
+        rotten.forEach(host -> host.drive.wasSpoilt = true);
+        rotten.forEach(host -> zeroRuns(host.drive.disk));
+        return rotten;
+    }
+
+    private static void assertTheRingCloses(SimulatedCluster cluster, World.Ring ring) {
+        cluster.faults.healAll();
+        cluster.save(List.of(ring.closingLeg()));
+        cluster.healAndCheck();
+        assertThat(cluster.alertsFor(ring.closingLeg())).hasSize(1);
+        assertThat(cluster.hosts).anyMatch(host -> host.drive.readsForChecks > 0);
     }
 
     private static void zeroRuns(MemoryDisk disk) {
