@@ -50,7 +50,9 @@ final class Groups {
         var mirrors = new Mirrors(placement.staying());
         version = versionOf(placement, isCold);
         poolsCaches = isCold && sites.names().size() <= 1 && holders.size() < Placement.MIN_NODES_FOR_ZONES;
-        int[] pooled = poolsCaches ? pooledHomes(placement.copies(), holders) : new int[placement.copies().size()];
+        int[] pooled = poolsCaches
+                ? pooledHomes(placement.copies(), holders)
+                : new int[placement.copies().size()];
         var shardsByKey = new LinkedHashMap<Key, BitSet>();
         for (int shard = 0; shard < placement.copies().size(); shard++) {
             var copies = placement.copies().get(shard);

@@ -64,7 +64,10 @@ class PooledCachesTest {
         for (int asked = 0; asked < 2 * SHARDS; asked++) {
             fleet.nodes.getFirst().copies.setCold(asked % 7 < 3);
             int shard = asked % SHARDS;
-            reads.ask(shard, new Visit(new int[] {shard}), held -> IntStream.of(held).forEach(seen::add));
+            reads.ask(
+                    shard,
+                    new Visit(new int[] {shard}),
+                    held -> IntStream.of(held).forEach(seen::add));
         }
         fleet.run(100);
 

@@ -70,7 +70,8 @@ class DiskContractTest {
         }
 
         Fetch.all(fetches);
-        assertThatThrownBy(() -> file.begin(bytes.length - 1, 2, () -> {}).get()).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> file.begin(bytes.length - 1, 2, () -> {}).get())
+                .isInstanceOf(Damaged.class);
     }
 
     @Test
