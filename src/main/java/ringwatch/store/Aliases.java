@@ -31,14 +31,20 @@ public final class Aliases {
     }
 
     public static Optional<FactStore.Fact> factOf(Keys keys, Saved saved) {
-        if (!(saved.event() instanceof Event.Payment payment)) {
-            return Optional.empty();
-        }
-        var id = payment.transfer().id();
-        return aliasOf(payment.transfer())
-                .map(alias -> new FactStore.Fact(
-                        keys.shard(alias), Table.ALIASES, FactKey.of(stem(alias), saved.position()), id.packed()));
-    }
+return saved.event() instanceof Event.Payment payment ? aliasOf(payment.transfer()).map(alias -> factOf(keys, saved, alias)) : Optional.empty(); }
+
+public static FactStore.Fact factOf(Keys keys, Saved payment, Name alias) {
+var id = ((Event.Payment) payment.event()).transfer().id();
+return new FactStore.Fact(keys.shard(alias), Table.ALIASES, FactKey.of(stem(alias), payment.position()), id.packed()); }
+
+/** Leads to some of the payments, the newest among them, that an earlier release may have saved under their UETRs. It kept no {@code TxId}. */
+public static Name ofUnknownTxId(String idPrefix) { return ofDigest(idPrefix, 0); }
+
+/** For an event of an earlier release. Empty if it is no such payment. */
+public static Optional<Name> ofUnknownTxId(Event old) {
+if (!(old instanceof Event.Live(var transfer))) { return Optional.empty(); }
+var prefix = idPrefixOf(transfer);
+return Uuids.isOne(transfer.id().toString().substring(prefix.length())) ? Optional.of(ofUnknownTxId(prefix)) : Optional.empty(); }
 
     /** The oldest first. */
     public static List<Name> of(Facts facts, int shard, Name alias, long through) {
@@ -51,14 +57,14 @@ public final class Aliases {
     }
 
     public static Name ofTxId(String idPrefix, String txId) {
-        return ofDigest(idPrefix, Fingerprint.digest(idPrefix + txId));
+        return ofDigest(idPrefix, Fingerprint.longDigest(idPrefix + txId));
     }
 
     /** An alias proves less: a void copy writes one too, and that may have been another payment under the same UETR. */
     public static boolean wasSavedWith(String txId, Transfer saved) {
         var inItsSpace = idPrefixOf(saved) + txId;
         return List.of(txId, inItsSpace).contains(saved.id().toString())
-                || saved.print().txId() == Fingerprint.digest(inItsSpace);
+                || saved.print().txId() == Fingerprint.longDigest(inItsSpace);
     }
 
     public static boolean couldBe(Name name) {
@@ -77,7 +83,7 @@ public final class Aliases {
         return Name.of(" " + idPrefix + Long.toHexString(digest));
     }
 
-    private static String idPrefixOf(Transfer transfer) {
+    public static String idPrefixOf(Transfer transfer) {
         var id = transfer.id().toString();
         return id.substring(0, id.indexOf(':') + 1);
     }

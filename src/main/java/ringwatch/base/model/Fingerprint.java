@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * @param message a digest of the message's id, for a payment that only this tells from its like in another message
  * @param numbering a digest of its accounts' {@link Numbering}s
  * @param offsetMicros what its place in a message added to its time
- * @param txId a digest of the {@code TxId} in its bank's id space, for a payment that is saved under its UETR
+ * @param txId a {@linkplain #longDigest long digest} of the {@code TxId} in its bank's id space, for a payment that is saved under its UETR
  */
 public record Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros, long txId) {
     /** That of a transfer which is no more than its fields. It takes no stored byte. */
@@ -35,7 +35,10 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
         return text.isEmpty() ? 0 : firstOf(Digests.sha256(text.getBytes(UTF_8)));
     }
 
-    static long firstOf(byte[] bytes) {
+    /** For what has to differ among all of a sender's payments. */
+public static long longDigest(String text) { return ByteBuffer.wrap(Digests.sha256(text.getBytes(UTF_8))).getLong(); }
+
+static long firstOf(byte[] bytes) {
         return ByteBuffer.allocate(Long.BYTES)
                 .put(Long.BYTES - DIGEST_BYTES, bytes, 0, DIGEST_BYTES)
                 .getLong();

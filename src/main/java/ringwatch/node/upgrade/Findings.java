@@ -1,5 +1,6 @@
 package ringwatch.node.upgrade;
 
+import ringwatch.base.model.Name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -161,34 +162,37 @@ final class Findings {
         listings.put(listing.shard, listing);
     }
 
-    /** Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread. */
-    Listing search(GraphWriter.Stores stores, int shard, long announcedThrough, StrayIds strays) {
+    /**
+ * Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread.
+ *
+ * @param oldThrough the last position that an earlier release saved
+ */
+    Listing search(GraphWriter.Stores stores, int shard, long announcedThrough, long oldThrough, StrayIds strays) {
         var keys = stores.keys();
         var edges = new EdgeCounts(stores.cutoffs().latest().edges(), announcedThrough, new int[keys.shards()]);
         var page = new ArrayList<Saved>();
         int[] pages = {0};
-        boolean[] hasStrayIds = {false};
+        boolean[] hasStrayIds = {false}; var lastUnderUetr = new TreeMap<Name, Saved>();
         Runnable turn = () -> {
-            store(shard, pages[0]++, PAGE.seal(new Page(page)));
-            page.clear();
+            page.addAll(lastUnderUetr.values()); store(shard, pages[0]++, PAGE.seal(new Page(page.stream().distinct().toList()))); page.clear(); lastUnderUetr.clear();
         };
         for (var table : List.of(Table.TRANSFERS, Table.REFERENCE, Table.ACTIONS)) {
             stores.facts().scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
                 var found = eventOf(table, key, value);
                 if (found.isPresent() && found.get().event() instanceof Event.Payment payment) {
                     hasStrayIds[0] |= strays.include(payment.transfer().id());
-                    edges.add(keys, found.get().position(), payment.transfer());
+                    edges.add(keys, found.get().position(), payment.transfer()); Aliases.ofUnknownTxId(payment).filter(_ -> found.get().position() <= oldThrough).ifPresent(alias -> lastUnderUetr.put(alias, found.get()));
                 }
                 found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event())
                                 || Aliases.include(saved.event()))
                         .ifPresent(page::add);
-                if (page.size() == PAGE_EVENTS) {
+                if (page.size() + lastUnderUetr.size() >= PAGE_EVENTS) {
                     turn.run();
                 }
                 return true;
             });
         }
-        if (!page.isEmpty()) {
+        if (!page.isEmpty() || !lastUnderUetr.isEmpty()) {
             turn.run();
         }
         return new Listing(shard, pages[0], announcedThrough, hasStrayIds[0], edges);

@@ -140,7 +140,7 @@ public final class Respelling {
         var fresh = new ArrayList<Fact>();
         for (var old : page) {
             var now = new Saved(old.position(), OldNames.respell(old.event()));
-            Aliases.factOf(keys, old).filter(fact -> whole.get(fact.shard())).ifPresent(fresh::add);
+            aliasesOf(old).filter(fact -> whole.get(fact.shard())).forEach(fresh::add);
             if (now.equals(old)) {
                 continue;
             }
@@ -161,7 +161,9 @@ public final class Respelling {
         facts.write(fresh);
     }
 
-    /** Those that have a name in their key. */
+    private Stream<Fact> aliasesOf(Saved old) { return Stream.concat(Aliases.factOf(keys, old).stream(), Aliases.ofUnknownTxId(old.event()).stream().map(alias -> Aliases.factOf(keys, old, alias))); }
+
+/** Those that have a name in their key. */
     private void addFacts(Saved saved, Consumer<Fact> to) {
         var all = switch (saved.event()) {
             case Event.Payment _ ->

@@ -47,7 +47,10 @@ final class OutcomeRoutes {
     private record Statement(
             OutcomeRequest.Line line, @Nullable FollowUp source) {}
 
-    private final Service service;
+    /** @param withUnknownTxIds those that have payments which any {@code TxId} could mean */
+private record IdSpaces(List<String> prefixes, List<String> withUnknownTxIds) {}
+
+private final Service service;
     private final EventParser parser;
     private final Currency currency;
 
@@ -94,16 +97,16 @@ final class OutcomeRoutes {
                             row -> fromJson(call, required(row, "transfer"), row)));
         }
         var document = call.body().take();
-        return idSpaces(call).thenCompose(prefixes -> {
+        return idPrefixes(call).thenCompose(prefixes -> idSpaces(call, prefixes)).thenCompose(spaces -> {
             var rows = RequestRows.<Statement>ofValues();
             FollowUpReader.read(
-                    new ByteArrayInputStream(document), each -> rows.addValue(() -> fromXml(each, prefixes)));
+                    new ByteArrayInputStream(document), each -> rows.addValue(() -> fromXml(each, spaces)));
             return save(call, rows);
         });
     }
 
     /** A message does not say whose payment it is about, so for the hub every bank's could be meant. */
-    private CompletionStage<List<String>> idSpaces(Call call) {
+    private CompletionStage<List<String>> idPrefixes(Call call) {
         if (!call.idPrefix().isEmpty()) {
             return CompletableFuture.completedFuture(List.of(call.idPrefix()));
         }
@@ -113,7 +116,11 @@ final class OutcomeRoutes {
                         .toList());
     }
 
-    private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
+    private CompletionStage<IdSpaces> idSpaces(Call call, List<String> prefixes) {
+return call.read(service.casework().aliasesInUse(prefixes.stream().map(Aliases::ofUnknownTxId).toList()),
+inUse -> new IdSpaces(prefixes, prefixes.stream().filter(prefix -> inUse.contains(Aliases.ofUnknownTxId(prefix))).toList())); }
+
+private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
         var statements = rows.values();
         var lines = statements.stream().map(Statement::line).toList();
         return OutcomeRequest.save(service, lines, call.caller().name(), call.author(), call.executor())
@@ -160,11 +167,11 @@ final class OutcomeRoutes {
                 wish);
     }
 
-    private Statement fromXml(FollowUp source, List<String> prefixes) {
+    private Statement fromXml(FollowUp source, IdSpaces spaces) {
         if (source.obstacle().isPresent()) {
             return new Statement(new OutcomeRequest.Line(List.of(), known -> known, null), source);
         }
-        var ids = source.ids();
+        var prefixes = spaces.prefixes; var ids = source.ids();
         var prefixOf = new LinkedHashMap<Name, String>();
         for (var id : ids) {
             prefixes.forEach(prefix -> prefixOf.put(Name.of(prefix + id), prefix));
@@ -177,7 +184,7 @@ final class OutcomeRoutes {
                 .map(prefix -> it.id().toString().substring(prefix.length()))
                 .or(source::loneTxId)
                 .orElseThrow();
-        var fitness = source.fitness(currency, it -> isNamedBy(idInItsSpace.apply(it), it, prefixes));
+        var fitness = source.fitness(currency, it -> isNamedBy(idInItsSpace.apply(it), it, prefixes) && !spaces.withUnknownTxIds.contains(Aliases.idPrefixOf(it)));
         Function<Transfer, FollowUp.Fit> fit = it -> fitness.apply(it, idInItsSpace.apply(it));
         return new Statement(
                 new OutcomeRequest.Line(

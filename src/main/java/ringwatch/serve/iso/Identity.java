@@ -34,7 +34,7 @@ final class Identity {
                 parsed.print().offsetMicros(),
                 transaction.uetr() == null || txId == null || txId.equals(transaction.id())
                         ? 0
-                        : Fingerprint.digest(idPrefix + txId));
+                        : Fingerprint.longDigest(idPrefix + txId));
         var misread = transaction
                 .asMisread()
                 .filter(_ -> !transaction.place().followsIfMisread())
