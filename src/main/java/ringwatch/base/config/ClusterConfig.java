@@ -22,7 +22,8 @@ import ringwatch.base.wire.Formats;
  * @param restoredFrom the id of the backup that the cluster was made from, if any
  * @param groupsOfThree how its shards were first placed, from which the log replays. Release 0.1.0 did not store it
  * @param currentNamesOnly no release before the one that created it can have stored anything here. The first two left it out
- * @param lineage the first two left it out too. Where their restore's backup ended is unknown, so all items count as this cluster's own
+ * @param lineage the first two left it out too. Where their restore's backup ended is unknown, so all items count as this cluster's own.
+ *     The third did not look for such a restore before its own, so one is assumed
  * @param createdInFormat formats 1 to 3 left it out
  */
 public record ClusterConfig(
@@ -44,8 +45,7 @@ public record ClusterConfig(
     public ClusterConfig {
         lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
         if (restoredFrom != null && lineage.equals(Lineage.NONE)) {
-            lineage = lineage.continuedBy(id, 0, 0, 0);
-        }
+            lineage = lineage.continuedBy(id, 0, 0, 0); } else if (restoredFrom != null && createdInFormat == null && !lineage.refusesUnmarked()) { lineage = lineage.precededBy(restoredFrom); }
     }
 
     /** A new cluster. */
