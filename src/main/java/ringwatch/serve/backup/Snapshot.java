@@ -44,7 +44,11 @@ public record Snapshot(
      * token of the cluster before it. Since format 4 the cluster itself makes up for them.
      */
     boolean hasRestoresBeyond(Lineage noted) {
-        return FormatHistory.formatOf(ledger) < 4;
+        var own = adminGrant();
+        long left = ledger.grants().stream()
+                .filter(grant -> grant.role() == own.role() && grant.name().equals(own.name()))
+                .count();
+        return FormatHistory.formatOf(ledger) < 4 && left > noted.forks().size();
     }
 
     /** If so, a restored cluster need not read all its data for names to respell. */
