@@ -58,7 +58,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## Checks and searches
 
 - [A node that got ready quickly inherited no checks](checks/a-rebuilt-node-inherited-no-checks.md)
-- [A node that was ready within 200 ms inherited no checks](checks/a-quick-start-inherited-no-checks.md)
 - [A cached list could be begun between two steps, and lack imported edges](checks/a-list-begun-between-two-steps.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](checks/a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](checks/a-check-waits-for-the-next-notice.md)

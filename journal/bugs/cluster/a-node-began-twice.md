@@ -14,7 +14,7 @@ The task then found a ledger that was not empty, and began it again. All three e
 | None of these | No harm | Reading |
 
 **Fix.** The task and the first entry go through one method, which begins the node only if it has not begun. A second beginning breaks an invariant.
-A copy that lost edges under an earlier release lacks them until it is rebuilt from another copy.
+The upgrade [mends the copies](../../mending-lost-edges.md) that an earlier release hurt.
 
 | Option | Why not |
 | --- | --- |

@@ -29,10 +29,15 @@ and the exporters, which have fingerprints, do not. That took three lines and no
 **What we called incurable next.** We believed that an earlier release's backup of such a cluster does not say that it was restored. It does: every release's restore adds the old admin token to the ledger, under the name `admin`.
 If an earlier release's backup has more of those than notes, a restore now puts a note of an empty backup before the others, and so refuses all unmarked cursors. If an operator gave an admin token that name, readers start over once for nothing.
 
-**What stays.** Revoking that token removed it from the ledger, and we found no other trace. Then the backup is like that of a cluster which was never restored, and no default is safe for both.
-Refusing all unmarked cursors after the restore of any old backup would give every such reader its whole feed again, though the manual promised that a cursor within the backup stays good.
-A cluster that `842b30a7` has already made from such a backup keeps the notes that it got. They are in `cluster.json`, and notes worked out from the running ledger would change the cursors' text whenever a token is revoked.
-Either way, the reader that is not told is one that has not called since before both restores.
+**A cluster that `842b30a7` restored** has notes, but that release did not look for an earlier restore. We had thought of working the missing note out from the tokens, which would change the cursors' text whenever one is revoked.
+Assuming the earlier restore needs no token. Such a cluster now refuses all unmarked cursors. That costs little, since every reader that has had an item since the restore holds a marked one.
+
+**What stays.** If the old admin token was revoked before the backup, nothing is left of the first restore. We read what those restores wrote again: the log's index and term, the senders and the placement begin afresh, as in any new cluster, and all else is copied.
+
+We built the refusal, in "restore: refuse every unmarked cursor after an earlier release's backup", and took it back. With it, all five stored backups in `StoredClusterIT` answered with other cursors than their releases had,
+so every reader of every old backup would get its whole feed again. The manual of `842b30a7` says that a cursor within the backup stays good.
+The only reader that it saves has not called since before both restores, and has left out a step: the manual of `fd837d6` says that a reader must go back after a restore.
+No default is safe for both, and we keep the promise to the one that followed its manual. The manual states this limit, with what an operator can do.
 
 **A slip in the fix.** The refusal names the cursor from which to read on. For a feed that was empty in the backup it named `0`, which means the oldest item that is kept.
 Under a retention, a reader that took the advice would have missed forgotten items with no 410. An independent tester (a model) of this fix read that in the code, and one of the operator's tools showed it on real nodes. It now names `00`.

@@ -28,10 +28,16 @@ The exporter reads that stretch at its start, and refuses only committed records
 Now the first start reads the topics, counts their committed records, and commits the bookmark again with extents. It refuses a surplus too, since that bookmark would double results.
 The read may take long, so its patience counts from the last progress. Its result outlives the session, or two exporters could fence each other out of it for ever.
 
-**What stays.** An expired offset may have been a record or a marker, and Kafka does not remember which. We count it as a record, so a loss passes if it is no larger than the expired markers and aborted records. None of these was built:
+**What stays.** An expired offset may have been a record or a marker, and Kafka does not remember which. We count it as a record, so a loss passes if it is no larger than the expired markers and aborted records.
+The exporter no longer passes over that in silence. It logs how many records it took for expired, and what to do if Kafka has had an accident.
+We first tried to bound the loss by the offsets that are left over after the count, and so to clear most topics. The test refuted that: one expired marker hid one lost record, with no offset left over. Any expired offset leaves a doubt.
+
+It is a limit of a check on Kafka's own durability, and not a loss by the exporter. A refusal would do harm for certain where the loss is only possible, so no default is safe. None of these was built:
 
 | Way | Why not |
 | --- | --- |
 | Refuse a topic that has expired offsets | Kafka keeps a week by default, so nearly every sound export would have to start anew, and its consumers would get everything twice |
 | Compare what is kept with the cluster's feed | Records have no number in the feed, so it reads the whole feed too, which the cluster may have forgotten. It says nothing of the expired part |
+| Count only what is newer than all that has expired, and find that place in the feed by its time | Earlier releases' times could step back, so it would refuse sound topics. The feed of cases is not counted by its cursor |
+| Work the markers out from the bookmarks' offsets | That gives the number of transactions, but not which partitions each wrote to |
 | Count between older bookmarks | Compaction has removed all but the latest ones |

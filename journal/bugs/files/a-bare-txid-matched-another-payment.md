@@ -21,4 +21,8 @@ After an upgrade from `842b30a7`, a rejection also matched an old payment with a
 
 **What that left.** A bank that used one id for two of its own payments could still hit the wrong one. We had turned down an index of `TxId`s for its cost, and told senders not to do that, which was no cure.
 The index of UUIDs in mixed case already led from one name to another, so it became one of aliases. A payment with both ids stores a digest of its `TxId`, and writes one more fact. Plain JSON pays nothing.
-Such a message now gets 409, and a `TxId` finds a payment under its UETR. `FollowUpsIT.aTxIdThatItsBankUsedTwiceIsNotGuessedAt` tests it. Payments of earlier releases lack the digest for good.
+Such a message now gets 409, and a `TxId` finds a payment under its UETR. `FollowUpsIT.aTxIdThatItsBankUsedTwiceIsNotGuessedAt` tests it.
+
+**Payments of earlier releases** lack the digest for good, so any `TxId` of their bank could mean one. Asking for more evidence on every upgraded cluster would have been safe, but for ever, and also from banks that never sent a UETR.
+So the upgrade, which reads all transfers anyway, gives each bank's newest live transfers with a UUID the alias "unknown `TxId`". While that alias leads anywhere, the bank's bare `TxId` gets 404 with the cause. A retention ends that by itself.
+It costs each XML request one more read, and such a cluster's nodes one restart in their upgrade. `IdentityIT.whatAnEarlierReleaseSavedGetsItsRow` tests it on backups of `fd837d6` and `842b30a7`.

@@ -13,4 +13,11 @@
 
 **Cost.** No stored byte.
 
-**What is left.** Two `TxId`s of one bank can still share a digest. That gives 409 if both payments are saved. It gives a wrong match only if the one that is meant was never sent, and the message states no amount and no end-to-end id.
+**Two `TxId`s of one bank** could still share a digest. That gave a wrong match if the payment that was meant had never been sent, and the message stated no amount and no end-to-end id.
+Among 50 million ids of one bank, three pairs did. The `TxId` is not stored, so a match cannot be confirmed against it. Its digest now has 64 bits, for two or three bytes more in each payment that has both ids.
+Beside a billion payments of one bank, an id that was never sent meets one of them once in 18 billion tries. `aTxIdFindsNoPaymentOfItsOwnBankThatHasTheSameShortDigest` has one of the pairs.
+
+| Not chosen | Why |
+| --- | --- |
+| Store the `TxId` | Up to 35 bytes in the log and on three disks for each such payment |
+| Let no `TxId` suffice that is known only by its digest | It refuses every true match of a message that has nothing else |

@@ -31,20 +31,32 @@ public final class Aliases {
     }
 
     public static Optional<FactStore.Fact> factOf(Keys keys, Saved saved) {
-return saved.event() instanceof Event.Payment payment ? aliasOf(payment.transfer()).map(alias -> factOf(keys, saved, alias)) : Optional.empty(); }
+        return saved.event() instanceof Event.Payment payment
+                ? aliasOf(payment.transfer()).map(alias -> factOf(keys, saved, alias))
+                : Optional.empty();
+    }
 
-public static FactStore.Fact factOf(Keys keys, Saved payment, Name alias) {
-var id = ((Event.Payment) payment.event()).transfer().id();
-return new FactStore.Fact(keys.shard(alias), Table.ALIASES, FactKey.of(stem(alias), payment.position()), id.packed()); }
+    public static FactStore.Fact factOf(Keys keys, Saved payment, Name alias) {
+        var id = ((Event.Payment) payment.event()).transfer().id();
+        return new FactStore.Fact(
+                keys.shard(alias), Table.ALIASES, FactKey.of(stem(alias), payment.position()), id.packed());
+    }
 
-/** Leads to some of the payments, the newest among them, that an earlier release may have saved under their UETRs. It kept no {@code TxId}. */
-public static Name ofUnknownTxId(String idPrefix) { return ofDigest(idPrefix, 0); }
+    /** Leads to some of the payments, the newest among them, that an earlier release may have saved under their UETRs. It kept no {@code TxId}. */
+    public static Name ofUnknownTxId(String idPrefix) {
+        return ofDigest(idPrefix, 0);
+    }
 
-/** For an event of an earlier release. Empty if it is no such payment. */
-public static Optional<Name> ofUnknownTxId(Event old) {
-if (!(old instanceof Event.Live(var transfer))) { return Optional.empty(); }
-var prefix = idPrefixOf(transfer);
-return Uuids.isOne(transfer.id().toString().substring(prefix.length())) ? Optional.of(ofUnknownTxId(prefix)) : Optional.empty(); }
+    /** For an event of an earlier release. Empty if it is no such payment. */
+    public static Optional<Name> ofUnknownTxId(Event old) {
+        if (!(old instanceof Event.Live(var transfer))) {
+            return Optional.empty();
+        }
+        var prefix = idPrefixOf(transfer);
+        return Uuids.isOne(transfer.id().toString().substring(prefix.length()))
+                ? Optional.of(ofUnknownTxId(prefix))
+                : Optional.empty();
+    }
 
     /** The oldest first. */
     public static List<Name> of(Facts facts, int shard, Name alias, long through) {

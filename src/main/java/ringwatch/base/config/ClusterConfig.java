@@ -45,7 +45,10 @@ public record ClusterConfig(
     public ClusterConfig {
         lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
         if (restoredFrom != null && lineage.equals(Lineage.NONE)) {
-            lineage = lineage.continuedBy(id, 0, 0, 0); } else if (restoredFrom != null && createdInFormat == null && !lineage.refusesUnmarked()) { lineage = lineage.precededBy(restoredFrom); }
+            lineage = lineage.continuedBy(id, 0, 0, 0);
+        } else if (restoredFrom != null && createdInFormat == null && !lineage.refusesUnmarked()) {
+            lineage = lineage.precededBy(restoredFrom);
+        }
     }
 
     /** A new cluster. */

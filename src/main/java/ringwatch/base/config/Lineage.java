@@ -23,9 +23,11 @@ public record Lineage(List<Fork> forks) {
         return new Lineage(Stream.concat(before.forks.stream(), forks.stream()).toList());
     }
 
-    boolean refusesUnmarked() { return !forks.isEmpty() && forks.getFirst().positions == 0; }
+    boolean refusesUnmarked() {
+        return !forks.isEmpty() && forks.getFirst().positions == 0;
+    }
 
-public Lineage continuedBy(UUID cluster, long rows, long alerts, long positions) {
+    public Lineage continuedBy(UUID cluster, long rows, long alerts, long positions) {
         var fork = new Fork(cluster.toString().substring(0, MARK_CHARS), rows, alerts, positions);
         return new Lineage(Stream.concat(forks.stream(), Stream.of(fork)).toList());
     }

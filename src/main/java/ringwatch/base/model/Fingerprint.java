@@ -36,9 +36,11 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
     }
 
     /** For what has to differ among all of a sender's payments. */
-public static long longDigest(String text) { return ByteBuffer.wrap(Digests.sha256(text.getBytes(UTF_8))).getLong(); }
+    public static long longDigest(String text) {
+        return ByteBuffer.wrap(Digests.sha256(text.getBytes(UTF_8))).getLong();
+    }
 
-static long firstOf(byte[] bytes) {
+    static long firstOf(byte[] bytes) {
         return ByteBuffer.allocate(Long.BYTES)
                 .put(Long.BYTES - DIGEST_BYTES, bytes, 0, DIGEST_BYTES)
                 .getLong();

@@ -1,6 +1,5 @@
 package ringwatch.node.upgrade;
 
-import ringwatch.base.model.Name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.OldNames;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
@@ -163,25 +163,32 @@ final class Findings {
     }
 
     /**
- * Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread.
- *
- * @param oldThrough the last position that an earlier release saved
- */
+     * Lists one of this node's own shards. It counts once it is {@linkplain #add added}. From any thread.
+     *
+     * @param oldThrough the last position that an earlier release saved
+     */
     Listing search(GraphWriter.Stores stores, int shard, long announcedThrough, long oldThrough, StrayIds strays) {
         var keys = stores.keys();
         var edges = new EdgeCounts(stores.cutoffs().latest().edges(), announcedThrough, new int[keys.shards()]);
         var page = new ArrayList<Saved>();
         int[] pages = {0};
-        boolean[] hasStrayIds = {false}; var lastUnderUetr = new TreeMap<Name, Saved>();
+        boolean[] hasStrayIds = {false};
+        var lastUnderUetr = new TreeMap<Name, Saved>();
         Runnable turn = () -> {
-            page.addAll(lastUnderUetr.values()); store(shard, pages[0]++, PAGE.seal(new Page(page.stream().distinct().toList()))); page.clear(); lastUnderUetr.clear();
+            page.addAll(lastUnderUetr.values());
+            store(shard, pages[0]++, PAGE.seal(new Page(page.stream().distinct().toList())));
+            page.clear();
+            lastUnderUetr.clear();
         };
         for (var table : List.of(Table.TRANSFERS, Table.REFERENCE, Table.ACTIONS)) {
             stores.facts().scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
                 var found = eventOf(table, key, value);
                 if (found.isPresent() && found.get().event() instanceof Event.Payment payment) {
                     hasStrayIds[0] |= strays.include(payment.transfer().id());
-                    edges.add(keys, found.get().position(), payment.transfer()); Aliases.ofUnknownTxId(payment).filter(_ -> found.get().position() <= oldThrough).ifPresent(alias -> lastUnderUetr.put(alias, found.get()));
+                    edges.add(keys, found.get().position(), payment.transfer());
+                    Aliases.ofUnknownTxId(payment)
+                            .filter(_ -> found.get().position() <= oldThrough)
+                            .ifPresent(alias -> lastUnderUetr.put(alias, found.get()));
                 }
                 found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event())
                                 || Aliases.include(saved.event()))

@@ -119,8 +119,10 @@ final class NameSearch {
             return;
         }
         fetch = fetch != null && shards.contains(fetch.listing.shard()) ? null : fetch;
-        var strays = new StrayIds(ledger.grants()); long oldThrough = ledger.savedBefore(4);
-        for (var listing : disk.readEach(shards, shard -> findings.search(stores, shard, announcedThrough, oldThrough, strays))) {
+        var strays = new StrayIds(ledger.grants());
+        long oldThrough = ledger.savedBefore(4);
+        for (var listing :
+                disk.readEach(shards, shard -> findings.search(stores, shard, announcedThrough, oldThrough, strays))) {
             // A shard that moved away meanwhile was being erased.
             if (ledger.placement().shardsOf(mesh.self()).get(listing.shard())) {
                 findings.add(listing);

@@ -161,9 +161,13 @@ public final class Respelling {
         facts.write(fresh);
     }
 
-    private Stream<Fact> aliasesOf(Saved old) { return Stream.concat(Aliases.factOf(keys, old).stream(), Aliases.ofUnknownTxId(old.event()).stream().map(alias -> Aliases.factOf(keys, old, alias))); }
+    private Stream<Fact> aliasesOf(Saved old) {
+        return Stream.concat(
+                Aliases.factOf(keys, old).stream(),
+                Aliases.ofUnknownTxId(old.event()).stream().map(alias -> Aliases.factOf(keys, old, alias)));
+    }
 
-/** Those that have a name in their key. */
+    /** Those that have a name in their key. */
     private void addFacts(Saved saved, Consumer<Fact> to) {
         var all = switch (saved.event()) {
             case Event.Payment _ ->

@@ -48,9 +48,9 @@ final class OutcomeRoutes {
             OutcomeRequest.Line line, @Nullable FollowUp source) {}
 
     /** @param withUnknownTxIds those that have payments which any {@code TxId} could mean */
-private record IdSpaces(List<String> prefixes, List<String> withUnknownTxIds) {}
+    private record IdSpaces(List<String> prefixes, List<String> withUnknownTxIds) {}
 
-private final Service service;
+    private final Service service;
     private final EventParser parser;
     private final Currency currency;
 
@@ -97,12 +97,14 @@ private final Service service;
                             row -> fromJson(call, required(row, "transfer"), row)));
         }
         var document = call.body().take();
-        return idPrefixes(call).thenCompose(prefixes -> idSpaces(call, prefixes)).thenCompose(spaces -> {
-            var rows = RequestRows.<Statement>ofValues();
-            FollowUpReader.read(
-                    new ByteArrayInputStream(document), each -> rows.addValue(() -> fromXml(each, spaces)));
-            return save(call, rows);
-        });
+        return idPrefixes(call)
+                .thenCompose(prefixes -> idSpaces(call, prefixes))
+                .thenCompose(spaces -> {
+                    var rows = RequestRows.<Statement>ofValues();
+                    FollowUpReader.read(
+                            new ByteArrayInputStream(document), each -> rows.addValue(() -> fromXml(each, spaces)));
+                    return save(call, rows);
+                });
     }
 
     /** A message does not say whose payment it is about, so for the hub every bank's could be meant. */
@@ -117,10 +119,18 @@ private final Service service;
     }
 
     private CompletionStage<IdSpaces> idSpaces(Call call, List<String> prefixes) {
-return call.read(service.casework().aliasesInUse(prefixes.stream().map(Aliases::ofUnknownTxId).toList()),
-inUse -> new IdSpaces(prefixes, prefixes.stream().filter(prefix -> inUse.contains(Aliases.ofUnknownTxId(prefix))).toList())); }
+        return call.read(
+                service.casework()
+                        .aliasesInUse(
+                                prefixes.stream().map(Aliases::ofUnknownTxId).toList()),
+                inUse -> new IdSpaces(
+                        prefixes,
+                        prefixes.stream()
+                                .filter(prefix -> inUse.contains(Aliases.ofUnknownTxId(prefix)))
+                                .toList()));
+    }
 
-private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
+    private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
         var statements = rows.values();
         var lines = statements.stream().map(Statement::line).toList();
         return OutcomeRequest.save(service, lines, call.caller().name(), call.author(), call.executor())
@@ -171,7 +181,8 @@ private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
         if (source.obstacle().isPresent()) {
             return new Statement(new OutcomeRequest.Line(List.of(), known -> known, null), source);
         }
-        var prefixes = spaces.prefixes; var ids = source.ids();
+        var prefixes = spaces.prefixes;
+        var ids = source.ids();
         var prefixOf = new LinkedHashMap<Name, String>();
         for (var id : ids) {
             prefixes.forEach(prefix -> prefixOf.put(Name.of(prefix + id), prefix));
@@ -184,7 +195,10 @@ private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
                 .map(prefix -> it.id().toString().substring(prefix.length()))
                 .or(source::loneTxId)
                 .orElseThrow();
-        var fitness = source.fitness(currency, it -> isNamedBy(idInItsSpace.apply(it), it, prefixes) && !spaces.withUnknownTxIds.contains(Aliases.idPrefixOf(it)));
+        var fitness = source.fitness(
+                currency,
+                it -> isNamedBy(idInItsSpace.apply(it), it, prefixes)
+                        && !spaces.withUnknownTxIds.contains(Aliases.idPrefixOf(it)));
         Function<Transfer, FollowUp.Fit> fit = it -> fitness.apply(it, idInItsSpace.apply(it));
         return new Statement(
                 new OutcomeRequest.Line(

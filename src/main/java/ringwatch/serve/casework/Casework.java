@@ -114,12 +114,18 @@ public final class Casework {
     }
 
     /** Those that lead to any transfer. */
-public CompletableFuture<Read<List<Name>>> aliasesInUse(List<Name> aliases) {
-return inquiries.ofShards((moment, reads, done) -> readers.archive.askAliases(reads, aliases, moment.lastPosition(),
-ids -> done.accept(new Read.Found<>(aliases.stream().filter(alias -> !ids.getOrDefault(alias, List.of()).isEmpty()).toList())))); }
+    public CompletableFuture<Read<List<Name>>> aliasesInUse(List<Name> aliases) {
+        return inquiries.ofShards((moment, reads, done) -> readers.archive.askAliases(
+                reads,
+                aliases,
+                moment.lastPosition(),
+                ids -> done.accept(new Read.Found<>(aliases.stream()
+                        .filter(alias -> !ids.getOrDefault(alias, List.of()).isEmpty())
+                        .toList()))));
+    }
 
-/** Of those of the transfers that exist. */
-public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
+    /** Of those of the transfers that exist. */
+    public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
         return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(reads, ids, files -> {
             // A timeout's row reaches its shard only with its notice, but its bank has been told already.
             if (moment.rowsAwaitNotice() && files.stream().anyMatch(TransferFile::lacksRow)) {

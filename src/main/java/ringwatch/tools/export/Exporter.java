@@ -32,7 +32,8 @@ final class Exporter {
         while (true) {
             var source = sources.get();
             try (var session = target.open()) {
-                session.doubts().forEach(log::say); goal = once && goal == null ? source.present() : goal;
+                session.doubts().forEach(log::say);
+                goal = once && goal == null ? source.present() : goal;
                 var bookmark = source.withCasesProven(session.bookmark());
                 report("Starting after", bookmark);
                 report("Caught up with", follow(source, session, bookmark, goal));

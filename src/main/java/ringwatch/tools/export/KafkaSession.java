@@ -39,7 +39,8 @@ final class KafkaSession implements Target.Session {
     /** Those of the topics that earlier runs wrote to, and this one does not. */
     private List<Extent> resting = List.of();
 
-    private final List<String> doubts = new ArrayList<>(); private Bookmark first = Bookmark.START;
+    private final List<String> doubts = new ArrayList<>();
+    private Bookmark first = Bookmark.START;
 
     /** What a bookmark's record holds beside the bookmark. Those of earlier releases have no extents. */
     record Stored(@Nullable List<Extent> extents) {}
@@ -141,7 +142,14 @@ final class KafkaSession implements Target.Session {
                     .sum();
             if (kept > first.written(feed)) {
                 throw unaccounted(now.topic());
-            } else if (kept + reader.expired(now) < first.written(feed)) { throw Extent.lost(now.topic()); } else if (kept < first.written(feed)) { doubts.add("Kafka: " + (first.written(feed) - kept) + " records that an earlier release wrote to " + now.topic() + " are gone, and are taken for expired. If Kafka had an unclean election or lost a disk," + " some may be lost: export all anew with a new --prefix"); }
+            } else if (kept + reader.expired(now) < first.written(feed)) {
+                throw Extent.lost(now.topic());
+            } else if (kept < first.written(feed)) {
+                doubts.add("Kafka: " + (first.written(feed) - kept) + " records that an earlier release wrote to "
+                        + now.topic()
+                        + " are gone, and are taken for expired. If Kafka had an unclean election or lost a disk,"
+                        + " some may be lost: export all anew with a new --prefix");
+            }
         }
         return extentsOf(feeds).toList();
     }
@@ -176,9 +184,12 @@ final class KafkaSession implements Target.Session {
         return first;
     }
 
-    @Override public List<String> doubts() { return doubts; }
+    @Override
+    public List<String> doubts() {
+        return doubts;
+    }
 
-/** It looks before it sends, since the producer would have a deleted topic made again. */
+    /** It looks before it sends, since the producer would have a deleted topic made again. */
     @Override
     public void write(List<Page> pages, Bookmark after) {
         checkBookmark();

@@ -15,9 +15,11 @@ interface Target {
         Bookmark bookmark();
 
         /** What it could not make sure of when the session began. */
-default List<String> doubts() { return List.of(); }
+        default List<String> doubts() {
+            return List.of();
+        }
 
-/** Writes the pages and the bookmark, all or nothing. Fails if anyone else has written since the session began. */
+        /** Writes the pages and the bookmark, all or nothing. Fails if anyone else has written since the session began. */
         void write(List<Page> pages, Bookmark after);
 
         /** For when there is nothing to write. Fails if the target has lost what this session wrote. */

@@ -90,7 +90,10 @@ class RespellingTest {
             IntStream.of(shards)
                     .forEach(shard -> findings.add(findings.search(
                             new GraphWriter.Stores(KEYS, edges, stored.facts, new Cutoffs()),
-                            shard, announced, events.size(), new StrayIds(List.of()))));
+                            shard,
+                            announced,
+                            events.size(),
+                            new StrayIds(List.of()))));
             findings.reach(Findings.Stage.LISTED);
             return stored;
         }

@@ -1,15 +1,15 @@
 package ringwatch.serve.api;
 
-import ringwatch.cluster.ledger.Clusters;
-import ringwatch.base.config.ClusterConfig;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Lineage;
+import ringwatch.cluster.ledger.Clusters;
 
 class CursorsTest {
     private static final Lineage.Fork AT_10 = new Lineage.Fork("aaaaaaaa", 10, 0, 0);
@@ -55,13 +55,31 @@ class CursorsTest {
         assertThat(LongStream.of(10, 11).mapToObj(cursors::text)).containsExactly("10", "11-cccccccc");
     }
 
-    @Test void aClusterThatTheThirdReleaseRestoredVouchesOnlyForMarkedCursors() {
- var old = Clusters.of(5); var config = new ClusterConfig(old.id(), 1, 1, old.currency(), old.zone(), old.members(), "", old.rebuildAfter(), new UUID(7, 7), true, false, new Lineage(List.of(new Lineage.Fork("aaaaaaaa", 10, 0, 10))), null);
- var cursors = Cursors.of(config.withAdminTokenHash("another").lineage(), Lineage.Fork::rows);
+    @Test
+    void aClusterThatTheThirdReleaseRestoredVouchesOnlyForMarkedCursors() {
+        var old = Clusters.of(5);
+        var config = new ClusterConfig(
+                old.id(),
+                1,
+                1,
+                old.currency(),
+                old.zone(),
+                old.members(),
+                "",
+                old.rebuildAfter(),
+                new UUID(7, 7),
+                true,
+                false,
+                new Lineage(List.of(new Lineage.Fork("aaaaaaaa", 10, 0, 10))),
+                null);
+        var cursors = Cursors.of(config.withAdminTokenHash("another").lineage(), Lineage.Fork::rows);
 
- assertThatThrownBy(() -> cursors.parse("after", "7")).hasMessageEndingWith("cursor 00"); assertThat(cursors.parse("after", cursors.text(7))).isEqualTo(7); assertThat(cursors.parse("after", "11-aaaaaaaa")).isEqualTo(11); }
+        assertThatThrownBy(() -> cursors.parse("after", "7")).hasMessageEndingWith("cursor 00");
+        assertThat(cursors.parse("after", cursors.text(7))).isEqualTo(7);
+        assertThat(cursors.parse("after", "11-aaaaaaaa")).isEqualTo(11);
+    }
 
-private static Cursors after(Lineage.Fork... forks) {
+    private static Cursors after(Lineage.Fork... forks) {
         return Cursors.of(new Lineage(List.of(forks)), Lineage.Fork::rows);
     }
 }

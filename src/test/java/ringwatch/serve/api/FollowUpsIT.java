@@ -232,14 +232,17 @@ class FollowUpsIT extends ConsoleStory {
     }
 
     @Test
-void aTxIdFindsNoPaymentOfItsOwnBankThatHasTheSameShortDigest() {
-assertThat(Fingerprint.digest("south:S10785009")).isEqualTo(Fingerprint.digest("south:S17664479"));
-south.submitXml(Messages.document("ME", underUetr(43, "S10785009", "60")), Reply.XML);
+    void aTxIdFindsNoPaymentOfItsOwnBankThatHasTheSameShortDigest() {
+        assertThat(Fingerprint.digest("south:S10785009")).isEqualTo(Fingerprint.digest("south:S17664479"));
+        south.submitXml(Messages.document("ME", underUetr(43, "S10785009", "60")), Reply.XML);
 
-assertThat(send(south, report(status("S17664479", "RJCT", ""), status("S10785009", "ACSC", ""))).statuses()).containsExactly(404, 200);
-}
+        assertThat(send(south, report(status("S17664479", "RJCT", ""), status("S10785009", "ACSC", "")))
+                        .statuses())
+                .containsExactly(404, 200);
+    }
 
-@Test void aUetrFindsATransferThatJsonSavedInMixedCaseAndATxIdDoesNot() {
+    @Test
+    void aUetrFindsATransferThatJsonSavedInMixedCaseAndATxIdDoesNot() {
         var mixed = "AbCdEfAb" + UETR.substring(8);
         north.submit(transfer(mixed)).ok();
         var message = report(

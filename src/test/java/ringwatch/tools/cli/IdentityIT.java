@@ -1,6 +1,5 @@
 package ringwatch.tools.cli;
 
-import ringwatch.client.ClientSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.iso.Messages.document;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.client.Call;
+import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.JsonNode;
@@ -194,30 +194,41 @@ class IdentityIT {
             post(cluster, "/v1/flags", "{'subject':'BNPAFRPP:LATER','flag':'mule'}");
             assertIsPossibleDuplicate(
                     bothWays(cluster, message.replace(">M<", ">M2<")).getFirst());
-            assertATxIdAloneIsNoMatch(cluster); if (release.equals("fd837d6")) {
+            assertATxIdAloneIsNoMatch(cluster);
+            if (release.equals("fd837d6")) {
                 assertANumberWaitsForItsBank(cluster);
             }
         }
     }
 
     /** The message's sixth payment is saved under its UETR, and may have had any {@code TxId}. */
-private static void assertATxIdAloneIsNoMatch(LocalCluster cluster) {
-post(cluster, "/v1/transfers", "{'id':'ANY','payer':'A','payee':'B','amount':'7'}");
-var evidence = "<OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>7</IntrBkSttlmAmt><DbtrAcct><Id><Othr><Id>A</Id></Othr></Id></DbtrAcct></OrgnlTxRef>";
-assertThat(reject(cluster.client(), "")).isEqualTo(404);
-assertThat(reject(cluster.client(), evidence)).isEqualTo(200);
+    private static void assertATxIdAloneIsNoMatch(LocalCluster cluster) {
+        post(cluster, "/v1/transfers", "{'id':'ANY','payer':'A','payee':'B','amount':'7'}");
+        var evidence =
+                "<OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>7</IntrBkSttlmAmt><DbtrAcct><Id><Othr><Id>A</Id></Othr></Id></DbtrAcct></OrgnlTxRef>";
+        assertThat(reject(cluster.client(), "")).isEqualTo(404);
+        assertThat(reject(cluster.client(), evidence)).isEqualTo(200);
 
-var token = post(cluster, "/v1/tokens", "{'role':'bank','name':'west'}").required("token").asString();
-post(cluster, "/v1/transfers", "{'id':'west:ANY','payer':'A','payee':'B','amount':'7'}");
-assertThat(reject(cluster.client(ClientSettings.of(cluster.folder()).withToken(token)), "")).as("a bank with no such payment").isEqualTo(200);
-}
+        var token = post(cluster, "/v1/tokens", "{'role':'bank','name':'west'}")
+                .required("token")
+                .asString();
+        post(cluster, "/v1/transfers", "{'id':'west:ANY','payer':'A','payee':'B','amount':'7'}");
+        assertThat(reject(cluster.client(ClientSettings.of(cluster.folder()).withToken(token)), ""))
+                .as("a bank with no such payment")
+                .isEqualTo(200);
+    }
 
-private static int reject(RingwatchClient sender, String evidence) {
-var xml = "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlTxId>ANY</OrgnlTxId><TxSts>RJCT</TxSts>" + evidence + "</TxInfAndSts></FIToFIPmtStsRpt>";
-return status(sender.call(Call.post("/v1/outcomes", Call.XML, xml.getBytes(UTF_8))).join().orThrow().lines().getFirst());
-}
+    private static int reject(RingwatchClient sender, String evidence) {
+        var xml = "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlTxId>ANY</OrgnlTxId><TxSts>RJCT</TxSts>" + evidence
+                + "</TxInfAndSts></FIToFIPmtStsRpt>";
+        return status(sender.call(Call.post("/v1/outcomes", Call.XML, xml.getBytes(UTF_8)))
+                .join()
+                .orThrow()
+                .lines()
+                .getFirst());
+    }
 
-/** That release stored the exemption of {@code AAAAINBB:SB4709748453205} without the bank. */
+    /** That release stored the exemption of {@code AAAAINBB:SB4709748453205} without the bank. */
     private void assertANumberWaitsForItsBank(LocalCluster cluster) throws Exception {
         var payment = transaction("", "5").replace("4711", "SB4709748453205");
         var message = document("N", payment.replace("BNPAFRPP", "AAAAINBB"), payment.replace("BNPAFRPP", "BBBBINBB"));

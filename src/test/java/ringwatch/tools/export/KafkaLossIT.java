@@ -143,19 +143,21 @@ class KafkaLossIT {
     }
 
     @Test
-void aLossThatExpiredMarkersCouldHideIsNotPassedOverInSilence() throws Exception {
-export("hidden", 30);
-var first = new TopicPartition("hidden.decisions", 0);
+    void aLossThatExpiredMarkersCouldHideIsNotPassedOverInSilence() throws Exception {
+        export("hidden", 30);
+        var first = new TopicPartition("hidden.decisions", 0);
 
-admin.deleteRecords(Map.of(first, RecordsToDelete.beforeOffset(-1))).all().get();
-putEarlierBookmark("hidden", 31);
+        admin.deleteRecords(Map.of(first, RecordsToDelete.beforeOffset(-1)))
+                .all()
+                .get();
+        putEarlierBookmark("hidden", 31);
 
-try (var session = open("hidden")) {
-assertThat(session.doubts()).singleElement().asString().contains("hidden.decisions", "may be lost");
-}
-}
+        try (var session = open("hidden")) {
+            assertThat(session.doubts()).singleElement().asString().contains("hidden.decisions", "may be lost");
+        }
+    }
 
-private static void writeAsEarlierReleases(String place, int written, int kept) throws Exception {
+    private static void writeAsEarlierReleases(String place, int written, int kept) throws Exception {
         admin.createTopics(List.of(
                         new NewTopic(place + ".bookmark", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
                 .all()
