@@ -12,7 +12,7 @@ class HeapBudgetTest {
     /** Measured on a node that has taken an import and keeps nothing else. */
     private static final long IDLE_BYTES = 125 * MIB;
 
-    /** The table and the filter at the full size of the brief, with their indexes. */
+    /** The table and the filter at Meridian's full size, with their indexes. */
     private static final int FULL_SIZE_MULE_BYTES = 560_000_000;
 
     @Test
