@@ -166,3 +166,6 @@ The tables of edges and of an import are from release 0.1.0. [The journal](loadi
 | An entry of 10,000 rows: p99; worst | 36; 122 ms | 15; 347 ms | 16; 143 ms |
 
 Decision rows and alerts come on top of these bytes.
+
+Run again on 0.2.0, at the lowest priority of an overloaded machine, the facts took 62 bytes and the live facts 144. RocksDB's compactions had hardly run by the end (0.04 µs a transfer), which we take for the cause of the difference but did not check.
+`MuleBenchmark` still gave 0.64 questions a check and a filter of 5.6 MB.
