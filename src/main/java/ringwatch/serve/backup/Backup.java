@@ -34,8 +34,7 @@ public final class Backup {
     /** Only the backup of a restored cluster has one. */
     private static final String LINEAGE_FILE = "lineage";
 
-    /** Each has one page under way, which spares live traffic. */
-    private static final int SHARDS_AT_ONCE = 4;
+    private static final int FEWEST_SHARDS_AT_ONCE = 4;
 
     private static final int NOTE_TRIES = 20;
     private static final long NOTE_RETRY_NANOS = Nanos.millis(250);
@@ -66,7 +65,7 @@ public final class Backup {
         long needed = snapshot.ledger().erasable().since();
         var digests = new ArrayList<>(JobPool.run(
                 snapshot.shards(),
-                SHARDS_AT_ONCE,
+                shardsAtOnce(snapshot),
                 shard -> new ShardFile(folder, shard).write(horizon, cursor -> whole(parts.apply(cursor), needed))));
         if (!lineage.equals(Lineage.NONE)) {
             var bytes = LINEAGE.seal(lineage);
@@ -135,7 +134,7 @@ public final class Backup {
 
     long verify(int[] shards) throws IOException, InterruptedException, ExecutionException {
         var _ = lineage();
-        var sizes = JobPool.run(shards.length, SHARDS_AT_ONCE, number -> {
+        var sizes = JobPool.run(shards.length, shardsAtOnce(snapshot()), number -> {
             int shard = shards[number];
             var file = file(shard);
             if (!Arrays.equals(file.digest(), manifest.digests().get(shard))) {
@@ -174,6 +173,12 @@ public final class Backup {
 
     ShardFile file(int shard) {
         return new ShardFile(folder, shard);
+    }
+
+    /** Each has one page under way. One for every two nodes spares live traffic, and grows with the cluster. */
+    private static int shardsAtOnce(Snapshot snapshot) {
+        return Math.max(
+                FEWEST_SHARDS_AT_ONCE, snapshot.ledger().placement().holders().size() / 2);
     }
 
     private static Part whole(Part part, long neededSince) {
