@@ -6,6 +6,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
@@ -63,10 +68,13 @@ public final class Backup {
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
         var horizon = Horizon.of(snapshot.ledger());
         long needed = snapshot.ledger().erasable().since();
-        var digests = new ArrayList<>(JobPool.run(
-                snapshot.shards(),
-                shardsAtOnce(snapshot),
-                shard -> new ShardFile(folder, shard).write(horizon, cursor -> whole(parts.apply(cursor), needed))));
+        var order = inTurns(snapshot.ledger().placement().copies());
+        var written = JobPool.run(order.size(), shardsAtOnce(snapshot), turn -> new ShardFile(folder, order.get(turn))
+                .write(horizon, cursor -> whole(parts.apply(cursor), needed)));
+        var digests = new ArrayList<byte[]>();
+        for (int shard = 0; shard < order.size(); shard++) {
+            digests.add(written.get(order.indexOf(shard)));
+        }
         if (!lineage.equals(Lineage.NONE)) {
             var bytes = LINEAGE.seal(lineage);
             disk.replace(LINEAGE_FILE, bytes);
@@ -179,6 +187,18 @@ public final class Backup {
     private static int shardsAtOnce(Snapshot snapshot) {
         return Math.max(
                 FEWEST_SHARDS_AT_ONCE, snapshot.ledger().placement().holders().size() / 2);
+    }
+
+    /** All shards, with the groups of nodes that hold them taking turns. By number, one group might have to serve all that are read together. */
+    static List<Integer> inTurns(List<List<Integer>> copies) {
+        var shards = IntStream.range(0, copies.size()).boxed().toList();
+        var groups = shards.stream().collect(Collectors.groupingBy(shard -> Set.copyOf(copies.get(shard))));
+        return shards.stream()
+                .sorted(Comparator.comparingDouble(shard -> {
+                    var group = Objects.requireNonNull(groups.get(Set.copyOf(copies.get(shard))));
+                    return (double) group.indexOf(shard) / group.size();
+                }))
+                .toList();
     }
 
     private static Part whole(Part part, long neededSince) {
