@@ -10,12 +10,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.loop.Nanos;
@@ -69,8 +69,11 @@ public final class Backup {
         var horizon = Horizon.of(snapshot.ledger());
         long needed = snapshot.ledger().erasable().since();
         var order = inTurns(snapshot.ledger().placement().copies());
-        var written = JobPool.run(order.size(), shardsAtOnce(snapshot), turn -> new ShardFile(folder, order.get(turn))
-                .write(horizon, cursor -> whole(parts.apply(cursor), needed)));
+        var written = JobPool.run(
+                order.size(),
+                shardsAtOnce(snapshot),
+                turn -> new ShardFile(folder, order.get(turn))
+                        .write(horizon, cursor -> whole(parts.apply(cursor), needed)));
         var digests = new ArrayList<byte[]>();
         for (int shard = 0; shard < order.size(); shard++) {
             digests.add(written.get(order.indexOf(shard)));

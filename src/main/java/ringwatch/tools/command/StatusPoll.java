@@ -68,7 +68,11 @@ public final class StatusPoll {
 
     public Overview overview(Duration patience) {
         var members = folder.members();
-        var answers = withHearsay(members, statuses(members, patience));
+        var asked = askAll(members, member -> ask(member, patience));
+        // With no witness, this process may be what is slow. Then only a socket's own timeout shows a node to be
+        // silent.
+        var answers = withHearsay(members, within(patience, late(), asked))
+                .orElseGet(() -> asked.stream().map(CompletableFuture::join).toList());
         long term = answers.stream()
                 .mapToLong(answer -> answer.path("term").asLong(0))
                 .max()
@@ -113,7 +117,7 @@ public final class StatusPoll {
 
     /** Each node's Prometheus text, which is empty if it does not answer. */
     public List<String> metrics(Duration patience) {
-        return askAll(folder.members(), patience, "", member -> {
+        var asked = askAll(folder.members(), member -> {
             try {
                 return new String(
                         open(member, "/metrics", patience).getInputStream().readAllBytes(), UTF_8);
@@ -121,37 +125,49 @@ public final class StatusPoll {
                 return "";
             }
         });
+        return within(patience, "", asked);
     }
 
     private List<JsonNode> statuses(List<Member> members, Duration patience) {
-        return askAll(members, patience, late(), member -> ask(member, patience));
+        return within(patience, late(), askAll(members, member -> ask(member, patience)));
     }
 
-    private static <T> List<T> askAll(List<Member> members, Duration patience, T ifLate, Function<Member, T> ask) {
+    private static <T> List<CompletableFuture<T>> askAll(List<Member> members, Function<Member, T> ask) {
         var turns = new Semaphore(ASKED_AT_ONCE, true);
-        var asked = members.stream()
-                .map(member -> CompletableFuture.supplyAsync(() -> inTurn(turns, () -> ask.apply(member)), THREAD_EACH)
-                        .completeOnTimeout(ifLate, patience.toMillis(), MILLISECONDS))
+        return members.stream()
+                .map(member -> CompletableFuture.supplyAsync(() -> inTurn(turns, () -> ask.apply(member)), THREAD_EACH))
                 .toList();
-        return asked.stream().map(CompletableFuture::join).toList();
+    }
+
+    private static <T> List<T> within(Duration patience, T ifLate, List<CompletableFuture<T>> asked) {
+        var timed = asked.stream()
+                .map(answer -> answer.copy().completeOnTimeout(ifLate, patience.toMillis(), MILLISECONDS))
+                .toList();
+        return timed.stream().map(CompletableFuture::join).toList();
     }
 
     /**
      * A node may be too busy to answer in time, or this process too cold to shake hands with all. It is then shown as a
-     * peer sees it, but only if the peer sees it move on meanwhile, which a frozen node does not.
+     * peer sees it, but only if the peer sees it move on meanwhile, which a frozen node does not. Empty if no peer tells.
      */
-    private List<JsonNode> withHearsay(List<Member> members, List<JsonNode> answers) {
+    private Optional<List<JsonNode>> withHearsay(List<Member> members, List<JsonNode> answers) {
         var witness = IntStream.range(0, members.size())
                 .filter(i -> answers.get(i).has("peers"))
                 .findFirst();
-        if (witness.isEmpty() || answers.stream().noneMatch(answer -> answer.has("late"))) {
-            return answers;
+        if (answers.stream().noneMatch(answer -> answer.has("late"))) {
+            return Optional.of(answers);
+        }
+        if (witness.isEmpty()) {
+            return Optional.empty();
         }
         LockSupport.parkNanos(SECOND_LOOK.toNanos());
         var first = answers.get(witness.getAsInt());
         var second =
                 statuses(List.of(members.get(witness.getAsInt())), SECOND_LOOK).getFirst();
-        return IntStream.range(0, members.size())
+        if (!second.has("peers")) {
+            return Optional.empty();
+        }
+        return Optional.of(IntStream.range(0, members.size())
                 .mapToObj(i -> {
                     var seen = peer(second, members.get(i));
                     long before =
@@ -159,7 +175,7 @@ public final class StatusPoll {
                     boolean movesOn = seen.path("written_index").asLong(0) > before;
                     return answers.get(i).has("late") && movesOn ? seen : answers.get(i);
                 })
-                .toList();
+                .toList());
     }
 
     private static <T> T inTurn(Semaphore turns, Supplier<T> work) {

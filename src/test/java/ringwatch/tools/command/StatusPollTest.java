@@ -2,6 +2,7 @@ package ringwatch.tools.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.vertx.core.Vertx;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,26 @@ class StatusPollTest {
             var reports = new StatusPoll(new ClusterFolder(nodes.dir())).take(Duration.ofSeconds(3));
 
             assertThat(reports).extracting(NodeReport::ready).containsExactly(true, true, false, false, false);
+        }
+    }
+
+    /** On a busy machine every exchange takes longer than the patience, though no node is ever silent for that long. */
+    @Test
+    void nodesAreNotDownBecauseAllTheirAnswersComeSlowly(@TempDir Path scratch) throws Exception {
+        try (var nodes = new FakeNodes(scratch, (request, _) -> {
+            var response = request.response().setChunked(true);
+            var vertx = Vertx.currentContext().owner();
+            long trickle = vertx.setPeriodic(100, _ -> {
+                var _ = response.write(" ");
+            });
+            vertx.setTimer(3_500, _ -> {
+                vertx.cancelTimer(trickle);
+                var _ = response.end("{\"ready\":true}");
+            });
+        })) {
+            var reports = new StatusPoll(new ClusterFolder(nodes.dir())).take(Duration.ofSeconds(3));
+
+            assertThat(reports).extracting(NodeReport::ready).containsOnly(true);
         }
     }
 }
