@@ -5,7 +5,10 @@ import ringwatch.pipeline.write.GraphWriter;
 
 /** Lets the cached lists have memory for edges that the node's own shards can do without. */
 record ListHost(Machine machine, Storage storage, GraphWriter writer, boolean runsChecks) implements ListKeeper.Host {
-    /** They take no more than this part of that memory, and half of what is free. A merge may need as much again. */
+    /**
+     * They take no more than this part of that memory, or of what the shards would take whole, since hubs are no smaller where edges are
+     * cold. They leave a third of what is free, for their merges.
+     */
     private static final int SHARE_DIVISOR = 12;
 
     @Override
@@ -21,6 +24,7 @@ record ListHost(Machine machine, Storage storage, GraphWriter writer, boolean ru
     @Override
     public long roomBytes() {
         long all = machine.edgeMemoryBytes();
-        return Math.min(all / SHARE_DIVISOR, (all - storage.stores.edges().leastMemoryBytes()) / 2);
+        var edges = storage.stores.edges();
+        return Math.min(Math.max(all, edges.runBytes()) / SHARE_DIVISOR, (all - edges.leastMemoryBytes()) / 3 * 2);
     }
 }
