@@ -23,6 +23,7 @@ import ringwatch.pipeline.ingest.Outcome;
 /** The lead goes to the member under which the nodes' batches come back soonest, and stays there. */
 class LeadTest {
     static final Shape FIVE_FOR_THE_LOG_AND_THREE = new Shape(8, 5, 3, ofMillis(500), ofMinutes(10));
+    private static final Shape FIVE_FOR_THE_LOG_AND_SIX = new Shape(11, 5, 6, ofSeconds(2), ofMinutes(10));
 
     private SimulatedCluster cluster;
     private Host first;
@@ -69,6 +70,45 @@ class LeadTest {
         cluster.faults.slowNetwork(first, Nanos.millis(25));
 
         assertMovesOnceWithin(ofMillis(1200));
+    }
+
+    /** Its pings are not slow enough by themselves. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void whileTransfersTimeOutALeaderWithMuchStealLosesTheLeadToTheMemberWithNone(long seed) {
+        start(seed, FIVE_FOR_THE_LOG_AND_SIX);
+        var followers = cluster.followers().subList(0, 4);
+        sendForEightSeconds(3);
+
+        cluster.faults.steal(first, 0.65);
+        followers.subList(0, 3).forEach(host -> cluster.faults.steal(host, 0.8));
+
+        assertMovesOnceWithin(ofSeconds(4));
+        assertThat(cluster.leader()).isSameAs(followers.getLast());
+        cluster.healAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void stealThatCostsNoTransferMovesNothing(long seed) {
+        start(seed, FIVE_FOR_THE_LOG_AND_SIX);
+        sendForEightSeconds(0);
+
+        cluster.faults.steal(first, 0.65);
+
+        assertStaysFor(ofSeconds(7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void stealThatAllShareMovesNothing(long seed) {
+        start(seed, FIVE_FOR_THE_LOG_AND_SIX);
+        sendForEightSeconds(3);
+
+        cluster.faults.steal(first, 0.65);
+        cluster.followers().subList(0, 4).forEach(host -> cluster.faults.steal(host, 0.8));
+
+        assertStaysFor(ofSeconds(7));
     }
 
     /** As on busy hosts, whose bad spells come back. */
@@ -276,12 +316,30 @@ class LeadTest {
         return () -> cures.forEach(Runnable::run);
     }
 
+    /** The timeouts come from a node with a very slow network. */
+    private void sendForEightSeconds(int timeoutsPerSecond) {
+        var slow = cluster.hosts.getLast();
+        var banks = new Banks(cluster);
+        banks.nodes = cluster.hosts.subList(5, slow.id);
+        banks.begin(Banks.ALL, 600, ofSeconds(8));
+        cluster.faults.slowNetwork(slow, Nanos.millis(140));
+        for (int i = 0; i < 8 * timeoutsPerSecond; i++) {
+            cluster.scheduler.after(
+                    Nanos.seconds(i) / timeoutsPerSecond,
+                    () -> cluster.clients.submitOnce(slow, List.of(cluster.world.harmless()), _ -> {}));
+        }
+    }
+
+    private void assertStaysFor(Duration span) {
+        long term = cluster.log.term();
+        cluster.runFor(span);
+        assertThat(cluster.log.term()).as("the term, while the fault lasts").isEqualTo(term);
+    }
+
     private void assertMovesOnceWithin(Duration limit) {
         cluster.runFor(limit);
-        long term = cluster.log.term();
         assertThat(cluster.leader()).isNotSameAs(first);
-        cluster.runFor(ofSeconds(3));
-        assertThat(cluster.log.term()).as("the term, while the fault lasts").isEqualTo(term);
+        assertStaysFor(ofSeconds(3));
     }
 
     private void assertServes(Host host) {

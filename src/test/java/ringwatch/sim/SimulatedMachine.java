@@ -111,6 +111,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public int stealPercent() {
+        return host.processor.stealPercent;
+    }
+
+    @Override
     public int checkLoops() {
         return 1 + host.id % 2;
     }

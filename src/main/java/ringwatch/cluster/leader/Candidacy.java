@@ -10,6 +10,7 @@ import ringwatch.cluster.leader.LeaderPoll.Opinion;
  * Whether this member should take the lead, going by the nodes' opinions. There is one test: most nodes would get their
  * batches back much sooner under this member, and have said so for a while. A leader that is starved, far away, cut off,
  * stuck on a disk or never ready fails it alike. Where all are slow together nobody would gain, and nothing moves.
+ * Against a leader whose {@link Steal} is costing transfers, any gain counts.
  */
 final class Candidacy {
     /** Differences below this are noise, and so is any within a factor of two. */
@@ -36,6 +37,14 @@ final class Candidacy {
 
     /** A tick that comes later than this was held up, and the time in between proves nothing. */
     private static final long LONGEST_STEP_NANOS = Nanos.millis(30);
+
+    /**
+     * What this member knows of the leader, besides the nodes' opinions.
+     *
+     * @param isLate many transfers are timing out under it
+     * @param isStarved some are, and its steal is much worse than this member's
+     */
+    record Leader(long term, int caution, boolean isLate, boolean isStarved) {}
 
     private record Heard(long nanos, @Nullable Opinion opinion) {}
 
@@ -67,12 +76,12 @@ final class Candidacy {
     }
 
     /** Returns true when it is time to take the lead from this term's leader. */
-    boolean tick(long leadersTerm, int leadersCaution, int nodes, boolean isLate, long staleNanos, long nowNanos) {
+    boolean tick(Leader leader, int nodes, long staleNanos, long nowNanos) {
         long stepNanos = Math.clamp(nowNanos - tickedNanos, 0, LONGEST_STEP_NANOS);
         tickedNanos = nowNanos;
         heard.values().removeIf(node -> nowNanos - node.nanos > staleNanos);
-        if (leadersTerm != term) {
-            term = leadersTerm;
+        if (leader.term != term) {
+            term = leader.term;
             evidenceNanos = 0;
             strandedNanos = 0;
             contentNanos = 0;
@@ -81,10 +90,10 @@ final class Candidacy {
                 .filter(node -> nowNanos - node.nanos <= staleNanos / 2)
                 .count();
         doubtNanos = 2 * heardJustNow > nodes ? Math.max(0, doubtNanos - stepNanos) : staleNanos;
-        var tally = tally();
+        var tally = tally(leader.isStarved);
         // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
         boolean isWanted = doubtNanos == 0 && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
-        int pace = isLate ? LATE_HASTE : 1;
+        int pace = leader.isLate ? LATE_HASTE : 1;
         evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
         strandedNanos = isWanted && 4 * tally.stranded > reach() ? strandedNanos + stepNanos : 0;
         if (contentNanos < PROVEN_NANOS) {
@@ -94,7 +103,7 @@ final class Candidacy {
             return false;
         }
         // A member that the nodes rank lower waits longer, so the best comes first.
-        long holdNanos = HOLD_NANOS * caution(leadersCaution) + HOLD_NANOS * tally.ranks / (4L * tally.gaining);
+        long holdNanos = HOLD_NANOS * caution(leader.caution) + HOLD_NANOS * tally.ranks / (4L * tally.gaining);
         return evidenceNanos >= holdNanos || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
     }
 
@@ -102,13 +111,13 @@ final class Candidacy {
         return contentNanos >= PROVEN_NANOS ? 1 : Math.max(1, leadersCaution);
     }
 
-    private Tally tally() {
+    private Tally tally(boolean anyGainCounts) {
         int gaining = 0;
         int stranded = 0;
         int ranks = 0;
         for (var node : heard.values()) {
             var opinion = node.opinion;
-            if (opinion != null && opinion.term() == term && gains(opinion)) {
+            if (opinion != null && opinion.term() == term && (gains(opinion) || (anyGainCounts && opinion.leaderNanos() > opinion.yoursNanos()))) {
                 gaining++;
                 stranded += opinion.leaderNanos() >= LeaderPoll.USELESS_NANOS ? 1 : 0;
                 ranks += opinion.rank();

@@ -37,6 +37,11 @@ public final class HandOver {
 
     private static final long LATE_SPAN_NANOS = Nanos.millis(500);
 
+    /** A move times out some hundred transfers at a high rate, so steal is put up with until one in so many has over the next span. */
+    private static final int STARVED_ONE_IN = 2000;
+
+    private static final long STARVED_SPAN_NANOS = Nanos.seconds(2);
+
     private final Loop loop;
     private final int self;
     private final ReplicatedLog log;
@@ -45,6 +50,7 @@ public final class HandOver {
     private final LeaderPoll poll;
     private final BooleanSupplier isBackedUp;
     private final BooleanSupplier isCatchingUp;
+    private final Steal steal;
     private final Candidacy candidacy = new Candidacy();
     private final RecentPast transfers = new RecentPast();
     private final RecentPast timeouts = new RecentPast();
@@ -73,6 +79,7 @@ public final class HandOver {
         this.poll = poll;
         this.isBackedUp = isBackedUp;
         this.isCatchingUp = isCatchingUp;
+        steal = new Steal(loop, mesh);
         triedNanos = loop.nowNanos() - RETRY_NANOS;
         mesh.listen(LeaderPoll.Ping.class, loop, (from, ping) -> {
             candidacy.hear(from, ping.opinion(), loop.nowNanos());
@@ -102,6 +109,11 @@ public final class HandOver {
         this.standsStill = standsStill;
     }
 
+    /** This machine's {@link Steal}. */
+    public void setStealPercent(int percent) {
+        steal.setOwn(percent);
+    }
+
     /** Whether this node has a lead that it should pass on, and could. When all stop at once, there is nobody to take it. */
     public boolean isOwed() {
         return log.state().leader() == self && !isFit() && successor() != ReplicatedLog.NOBODY;
@@ -112,13 +124,11 @@ public final class HandOver {
         var state = log.state();
         poll.tick(isCurrent() && !isBackedUp.getAsBoolean());
         int nodes = ledger.placement().members().size();
-        boolean isWanted = candidacy.tick(
-                state.term(),
-                poll.leadersCaution(),
-                nodes,
-                isLate(now),
-                SILENT_GAPS * LeaderPoll.gapNanos(ledger),
-                now);
+        var leader = judge(state, now);
+        boolean isWanted = candidacy.tick(leader, nodes, SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
+        if (state.leader() == self) {
+            steal.tell(ledger.placement().seats(), now);
+        }
         if (now - triedNanos < RETRY_NANOS) {
             return;
         }
@@ -133,22 +143,28 @@ public final class HandOver {
             log.handOver(successor());
         } else if (isWanted && state.leader() != self && couldLead()) {
             LOG.warn(
-                    "Taking the lead from node {}, since the nodes' batches come back slowly or not at all",
-                    state.leader());
+                    "Taking the lead from node {}, since the nodes' batches come back {}",
+                    state.leader(),
+                    leader.isStarved() ? "slowly while its host starves it" : "slowly or not at all");
             triedNanos = now;
             caution = candidacy.cautionAfter(poll.leadersCaution());
             log.handOver(self);
         }
     }
 
-    private boolean isLate(long now) {
-        long timedOut = rise(timeouts, ledger.owed().timeoutsSeen(), now);
-        return LATE_ONE_IN * timedOut > rise(transfers, ledger.owed().liveTransfers(), now);
+    private Candidacy.Leader judge(ReplicatedLog.State state, long now) {
+        timeouts.note(now, ledger.owed().timeoutsSeen());
+        transfers.note(now, ledger.owed().liveTransfers());
+        return new Candidacy.Leader(
+                state.term(),
+                poll.leadersCaution(),
+                timesOut(LATE_ONE_IN, LATE_SPAN_NANOS, now),
+                steal.isMuchWorseAt(state.leader(), now) && timesOut(STARVED_ONE_IN, STARVED_SPAN_NANOS, now));
     }
 
-    private static long rise(RecentPast past, long value, long now) {
-        past.note(now, value);
-        return value - past.at(now - LATE_SPAN_NANOS);
+    private boolean timesOut(int oneIn, long spanNanos, long now) {
+        long then = now - spanNanos;
+        return oneIn * (timeouts.at(now) - timeouts.at(then)) > transfers.at(now) - transfers.at(then);
     }
 
     private int successor() {

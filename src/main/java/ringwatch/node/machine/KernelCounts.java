@@ -19,6 +19,9 @@ final class KernelCounts implements MultiCollector {
     private static final double TICKS_PER_SECOND = 100;
     private static final int MAJOR_FAULTS_FIELD = 11;
 
+    /** Of all the machine's cores, since it started. */
+    record CoreTime(double busySeconds, double stolenSeconds) {}
+
     @Override
     public MetricSnapshots collect() {
         var running = new TreeMap<String, Double>();
@@ -32,9 +35,7 @@ final class KernelCounts implements MultiCollector {
             turns.merge(pool, number(counts, 2), Double::sum);
         }
         var process = words("/proc/self/stat");
-        var machine = words("/proc/stat");
-        double busy =
-                number(machine, 1) + number(machine, 2) + number(machine, 3) + number(machine, 6) + number(machine, 7);
+        var cores = coreTime();
         double withData = networkCount("netstat", "TcpExt:", "TCPOrigDataSent");
         double bare = Math.max(0, networkCount("snmp", "Tcp:", "OutSegs") - withData);
         return MetricSnapshots.of(
@@ -55,7 +56,14 @@ final class KernelCounts implements MultiCollector {
                         "machine_cpu_seconds",
                         "Time that the machine's cores were busy, or taken by its host",
                         "mode",
-                        Map.of("busy", busy / TICKS_PER_SECOND, "steal", number(machine, 8) / TICKS_PER_SECOND)));
+                        Map.of("busy", cores.busySeconds, "steal", cores.stolenSeconds)));
+    }
+
+    static CoreTime coreTime() {
+        var machine = words("/proc/stat");
+        double busy =
+                number(machine, 1) + number(machine, 2) + number(machine, 3) + number(machine, 6) + number(machine, 7);
+        return new CoreTime(busy / TICKS_PER_SECOND, number(machine, 8) / TICKS_PER_SECOND);
     }
 
     /** The kernel's numbers for this process's threads. */

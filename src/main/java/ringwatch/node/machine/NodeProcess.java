@@ -184,6 +184,7 @@ public final class NodeProcess {
             settings.every(SETTINGS_NANOS, () -> followAdminToken(node));
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());
+            machine.measureSteal(settings);
             try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
                 certificates.show(node.metrics());
                 settings.every(SETTINGS_NANOS, certificates::look);

@@ -65,6 +65,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
+    private final StealMeter steal = new StealMeter();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
 
@@ -205,6 +206,16 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public boolean isHeapNearlyFull() {
         return Heap.isNearlyFull();
+    }
+
+    /** On a loop that no transfer waits for. */
+    void measureSteal(Loop loop) {
+        loop.every(StealMeter.PERIOD_NANOS, () -> steal.note(KernelCounts.coreTime()));
+    }
+
+    @Override
+    public int stealPercent() {
+        return steal.percent();
     }
 
     @Override
