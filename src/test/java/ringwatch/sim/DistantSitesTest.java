@@ -66,6 +66,32 @@ class DistantSitesTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
+    void aSiteThatIsAwayLendsOneOfItsTwoSeatsSoThatAnotherMemberMayStall(long seed) {
+        var hub = apart(seed, FOURTEEN);
+        var seats = hub.log.seats();
+        var site = siteOf(hub, hub.hosts.get(hub.leader().id % 3 == 0 ? 1 : 0));
+        var banks = banksOutside(hub, site);
+        banks.begin(Banks.ALL, RATE, ofSeconds(17));
+        hub.runFor(ofSeconds(1));
+
+        var mend = hub.faults.cutOff(site, hub.hosts, Faults.Way.BOTH);
+        hub.runFor(ofSeconds(8));
+        var thaw = hub.faults.freeze(hub.scheduler.pick(hub.followers().stream()
+                .filter(host -> seats.contains(host.id) && !site.contains(host))
+                .toList()));
+        hub.runFor(ofSeconds(1));
+        thaw.run();
+        mend.run();
+        hub.runFor(ofSeconds(7));
+
+        assertThat(banks.between(2, 17).timeouts()).isZero();
+        assertThat(banks.all().refused()).isZero();
+        assertThat(hub.log.seats()).hasSameElementsAs(seats);
+        hub.healAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
     void aNodeThatReturnsIsNotReadyWhileItsWriterIsBehind(long seed) {
         var hub = apart(seed, FOURTEEN);
         var node = hub.hosts.getLast();

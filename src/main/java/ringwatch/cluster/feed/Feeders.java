@@ -37,7 +37,7 @@ record Feeders(int self, Ledger ledger, Presence presence, Leadership leadership
         }
         var isNear = nearness();
         var followers = ledger.placement().seats().stream()
-                .filter(node -> node != leader && node != self)
+                .filter(node -> node != leader && node != self && !isSpared(node))
                 .toList();
         var near = shareOf(followers.stream().filter(isNear).toList());
         if (near.isPresent() || followers.stream().allMatch(isNear)) {
@@ -63,6 +63,17 @@ record Feeders(int self, Ledger ledger, Presence presence, Leadership leadership
         }
         others.stream().filter(node -> node == leader).forEach(order::add);
         return order;
+    }
+
+    /** A graph node that has been lent a seat has enough to do, if a member of its site only keeps the log. */
+    private boolean isSpared(int member) {
+        var placement = ledger.placement();
+        var sites = placement.sites();
+        return sites.areNamed()
+                && !placement.isLogOnly(member)
+                && placement.seats().stream()
+                        .filter(other -> placement.isLogOnly(other) && presence.isPrompt(other))
+                        .anyMatch(other -> sites.of(other).equals(sites.of(member)));
     }
 
     /** The nodes of a member that is not prompt are shared among those that are. */

@@ -39,6 +39,9 @@ public final class PlacementController {
     /** However little room the others have, a node gets this long to come back. */
     private static final long RESTART_NANOS = Nanos.seconds(60);
 
+    /** A site that has been silent for so long lends one of its two seats. Its copies are waited for much longer. */
+    private static final long SITE_AWAY_NANOS = Nanos.seconds(5);
+
     /** The log's pace is an average over about so many rounds. */
     private static final int PACE_ROUNDS = 20;
 
@@ -228,6 +231,16 @@ public final class PlacementController {
             return last != null && isTooLong(loop.nowNanos() - last.nanos, logBytes - last.logBytes);
         }
 
+        /** A site that has not been heard yet may just be the last to start. */
+        @Override
+        public boolean isAwayWithItsSite(int node) {
+            var sites = ledger.placement().sites();
+            return presence.lastStatus(node).isPresent()
+                    && ledger.placement().members().stream()
+                            .filter(member -> sites.of(member.id()).equals(sites.of(node)))
+                            .allMatch(member -> presence.awayNanos(member.id()) > SITE_AWAY_NANOS);
+        }
+
         @Override
         public boolean mayHold(int node, int shard) {
             return presence.lastStatus(node)
@@ -251,6 +264,11 @@ public final class PlacementController {
         @Override
         public boolean keepsParcels(int node) {
             return !isGone(node) && !ledger.parcels().keptBy(node).isEmpty();
+        }
+
+        @Override
+        public long excessStrainNanos(int node) {
+            return presence.strains().excessNanos(node);
         }
 
         @Override

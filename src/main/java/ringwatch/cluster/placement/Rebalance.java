@@ -35,6 +35,9 @@ final class Rebalance {
         /** It has not been up for as long as a node that is away is waited for, though it may answer. */
         boolean isOverdue(int node);
 
+        /** Its whole site has fallen silent, for longer than a hiccup of the network. */
+        boolean isAwayWithItsSite(int node);
+
         boolean leads(int node);
 
         /** By an operator. */
@@ -45,6 +48,11 @@ final class Rebalance {
         /** With a seat it would get all the log that absent copies keep from being trimmed. */
         default boolean hasRoomForLog(int node) {
             return true;
+        }
+
+        /** How much longer tasks wait there than on the nodes with room. */
+        default long excessStrainNanos(int node) {
+            return 0;
         }
 
         /** How many shards it has room for, with those that it holds. */

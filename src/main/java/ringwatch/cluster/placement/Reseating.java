@@ -44,14 +44,18 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
         }
     }
 
-    /** Takes a seat from a site that has too many, but not the leader's. */
+    /**
+     * Takes a seat from a site that has too many, but not the leader's. For a site that is away, two are too many: every commit then
+     * waits for all three other members, and none of those could restart.
+     */
     private void spreadOne(List<Integer> seats) {
         seats.stream()
-                .filter(node -> sites.count(seats, sites.of(node)) > Sites.MOST_IN_ONE && !state.leads(node))
+                .filter(node -> sites.count(seats, sites.of(node)) > (state.isAwayWithItsSite(node) ? 1 : Sites.MOST_IN_ONE))
+                .filter(node -> !state.leads(node))
                 .min(Comparator.comparing(state::isUp).thenComparing(current::isLogOnly))
                 .ifPresent(from -> spares(seats, from)
                         .filter(to -> sites.count(seats, sites.of(to)) < Sites.MOST_IN_ONE && !offers.failedLately(to))
-                        .findFirst()
+                        .min(Comparator.comparingLong(state::excessStrainNanos))
                         .ifPresent(to -> seats.set(seats.indexOf(from), to)));
     }
 

@@ -27,6 +27,10 @@ final class PaperCluster implements Rebalance.Nodes {
     final Set<Integer> seated = new TreeSet<>();
     final Map<Integer, Integer> capacities = new HashMap<>();
     Placement placement;
+
+    /** Nodes that are down are still waited for. */
+    boolean isPatient;
+
     private final Map<Integer, BitSet> disks = new HashMap<>();
     private final SeatOffers offers = new SeatOffers();
     private long nowNanos;
@@ -131,7 +135,12 @@ final class PaperCluster implements Rebalance.Nodes {
 
     @Override
     public boolean isGone(int node) {
-        return down.contains(node);
+        return !isPatient && down.contains(node);
+    }
+
+    @Override
+    public boolean isAwayWithItsSite(int node) {
+        return down.containsAll(nodesIn(placement.sites().of(node)));
     }
 
     @Override

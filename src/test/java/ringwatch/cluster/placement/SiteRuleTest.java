@@ -19,9 +19,10 @@ import ringwatch.base.model.Member;
 
 /** No site has three seats or every copy of a shard, whatever happens to the nodes. */
 class SiteRuleTest {
-    @Test
-    void noRoundCrowdsASiteAndEveryCrowdIsUndoneInTheEnd() {
-        IntStream.range(0, Integer.getInteger("seeds", 300)).parallel().forEach(SiteRuleTest::play);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRoundCrowdsASiteAndEveryCrowdIsUndoneInTheEnd(boolean isPatient) {
+        IntStream.range(0, Integer.getInteger("seeds", 300)).parallel().forEach(seed -> play(seed, isPatient));
     }
 
     @ParameterizedTest
@@ -92,10 +93,11 @@ class SiteRuleTest {
                 .contains("HOST@SITE");
     }
 
-    private static void play(int seed) {
+    private static void play(int seed, boolean isPatient) {
         var random = new Random(seed);
         int sites = random.nextInt(3, 5);
         var cluster = drawCluster(random, sites);
+        cluster.isPatient = isPatient;
         assertThat(crowds(cluster)).as("Seed %d at first", seed).isEmpty();
         for (int step = 0; step < 150; step++) {
             disturb(cluster, (char) ('a' + random.nextInt(sites)), seed % 3 == 0);
