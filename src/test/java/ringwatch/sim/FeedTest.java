@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,19 +24,23 @@ class FeedTest {
     @Test
     void anEntryAfterAPauseIsSentToANodeOnce() {
         var cluster = SimulatedCluster.withSeed(9, new Shape(7, 0, 8, ofMillis(500), Duration.ofMinutes(10)));
-        var rows = Stream.generate(cluster.world::harmless)
-                .<Event>map(Event.History::new)
-                .limit(2000)
-                .toList();
+        var rows = history(cluster);
         int bytes = Proposal.CODEC.encode(new Proposal.Batch(new BatchId(1, 1), null, rows)).length;
         cluster.runFor(ofMillis(300));
-        long before = cluster.network.bytesSentTo(READER);
 
-        cluster.clients.save(cluster.leader(), new Chunk("history", 0), rows);
-        cluster.runUntil("it is imported", cluster.clients::areIdle);
-        cluster.runFor(ofMillis(50));
+        assertThat(bytesToReader(cluster, 0, rows)).isBetween(bytes / 2L, bytes * 3L / 2);
+        cluster.healAndCheck();
+    }
 
-        assertThat(cluster.network.bytesSentTo(READER) - before).isBetween(bytes / 2L, bytes * 3L / 2);
+    @Test
+    void aFeederOfManyCompressesLongEntriesOnceTheReaderHasSaidThatItMay() {
+        var cluster = SimulatedCluster.withSeed(9, new Shape(25, 5, 1, Duration.ofSeconds(5), Duration.ofMinutes(10)));
+        cluster.runFor(Duration.ofSeconds(2));
+
+        long plainBytes = bytesToReader(cluster, 0, history(cluster));
+        long laterBytes = bytesToReader(cluster, 1, history(cluster));
+
+        assertThat(laterBytes).isLessThan(plainBytes * 3 / 4);
         cluster.healAndCheck();
     }
 
@@ -84,5 +89,20 @@ class FeedTest {
         assertThat(sent.remove(cluster.leader())).isLessThan(all / 6);
         assertThat(sent.values()).allMatch(frames -> frames < all / 2);
         cluster.healAndCheck();
+    }
+
+    private static List<Event> history(SimulatedCluster cluster) {
+        return Stream.generate(cluster.world::harmless)
+                .<Event>map(Event.History::new)
+                .limit(2000)
+                .toList();
+    }
+
+    private static long bytesToReader(SimulatedCluster cluster, int chunk, List<Event> rows) {
+        long before = cluster.network.bytesSentTo(READER);
+        cluster.clients.save(cluster.leader(), new Chunk("history", chunk), rows);
+        cluster.runUntil("it is imported", cluster.clients::areIdle);
+        cluster.runFor(ofMillis(50));
+        return cluster.network.bytesSentTo(READER) - before;
     }
 }

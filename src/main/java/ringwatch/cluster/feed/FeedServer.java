@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.wire.WireId;
+import ringwatch.base.wire.Zstandard;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
@@ -45,6 +46,10 @@ public final class FeedServer {
     @WireId(202)
     record Confirm(long through) implements Request {}
 
+    /** The rest of the asker's stream may come {@link Compressed}. A node that does not know this kind ignores it, and never says it. */
+    @WireId(235)
+    record MayCompress() implements Request {}
+
     /** The asker has another source. If this is lost, the stream ends when its window is full. */
     @WireId(203)
     record Stop() implements Request {}
@@ -75,6 +80,7 @@ public final class FeedServer {
         final ReplicatedLog.Span span;
         final int bytes;
         private byte @Nullable [] frame;
+        private byte @Nullable [] compressed;
 
         News(long after, ReplicatedLog.Span span) {
             this.after = after;
@@ -95,6 +101,13 @@ public final class FeedServer {
             }
             return frame;
         }
+
+        byte[] compressed(ReplicatedLog.State state) {
+            if (compressed == null) {
+                compressed = mesh.frame(Compressed.of(frame(state)));
+            }
+            return compressed;
+        }
     }
 
     private record Sent(long through, int bytes) {}
@@ -102,6 +115,7 @@ public final class FeedServer {
     private static final class Stream {
         final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
         final boolean isBulk;
+        boolean mayCompress;
         int unconfirmedBytes;
         long through;
 
@@ -134,6 +148,8 @@ public final class FeedServer {
         mesh.listen(Confirm.class, loop, this::onRequest);
         mesh.listen(Stop.class, loop, this::onRequest);
         mesh.listen(Watch.class, loop, this::onRequest);
+        mesh.listen(MayCompress.class, loop, this::onRequest);
+        Zstandard.load();
     }
 
     /** From any thread. */
@@ -154,6 +170,12 @@ public final class FeedServer {
             case Fetch(long after, boolean isBulk) -> streams.put(from, new Stream(after, isBulk));
             case Stop _ -> streams.remove(from);
             case Watch watch -> watches.put(from, watch);
+            case MayCompress _ -> {
+                var stream = streams.get(from);
+                if (stream != null) {
+                    stream.mayCompress = true;
+                }
+            }
             case Confirm(long through) -> {
                 var stream = streams.computeIfAbsent(from, _ -> new Stream(through, false));
                 while (!stream.unconfirmed.isEmpty() && stream.unconfirmed.element().through <= through) {
@@ -205,7 +227,9 @@ public final class FeedServer {
                 mesh.send(reader, new NotKept(), Transport.Way.AT_ONCE);
                 return false;
             }
-            mesh.sendFrame(reader, news.frame(state), stream.isBulk ? Transport.Way.LARGE : Transport.Way.AT_ONCE);
+            boolean pays = news.bytes >= Compressed.LEAST_BYTES && streams.size() >= Compressed.FEWEST_READERS;
+            var frame = stream.mayCompress && pays ? news.compressed(state) : news.frame(state);
+            mesh.sendFrame(reader, frame, stream.isBulk ? Transport.Way.LARGE : Transport.Way.AT_ONCE);
             if (!(news.span instanceof ReplicatedLog.Entries entries)) {
                 return false;
             }

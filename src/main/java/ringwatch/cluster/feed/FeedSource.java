@@ -83,6 +83,7 @@ final class FeedSource {
     private boolean turnedAway;
 
     private boolean owesConfirmation;
+    private boolean hadLongSpan;
     private int unconfirmedBytes;
     private long confirmedNanos;
     private int losses;
@@ -141,6 +142,7 @@ final class FeedSource {
     void onStreamed(int from, int bytes) {
         if (from == source) {
             owesConfirmation = true;
+            hadLongSpan |= bytes >= Compressed.LEAST_BYTES && relayChoice == null;
             unconfirmedBytes += bytes;
             confirm();
         }
@@ -199,6 +201,10 @@ final class FeedSource {
             unconfirmedBytes = 0;
             confirmedNanos = now;
             mesh.send(source, new FeedServer.Confirm(through.getAsLong()));
+            if (hadLongSpan) {
+                hadLongSpan = false;
+                mesh.send(source, new FeedServer.MayCompress());
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.ledger.Ledger;
@@ -121,6 +122,7 @@ public final class Follower {
         this.source = new FeedSource(loop, mesh, log, ledger, presence, leadership, () -> through, this::isBackedUp);
         this.copyDueNanos = loop.nowNanos();
         mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
+        mesh.listen(Compressed.class, Codec.of(Compressed.class), (from, packed) -> mesh.receive(from, packed.frame()));
         mesh.listen(CatchUpServer.Pulled.class, loop, (from, pulled) -> {
             onFetched(from, pulled.fetched());
             source.onPulled(from, pulled);

@@ -1,13 +1,8 @@
 package ringwatch.store.sequences;
 
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.zip.CRC32C;
+import ringwatch.base.wire.Zstandard;
 import ringwatch.store.Table;
 
 /**
@@ -22,21 +17,11 @@ record PackedBlock(Table table, long lowest, long highest, byte[] bytes) {
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-    /** They take long to make, and have native memory that only closing frees. There are as many as were ever in use at once. */
-    private static final Deque<ZstdCompressCtx> PACKERS = new ConcurrentLinkedDeque<>();
-
-    private static final Deque<ZstdDecompressCtx> UNPACKERS = new ConcurrentLinkedDeque<>();
-
     static PackedBlock of(Block block) {
         var plain = block.encode();
-        var bytes = new byte[2 * plain.length + 128];
-        var packer = Objects.requireNonNullElseGet(PACKERS.poll(), () -> new ZstdCompressCtx().setContentSize(false));
-        packer.setLevel(block.table == Table.TRANSFERS ? TRANSFERS_LEVEL : LEVEL);
-        int length = packer.compressByteArray(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, plain, 0, plain.length);
-        PACKERS.push(packer);
+        var bytes = Zstandard.compress(plain, block.table == Table.TRANSFERS ? TRANSFERS_LEVEL : LEVEL, HEADER_BYTES);
         ByteBuffer.wrap(bytes).putInt(Integer.BYTES, plain.length);
-        return new PackedBlock(
-                block.table, block.lowest(), block.highest(), Arrays.copyOf(bytes, HEADER_BYTES + length));
+        return new PackedBlock(block.table, block.lowest(), block.highest(), bytes);
     }
 
     /** Puts it into a file's bytes, with the checksum for its offset there. */
@@ -49,11 +34,8 @@ record PackedBlock(Table table, long lowest, long highest, byte[] bytes) {
     }
 
     Block unpack() {
-        var plain = new byte[ByteBuffer.wrap(bytes).getInt(Integer.BYTES)];
-        var unpacker = Objects.requireNonNullElseGet(UNPACKERS.poll(), ZstdDecompressCtx::new);
-        unpacker.decompressByteArray(plain, 0, plain.length, bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
-        UNPACKERS.push(unpacker);
-        return Block.decode(table, plain);
+        int plainBytes = ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
+        return Block.decode(table, Zstandard.decompress(bytes, HEADER_BYTES, plainBytes));
     }
 
     private int checksumAt(int offset) {
