@@ -46,7 +46,7 @@ the site taking traffic again. Their times to ready are those of four nodes whos
 
 **The absence is now the worst part, and is not sustained.** With two seats gone, every commit waits for all three that are left. On the machines, 13,000 of the 15,035 came in three seconds
 in which the leader's host starved it, until the lead moved. On one machine the log stood still for 1.5 s with no election and no wait for a core. We take that for the disk, which other work shared.
-Seating a fourth member within seconds might cure a slow follower, though not a slow leader. It would put the log on a graph node that already has half as much work again, and was not built.
+Seating a fourth member within seconds might cure a slow follower, though not a slow leader. It would put the log on a graph node that already has half as much work again, and was [built later](a-fourth-seat.md).
 
 Each change by itself, in the simulator: 14 nodes at 500 transfers a second, a cut of 10 s, and three seeds.
 

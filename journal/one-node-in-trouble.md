@@ -73,7 +73,7 @@ what is short, a node has three times as many links to spread over, and [it gain
 - **Avoiding helpers whose trips through the log are long.** A node with 10 ms more on its network cost 0.2 percent timeouts for as long as that lasted, and we blamed its short queue for
   drawing other nodes' checks. By the time the cure ran, head starts kept most checks at home. In turns of 10 s it made no difference, and the 0.2 percent were gone without it.
 - **Moving the lead for a small, lasting gain**, so that it ends up on the host with the least steal. Not built. On these machines leading did not make a member's pings slower, but at full size the
-  leader is nearly busy, and the lead might then move for ever. The share of its time that a host steals would be a sign that leading does not change.
+  leader is nearly busy, and the lead might then move for ever. The share of its time that a host steals would be a sign that leading does not change, and [became one](what-slows-the-log.md#the-lead-goes-by-steal).
 - **Letting checks that have timed out wait 300 ms**, so that the burst after a pause has the cores to itself. Five frozen leaders cost 1,800 to 2,830 timeouts with it, and five in between 1,750 to 2,490 without.
 - **Less patience than 100 ms.** Not built. Stalls of 60 to 100 ms came far more often than faults, and each would cost an election on top.
 

@@ -149,6 +149,6 @@ So five nodes have gained no capacity, and 80,000 a second on 32 cores is still 
 
 ## Next
 
-1. Spread or shrink the feed, which is the next limit for 33 nodes and for 66.
-2. Seat a fourth member soon after a site is lost, and replace a starved leader sooner.
+1. Spread or shrink the feed, which is the next limit for 33 nodes and for 66. [It was mostly steal instead](what-slows-the-log.md).
+2. [Seat a fourth member](a-fourth-seat.md) soon after a site is lost, and replace a starved leader sooner.
 3. Find why listing at the shards rose from 6 to 9 percent of a node.

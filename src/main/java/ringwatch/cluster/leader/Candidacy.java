@@ -117,7 +117,9 @@ final class Candidacy {
         int ranks = 0;
         for (var node : heard.values()) {
             var opinion = node.opinion;
-            if (opinion != null && opinion.term() == term && (gains(opinion) || (anyGainCounts && opinion.leaderNanos() > opinion.yoursNanos()))) {
+            if (opinion != null
+                    && opinion.term() == term
+                    && (gains(opinion) || (anyGainCounts && opinion.leaderNanos() > opinion.yoursNanos()))) {
                 gaining++;
                 stranded += opinion.leaderNanos() >= LeaderPoll.USELESS_NANOS ? 1 : 0;
                 ranks += opinion.rank();

@@ -50,7 +50,8 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
      */
     private void spreadOne(List<Integer> seats) {
         seats.stream()
-                .filter(node -> sites.count(seats, sites.of(node)) > (state.isAwayWithItsSite(node) ? 1 : Sites.MOST_IN_ONE))
+                .filter(node ->
+                        sites.count(seats, sites.of(node)) > (state.isAwayWithItsSite(node) ? 1 : Sites.MOST_IN_ONE))
                 .filter(node -> !state.leads(node))
                 .min(Comparator.comparing(state::isUp).thenComparing(current::isLogOnly))
                 .ifPresent(from -> spares(seats, from)
