@@ -7,7 +7,9 @@ import java.util.stream.LongStream;
  * counts only while the cluster runs.
  *
  * @param wantedEdgesMicros as the operator gave it, so that it holds again once the records are kept for long enough
- * @param floorMicros see {@link #shortestEdgesMicros}, but 0 for none
+ * @param shortestEdgesMicros a cluster that is nearly full forgets edges down to this age, and so refuses later or never. It is 0 for off
+ *     by default, since a ring with a forgotten leg raises no alert. Set it where refusing payments is worse than that. See
+ *     {@code journal/a-full-cluster.md}
  * @param historyByTime whether imported transfers leave the graph by their own times, and so not all at once. It is off by default, since
  *     it trusts those times and the wall clock with what cannot be undone. Set it for history that was imported in order of time. See
  *     {@code journal/aging-history.md}
@@ -15,13 +17,13 @@ import java.util.stream.LongStream;
 public record Retention(
         long wantedEdgesMicros,
         long recordsMicros,
-        @Since(4) long floorMicros,
+        @Since(4) long shortestEdgesMicros,
         @Since(4) boolean historyByTime) {
     public static final long FOREVER = Long.MAX_VALUE;
     public static final Retention KEEP_ALL = new Retention(FOREVER, FOREVER);
 
     public Retention {
-        if (wantedEdgesMicros <= 0 || recordsMicros <= 0 || floorMicros < 0) {
+        if (wantedEdgesMicros <= 0 || recordsMicros <= 0 || shortestEdgesMicros < 0) {
             throw new IllegalArgumentException("A retention is a positive time");
         }
     }
@@ -30,26 +32,21 @@ public record Retention(
         this(wantedEdgesMicros, recordsMicros, 0, false);
     }
 
-    /**
-     * A cluster that is nearly full forgets edges down to this age, and so refuses later or never. It is {@link #FOREVER} by
-     * default, since a ring with a forgotten leg raises no alert. Set it where refusing payments is worse than that. See
-     * {@code journal/a-full-cluster.md}.
-     */
-    public long shortestEdgesMicros() {
-        return floorMicros == 0 ? FOREVER : floorMicros;
+    public boolean forgetsEarly() {
+        return shortestEdgesMicros > 0;
     }
 
     public Retention withShortestEdges(long micros) {
-        return new Retention(wantedEdgesMicros, recordsMicros, micros == FOREVER ? 0 : micros, historyByTime);
+        return new Retention(wantedEdgesMicros, recordsMicros, micros, historyByTime);
     }
 
     public Retention withHistoryByTime(boolean byTime) {
-        return new Retention(wantedEdgesMicros, recordsMicros, floorMicros, byTime);
+        return new Retention(wantedEdgesMicros, recordsMicros, shortestEdgesMicros, byTime);
     }
 
     /** What tells it from another. Without the settings of format 4, that is what earlier formats compared. */
     public LongStream values() {
-        return LongStream.of(wantedEdgesMicros, recordsMicros, floorMicros, historyByTime ? -1 : 0)
+        return LongStream.of(wantedEdgesMicros, recordsMicros, shortestEdgesMicros, historyByTime ? -1 : 0)
                 .filter(micros -> micros != 0);
     }
 
@@ -57,7 +54,7 @@ public record Retention(
     public boolean isShorterThan(Retention other) {
         return wantedEdgesMicros < other.wantedEdgesMicros
                 || recordsMicros < other.recordsMicros
-                || shortestEdgesMicros() < other.shortestEdgesMicros()
+                || (forgetsEarly() && (!other.forgetsEarly() || shortestEdgesMicros < other.shortestEdgesMicros))
                 || (historyByTime && !other.historyByTime);
     }
 

@@ -117,7 +117,7 @@ public final class Aging {
 
     /** The position through which edges may be forgotten early. */
     public long mostToForget() {
-        return edgesAtAge(retention, retention.shortestEdgesMicros());
+        return retention.forgetsEarly() ? edgesAtAge(retention, retention.shortestEdgesMicros()) : 0;
     }
 
     private long edgesAtAge(Retention rules, long micros) {

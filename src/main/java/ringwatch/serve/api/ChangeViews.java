@@ -119,7 +119,7 @@ record ChangeViews(Currency currency) {
                                         "records",
                                         RuleValues.window(kept.recordsMicros()),
                                         "shortest_edges",
-                                        RuleValues.window(kept.shortestEdgesMicros())),
+                                        RetentionRoutes.shortestEdgesOf(kept)),
                                 json -> json.writeBooleanProperty("history_by_time", kept.historyByTime())));
             case Event.Acted(var action) -> new What("action", action(action));
             case Event.TokenGranted(var grant) -> new What("token", both(texts("action", "create"), grant(grant)));

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +56,7 @@ final class RetentionRoutes {
         var wish = new Wish(
                 micros(row, "edges"),
                 micros(row, "records"),
-                micros(row, "shortest_edges"),
+                micros(row, "shortest_edges").stream().map(micros -> micros == Retention.FOREVER ? 0 : micros).findFirst(),
                 Optional.ofNullable(row.bool("history_by_time")),
                 Boolean.TRUE.equals(row.bool("dry_run")),
                 Boolean.TRUE.equals(row.bool("confirm")));
@@ -113,7 +114,9 @@ final class RetentionRoutes {
         return OptionalLong.of(micros);
     }
 
-    private static Json.Members view(Forgetting forgetting) {
+    static @Nullable String shortestEdgesOf(Retention retention) { return retention.forgetsEarly() ? RuleValues.window(retention.shortestEdgesMicros()) : null; }
+
+private static Json.Members view(Forgetting forgetting) {
         var cutoff = forgetting.after();
         return json -> {
             json.writeStringProperty(
@@ -121,7 +124,7 @@ final class RetentionRoutes {
             json.writeStringProperty(
                     "records", RuleValues.window(forgetting.retention().recordsMicros()));
             json.writeStringProperty(
-                    "shortest_edges", RuleValues.window(forgetting.retention().shortestEdgesMicros()));
+                    "shortest_edges", shortestEdgesOf(forgetting.retention()));
             json.writeBooleanProperty("history_by_time", forgetting.retention().historyByTime());
             json.writeNumberProperty("edges_forgotten_through", cutoff.edges());
             json.writeNumberProperty("edges_forgotten_early_through", forgetting.earlyThrough());
