@@ -1,9 +1,6 @@
 package ringwatch.cluster.ledger;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +11,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
-import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
@@ -30,17 +26,13 @@ import ringwatch.cluster.legacy.Proviso;
 
 /** A pure function of the log's entries. Owned by the front loop; the placement, the policy and the tokens may be read anywhere. */
 public final class Ledger {
-    /** Few are smaller, so lists that are sized by it seldom grow. */
-    private static final int SMALL_TRANSFER_BYTES = 52;
-
     private static final int KEPT_BACKUPS = 16;
 
-    private Unannounced unannounced;
+    private Announcements announcements;
     private long index;
     private long term;
     private long lastPosition;
     private volatile Stamps stamps;
-    private long announcedThrough;
     private long placementIndex;
     private long trimmedThrough;
     private OwedChecks owed;
@@ -50,7 +42,6 @@ public final class Ledger {
     private volatile Parcels parcels;
     private volatile Policy policy;
     private Aging aging;
-    private Cutoff announcedCutoff;
     private Approvals approvals;
     private List<String> backups;
     private Archives archives;
@@ -69,10 +60,8 @@ public final class Ledger {
         term = state.term();
         lastPosition = state.lastPosition();
         stamps = new Stamps(state.lastStampMicros());
-        announcedThrough = state.announcedThrough();
         placementIndex = state.placementIndex();
-        unannounced = new Unannounced();
-        unannounced.add(SavedEvents.unannouncedIn(state));
+        announcements = new Announcements(state);
         parcels = new Parcels(state.parcels());
         owed = new OwedChecks(state.decisions());
         repeats = new Repeats(state.seen());
@@ -82,7 +71,6 @@ public final class Ledger {
         appliedThrough = lastPosition;
         policy = state.policy();
         aging = new Aging(state.aging());
-        announcedCutoff = state.announcedCutoff();
         grants = new Grants(state.grants(), state.signIns());
         approvals = new Approvals(state.approvals(), grants);
         backups = state.backups();
@@ -96,8 +84,8 @@ public final class Ledger {
                 term,
                 lastPosition,
                 stamps.lastMicros(),
-                announcedThrough,
-                unannounced.all().withoutHandles(),
+                announcedThrough(),
+                announcements.waiting().withoutHandles(),
                 owed.state(),
                 repeats.state(),
                 policy,
@@ -105,13 +93,13 @@ public final class Ledger {
                 placement,
                 placementIndex,
                 aging.state(),
-                announcedCutoff,
+                announcements.cutoff(),
                 formats.state(),
                 preconditions.state(),
                 approvals.state(),
                 grants.signIns.state(),
                 backups,
-                parcels.state(unannounced.all().handles()),
+                parcels.state(announcements.waiting().handles()),
                 archives.state());
     }
 
@@ -139,11 +127,11 @@ public final class Ledger {
         }
         if (entry.term() > term && entry.format() == 1) {
             // Release 0.1.0 showed a timeout for all that a change of leader found undecided.
-            owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough, changes));
+            owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough(), changes));
         }
         term = Math.max(term, entry.term());
         for (var proposal : entry.proposals()) {
-            var moment = new Moment(wallMicros, announcedThrough, changes);
+            var moment = new Moment(wallMicros, announcedThrough(), changes);
             switch (ending.cut(proposal, lastPosition)) {
                 case null -> {}
                 case Proposal.Transfers(var packed) -> save(packed, ending, changes);
@@ -216,7 +204,7 @@ public final class Ledger {
     }
 
     public long announcedThrough() {
-        return announcedThrough;
+        return announcements.through();
     }
 
     /** The highest trim among the entries applied here. Earlier ones lie below the state that this ledger began from. */
@@ -242,7 +230,7 @@ public final class Ledger {
 
     /** Every transfer through this position is announced, and its checks have ended. */
     public long checkedThrough() {
-        return Math.min(announcedThrough, owed.oldest() - 1);
+        return Math.min(announcedThrough(), owed.oldest() - 1);
     }
 
     public Placement placement() {
@@ -362,7 +350,7 @@ public final class Ledger {
         var saved = new Saved(++lastPosition, event);
         takeEffect(saved, BatchId.LEDGER);
         var events = SavedEvents.of(List.of(saved));
-        unannounced.add(events);
+        announcements.onSaved(events);
         changes.add(new Change.Accepted(BatchId.LEDGER, events));
         return saved;
     }
@@ -419,7 +407,7 @@ public final class Ledger {
         if (event instanceof Event.Acted(var action)
                 && action.verb() == Action.Verb.REPORT
                 && action.opened() != null) {
-            changes.add(new Change.Reported(action.opened().raisedAs(owed.nextAlert(), announcedThrough, wallMicros)));
+            changes.add(new Change.Reported(action.opened().raisedAs(owed.nextAlert(), announcedThrough(), wallMicros)));
         }
     }
 
@@ -428,42 +416,20 @@ public final class Ledger {
         return repeats.hasRoomFor(chunk);
     }
 
-    /** Makes no object for a batch or a transfer. */
     private void save(byte[] packed, Ending ending, List<Change> changes) {
-        var senders = new LongArrayList();
-        var sequences = new LongArrayList();
-        var sizes = new IntArrayList();
-        var offsets = new IntArrayList(packed.length / SMALL_TRANSFER_BYTES);
-        var times = new LongArrayList(packed.length / SMALL_TRANSFER_BYTES);
-        var unstamped = stamps.refusal();
+        var accepted = new AcceptedTransfers(packed, lastPosition, stamps, ending);
         for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
-            boolean counts = isInTurn(batch.sender, batch.sequence, changes);
-            int before = offsets.size();
-            for (int i = 0; i < batch.size; i++) {
-                int offset = batch.passTransfer();
-                if (counts
-                        && (unstamped == null || !batch.needsStamp)
-                        && ending.admitsAfter(lastPosition + offsets.size())) {
-                    offsets.add(offset);
-                    times.add(batch.needsStamp ? stamps.next() : 0);
-                }
-            }
-            if (counts) {
-                senders.add(batch.sender);
-                sequences.add(batch.sequence);
-                sizes.add(offsets.size() - before);
-            }
+            accepted.read(batch, isInTurn(batch.sender, batch.sequence, changes));
         }
-        var transfers = new SavedEvents.Batch(new Events.Live(packed, offsets.toIntArray(), times.elements()));
+        var transfers = accepted.transfers();
         var events = SavedEvents.of(lastPosition + 1, transfers);
         if (!events.isEmpty()) {
             owed.add(new Block(lastPosition + 1, transfers, policy), BatchId.ANY);
-            unannounced.add(events);
+            announcements.onSaved(events);
             lastPosition += events.size();
             aging.onSaved(transfers.events, lastPosition);
         }
-        changes.add(new Change.Accepted(
-                senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events, unstamped));
+        changes.add(accepted.savedAs(events));
     }
 
     private boolean isInTurn(long sender, long sequence, List<Change> changes) {
@@ -490,7 +456,7 @@ public final class Ledger {
         events.forEachHandle((handle, last) -> parcels.onSaved(handle.parcel(), last));
         preconditions.note(writes.apply(taken), batch.chunk(), events, lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));
-        unannounced.add(events);
+        announcements.onSaved(events);
         changes.add(new Change.Accepted(batch.id(), events));
         return events;
     }
@@ -531,28 +497,15 @@ public final class Ledger {
         }
     }
 
-    /** Counts only without a gap, so that a lost notice cannot turn a resend into a leg. */
     private void announce(Proposal.Notice notice, long wallMicros, List<Change> changes) {
-        if (notice.from() > announcedThrough || notice.through() <= announcedThrough) {
-            return;
+        if (announcements.counts(notice)) {
+            Invariant.check(notice.through() <= lastPosition, "only what is saved is announced", notice.through());
+            long from = announcedThrough() + 1;
+            var announced = announcements.take(notice);
+            parcels.onAnnounced(announced.through(), index);
+            changes.add(announced);
+            owed.onAnnounced(from, announced.voids(), new Moment(wallMicros, announced.through(), changes));
         }
-        Invariant.check(notice.through() <= lastPosition, "only what is saved is announced", notice.through());
-        long from = announcedThrough + 1;
-        long[] voids = notice.voids().length == 0
-                ? notice.voids()
-                : Arrays.stream(notice.voids())
-                        .filter(position -> position >= from)
-                        .toArray();
-        announcedThrough = notice.through();
-        parcels.onAnnounced(announcedThrough, index);
-        var events = unannounced.takeThrough(announcedThrough, voids);
-        events.forEachPlain(saved -> {
-            if (saved.event() instanceof Event.Forgot(var cutoff)) {
-                announcedCutoff = cutoff;
-            }
-        });
-        changes.add(new Change.Announced(announcedThrough, voids, events));
-        owed.onAnnounced(from, voids, new Moment(wallMicros, announcedThrough, changes));
     }
 
     private boolean place(Placement next, List<Change> changes) {
