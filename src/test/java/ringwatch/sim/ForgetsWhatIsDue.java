@@ -84,7 +84,9 @@ final class ForgetsWhatIsDue implements Checker {
             requireOldEnough(
                     witness.cutoff.edges(),
                     next.edges(),
-                    Math.min(retention.edgesMicros(), retention.forgetsEarly() ? retention.shortestEdgesMicros() : Retention.FOREVER));
+                    Math.min(
+                            retention.edgesMicros(),
+                            retention.forgetsEarly() ? retention.shortestEdgesMicros() : Retention.FOREVER));
             requireOldEnough(witness.cutoff.records(), next.records(), retention.recordsMicros());
             require(next.records() <= next.edges(), "A leg has its record", next);
         }

@@ -36,7 +36,9 @@ final class AcceptedTransfers {
         int before = offsets.size();
         for (int i = 0; i < batch.size; i++) {
             int offset = batch.passTransfer();
-            if (counts && (unstamped == null || !batch.needsStamp) && ending.admitsAfter(lastPosition + offsets.size())) {
+            if (counts
+                    && (unstamped == null || !batch.needsStamp)
+                    && ending.admitsAfter(lastPosition + offsets.size())) {
                 offsets.add(offset);
                 times.add(batch.needsStamp ? stamps.next() : 0);
             }
@@ -53,6 +55,7 @@ final class AcceptedTransfers {
     }
 
     Change.Accepted savedAs(SavedEvents events) {
-        return new Change.Accepted(senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events, unstamped);
+        return new Change.Accepted(
+                senders.toLongArray(), sequences.toLongArray(), sizes.toIntArray(), events, unstamped);
     }
 }

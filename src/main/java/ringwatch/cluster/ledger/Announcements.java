@@ -43,7 +43,9 @@ final class Announcements {
         long before = through;
         long[] voids = notice.voids().length == 0
                 ? notice.voids()
-                : Arrays.stream(notice.voids()).filter(position -> position > before).toArray();
+                : Arrays.stream(notice.voids())
+                        .filter(position -> position > before)
+                        .toArray();
         through = notice.through();
         var events = waiting.takeThrough(through, voids);
         events.forEachPlain(saved -> {

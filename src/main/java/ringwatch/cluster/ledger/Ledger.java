@@ -407,7 +407,8 @@ public final class Ledger {
         if (event instanceof Event.Acted(var action)
                 && action.verb() == Action.Verb.REPORT
                 && action.opened() != null) {
-            changes.add(new Change.Reported(action.opened().raisedAs(owed.nextAlert(), announcedThrough(), wallMicros)));
+            changes.add(
+                    new Change.Reported(action.opened().raisedAs(owed.nextAlert(), announcedThrough(), wallMicros)));
         }
     }
 

@@ -1,12 +1,12 @@
 package ringwatch.serve.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Event;
@@ -56,7 +56,9 @@ final class RetentionRoutes {
         var wish = new Wish(
                 micros(row, "edges"),
                 micros(row, "records"),
-                micros(row, "shortest_edges").stream().map(micros -> micros == Retention.FOREVER ? 0 : micros).findFirst(),
+                micros(row, "shortest_edges").stream()
+                        .map(micros -> micros == Retention.FOREVER ? 0 : micros)
+                        .findFirst(),
                 Optional.ofNullable(row.bool("history_by_time")),
                 Boolean.TRUE.equals(row.bool("dry_run")),
                 Boolean.TRUE.equals(row.bool("confirm")));
@@ -114,17 +116,18 @@ final class RetentionRoutes {
         return OptionalLong.of(micros);
     }
 
-    static @Nullable String shortestEdgesOf(Retention retention) { return retention.forgetsEarly() ? RuleValues.window(retention.shortestEdgesMicros()) : null; }
+    static @Nullable String shortestEdgesOf(Retention retention) {
+        return retention.forgetsEarly() ? RuleValues.window(retention.shortestEdgesMicros()) : null;
+    }
 
-private static Json.Members view(Forgetting forgetting) {
+    private static Json.Members view(Forgetting forgetting) {
         var cutoff = forgetting.after();
         return json -> {
             json.writeStringProperty(
                     "edges", RuleValues.window(forgetting.retention().edgesMicros()));
             json.writeStringProperty(
                     "records", RuleValues.window(forgetting.retention().recordsMicros()));
-            json.writeStringProperty(
-                    "shortest_edges", shortestEdgesOf(forgetting.retention()));
+            json.writeStringProperty("shortest_edges", shortestEdgesOf(forgetting.retention()));
             json.writeBooleanProperty("history_by_time", forgetting.retention().historyByTime());
             json.writeNumberProperty("edges_forgotten_through", cutoff.edges());
             json.writeNumberProperty("edges_forgotten_early_through", forgetting.earlyThrough());

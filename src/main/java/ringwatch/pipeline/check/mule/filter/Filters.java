@@ -1,13 +1,11 @@
 package ringwatch.pipeline.check.mule.filter;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
@@ -20,18 +18,10 @@ import ringwatch.cluster.ledger.ReferenceRows;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Reads;
 
-/**
- * One node's account table and its filters, and the lock on changing them.
- *
- * <p>There is mostly one filter. Once much of it is stale, another is built from a higher floor to replace it. A check below
- * every floor has one built from a lower floor. There are never more than two, which is what the heap has room for. Once the
- * newer is complete, the older serves only the positions below the newer's floor, and follows no more events.
- */
+/** Feeds one node's account table and its {@link Generations} of filters from the log, stores them, and is the lock on changing them. */
 public final class Filters {
     /** All that is stored. */
     record Image(long through, EntryLog.Image table, Filter.State state, EntryLog.Image filter) {}
-
-    private static final int MAX_FILTERS = 2;
 
     /** A batch with more events is taken for part of an import, which no check follows closely. */
     private static final int MOST_LIVE_EVENTS = 1_000;
@@ -46,10 +36,8 @@ public final class Filters {
     private final Consumer<Saved> follow = this::follow;
     private final Consumer<Saved> prefetch = this::prefetch;
     private volatile Notices notices;
-    private volatile LinkGraph.Context context;
+    private volatile Generations generations;
     private AccountLoader loader;
-    /** Lowest floor first. Each change makes a new array. */
-    private volatile Filter[] filters = {};
 
     /** The position that the node started from, or -1 before the first notice. */
     private volatile long start = -1;
@@ -84,11 +72,12 @@ public final class Filters {
         this.limits = limits;
         this.files = files;
 
-        context = newContext(stored.map(Image::table).orElse(EntryLog.Image.empty(limits.chunkBits())));
+        var context = newContext(stored.map(Image::table).orElse(EntryLog.Image.empty(limits.chunkBits())));
+        generations = new Generations(context);
         loader = newLoader();
         stored.ifPresent(image -> {
             notices.through = image.through;
-            filters = new Filter[] {new Filter(context, image.state, image.filter)};
+            generations = new Generations(context, new Filter(context, image.state, image.filter));
         });
     }
 
@@ -104,7 +93,7 @@ public final class Filters {
     }
 
     public AccountTable table() {
-        return context.table();
+        return generations.table();
     }
 
     /** False only if the payee's row is certainly in none of the subject's high-risk countries, but for that of its IBAN. */
@@ -120,14 +109,9 @@ public final class Filters {
         if (!hasFlags(position)) {
             return null;
         }
-        Filter best = null;
-        for (var filter : filters) {
-            if (filter.graph.floor <= position && (best == null || isBetter(filter, best, position))) {
-                best = filter;
-            }
-        }
+        var best = generations.bestAt(position);
         if (best == null) {
-            notices.change(() -> reachBack(position));
+            notices.change(() -> generations.reachBack(position));
             return null;
         }
         // Written only when they change, since every check thread passes here.
@@ -171,7 +155,7 @@ public final class Filters {
     }
 
     synchronized Optional<Image> completeImage() {
-        return following().filter(Filter::isComplete).findFirst().map(this::imageOf);
+        return generations.following().filter(Filter::isComplete).findFirst().map(this::imageOf);
     }
 
     Footprint sizeOf(Image image) {
@@ -203,11 +187,10 @@ public final class Filters {
         missed.notices().forEach(notice -> copy.take(notice.through(), notice.events()));
         tape = null;
         loader.stop();
-        Stream.of(filters).forEach(Filter::close);
+        generations.all().forEach(Filter::close);
         // The copy reaches at least as far. So a check that reads these with no lock finds a table for any position
         // that it was promised.
-        context = copy.context;
-        filters = copy.filters;
+        generations = copy.generations;
         notices = copy.notices;
         loader = newLoader();
         advance();
@@ -216,7 +199,7 @@ public final class Filters {
     private void take(long through, List<Saved> events) {
         if (SavedEvents.lacksLegs(events)) {
             // The legs of mules are here, but not those of accounts whose flags are still on their way.
-            Stream.of(filters).forEach(Filter::expectNoFlag);
+            generations.all().forEach(Filter::expectNoFlag);
         }
         SavedEvents.sift(events, keys, bearsOnFilters, follow);
         notices.lastReference = Math.max(notices.lastReference, SavedEvents.lastReferenceRowIn(events));
@@ -227,14 +210,7 @@ public final class Filters {
     private void advance() {
         if (notices.isCurrent) {
             loader.advance();
-            if (filters.length == 0) {
-                reachBack(start);
-            }
-            shed();
-            for (var filter : filters) {
-                filter.advance();
-            }
-            renew();
+            generations.advance(start);
         }
         memory.resize(bytes());
     }
@@ -244,42 +220,33 @@ public final class Filters {
         if (notices.isBulk) {
             notices.change(() -> {
                 notices.isBulk = false;
-                Stream.of(filters).forEach(Filter::advance);
+                generations.all().forEach(Filter::advance);
             });
         }
     }
 
     /** See {@link Filter#prepare}. What is left of an earlier preparation holds checks up from now on. */
     public void prepare(List<Event> events) {
-        notices.change(() -> following().forEach(filter -> filter.prepare(events)));
+        notices.change(() -> generations.following().forEach(filter -> filter.prepare(events)));
     }
 
     /** Whether checks would have to wait for reads if the event were saved unprepared, as far as this node knows the mules. */
     public boolean bringsNeighbours(Event event) {
-        for (var filter : filters) {
-            if (filter.linkOf(event) != null) {
-                return true;
-            }
-        }
-        return Filter.muleOf(event) != null;
+        return generations.links(event) || Filter.muleOf(event) != null;
     }
 
     public synchronized boolean isPreparing() {
-        return following().anyMatch(filter -> filter.graph.isPreparing());
+        return generations.following().anyMatch(filter -> filter.graph.isPreparing());
     }
 
     /** A node that starts was not prepared for the flags that it replays, and reads for those first. */
     public synchronized boolean isWarm() {
-        return following().anyMatch(filter -> filter.isWarm() && !filter.graph.holdsChecksUp());
+        return generations.following().anyMatch(filter -> filter.isWarm() && !filter.graph.holdsChecksUp());
     }
 
     /** About how much of the heap all this takes. */
     public long bytes() {
-        long bytes = table().log().bytes();
-        for (var filter : filters) {
-            bytes += filter.bytes();
-        }
-        return bytes;
+        return generations.bytes();
     }
 
     /** On a thread that may wait for the disk. */
@@ -289,10 +256,11 @@ public final class Filters {
 
     /** With the filter that reaches furthest back, of those that a start could use at once. */
     private synchronized Optional<Image> image() {
-        return following()
+        return generations
+                .following()
                 .filter(Filter::isWarm)
                 .findFirst()
-                .or(() -> following().findFirst())
+                .or(() -> generations.following().findFirst())
                 .map(this::imageOf);
     }
 
@@ -304,8 +272,7 @@ public final class Filters {
     private void begin(long through) {
         if (notices.through < through) {
             FilterFiles.reportNone(through);
-            filters = new Filter[0];
-            context = newContext(EntryLog.Image.empty(limits.chunkBits()));
+            generations = new Generations(newContext(EntryLog.Image.empty(limits.chunkBits())));
             loader = newLoader();
             notices.through = through;
             if (onCopyWanted != null && through > 0) {
@@ -322,12 +289,7 @@ public final class Filters {
     }
 
     private boolean watches(long account) {
-        for (var filter : filters) {
-            if (filter.watches(account)) {
-                return true;
-            }
-        }
-        return false;
+        return generations.watches(account);
     }
 
     private void prefetch(Saved saved) {
@@ -337,17 +299,17 @@ public final class Filters {
         } else if (saved.event() instanceof Event.Flagged(Name mule, Flag flag, boolean remove)
                 && flag == Flag.MULE
                 && !remove
-                && filters.length > 0) {
-            notices.change(() -> context.prefetch().start(filters[filters.length - 1].graph, Level.MULE, mule));
+                && !generations.isEmpty()) {
+            notices.change(() -> generations.context.prefetch().start(generations.newest().graph, Level.MULE, mule));
         }
     }
 
     private void prefetch(Name mule, Name other) {
         if (watches(keys.key(mule))) {
             notices.change(() -> {
-                var filter = filters[filters.length - 1];
+                var filter = generations.newest();
                 if (filter.legs.keepsLegsOf(mule, notices.through)) {
-                    context.prefetch().start(filter.graph, Level.NEIGHBOUR, other);
+                    generations.context.prefetch().start(filter.graph, Level.NEIGHBOUR, other);
                 }
             });
         }
@@ -368,86 +330,10 @@ public final class Filters {
             if (!(saved.event() instanceof Event.Payment)) {
                 notices.lastReference = saved.position();
                 table().add(saved);
-                context.prefetch().follow(saved.event());
+                generations.context.prefetch().follow(saved.event());
             }
-            for (int i = firstFollowing(); i < filters.length; i++) {
-                filters[i].follow(saved);
-            }
+            generations.follow(saved);
         }
-    }
-
-    private Stream<Filter> following() {
-        return Stream.of(filters).skip(firstFollowing());
-    }
-
-    private int firstFollowing() {
-        return isOlderReplaced() ? 1 : 0;
-    }
-
-    /** It then lacks events, so it must never outlast the newer. */
-    private boolean isOlderReplaced() {
-        return filters.length == MAX_FILTERS && filters[1].isComplete();
-    }
-
-    /** For one with a higher floor than the other. */
-    private static boolean isBetter(Filter filter, Filter other, long position) {
-        return filter.isComplete()
-                || (filter.graph.covers(Level.NEIGHBOUR, position)
-                        && !other.graph.hasRead(Level.NEIGHBOUR, other.graph.floor));
-    }
-
-    /** While the newer of two is being built, the check has to wait and ask again. */
-    private void reachBack(long position) {
-        if (notices.isCurrent
-                && table().has(AccountTable.MULES)
-                && (filters.length == 0 || filters[0].graph.floor > position)) {
-            if (isOlderReplaced()) {
-                dropOldest();
-            }
-            if (filters.length < MAX_FILTERS) {
-                var filter = build(Math.max(0, position - limits.lateness()), true);
-                filters = Stream.concat(Stream.of(filter), Stream.of(filters)).toArray(Filter[]::new);
-            } else {
-                filters[1].graph.isAwaited = true;
-            }
-        }
-    }
-
-    /** A late check keeps the older filter while the newer is merely stale, but not while it grows for want of new sketches. */
-    private void renew() {
-        if (isOlderReplaced()
-                && (notices.count - filters[0].graph.lastUsedNotice > limits.idleNotices()
-                        || filters[1].legs.haveOutgrownSketches())) {
-            dropOldest();
-        }
-        long floor = filters.length == 1 ? filters[0].betterFloor() : -1;
-        if (floor >= 0) {
-            filters = new Filter[] {filters[0], build(floor, false)};
-        }
-    }
-
-    /** Hubs can gain neighbours faster than a filter is built. Out of room, an outgrown one goes at once, and checks wait for the next. */
-    private void shed() {
-        while (bytes() > limits.sharedBytes()
-                && Stream.of(filters).anyMatch(filter -> filter.legs.haveOutgrownSketches())) {
-            dropOldest();
-            if (filters.length == 0) {
-                reachBack(notices.through);
-            }
-        }
-    }
-
-    private Filter build(long floor, boolean isAwaited) {
-        var filter = new Filter(context, Filter.State.from(floor), EntryLog.Image.empty(limits.chunkBits()));
-        filter.graph.isAwaited = isAwaited;
-        table().forEachMuleSince(floor, filter::addMule);
-        filter.advance();
-        return filter;
-    }
-
-    private void dropOldest() {
-        filters[0].close();
-        filters = Arrays.copyOfRange(filters, 1, filters.length);
     }
 
     private LinkGraph.Context newContext(EntryLog.Image table) {
@@ -456,7 +342,7 @@ public final class Filters {
     }
 
     private AccountLoader newLoader() {
-        return new AccountLoader(keys, notices, table(), files.isPresent(), () -> reachBack(start));
+        return new AccountLoader(keys, notices, table(), files.isPresent(), () -> generations.reachBack(start));
     }
 
     /** While no name is held, as in a first import, a row of reference data matters only for its country. Used under the lock. */
@@ -468,8 +354,8 @@ public final class Filters {
 
         @Override
         public IntPredicate among(ReferenceRows rows) {
-            boolean followsNames =
-                    !context.prefetch().isEmpty() || !Stream.of(filters).allMatch(Filter::isEmpty);
+            boolean followsNames = !generations.context.prefetch().isEmpty()
+                    || !generations.all().allMatch(Filter::isEmpty);
             return followsNames ? _ -> true : rows.inCountry(table()::tracks);
         }
     }
