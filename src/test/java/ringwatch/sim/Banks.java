@@ -111,6 +111,11 @@ final class Banks {
         return count(sentBetween(fromSecond, toSecond).toList(), each -> each.attempt == 1 && each.isInTime());
     }
 
+    /** The second in which the last such try got its answer. */
+    double lastAnswer(Predicate<Try> which) {
+        return tries.stream().filter(which).mapToLong(each -> each.sentNanos + each.tookNanos).max().orElse(0) / 1e9;
+    }
+
     Tally all() {
         return between(0, Double.POSITIVE_INFINITY);
     }

@@ -31,11 +31,16 @@ class SurgeTest {
 
     /** Rings are among what is sent, and a checker holds each alert to five seconds. */
     @ParameterizedTest
-    @CsvSource({"CHECKS, 30, 1", "WRITERS, 30, 1", "CHECKS, 45, 2", "WRITERS, 45, 2"})
-    void afterAllWritersHaveStalledForTwoSecondsRefusalsEndSoonAndAllIsNormalInThree(
-            Bottleneck bottleneck, int percent, int seconds) {
+    @CsvSource({
+        "CHECKS, 30, false", "WRITERS, 30, false",
+        "CHECKS, 45, false", "WRITERS, 45, false",
+        "CHECKS, 50, true", "WRITERS, 50, true"
+    })
+    void afterAllWritersHaveStalledForTwoSecondsRefusalsEndInOneAndAllIsNormalInThree(
+            Bottleneck bottleneck, int percent, boolean arePatient) {
         var cluster = bottleneck.cluster(52);
         var banks = banksThatCloseRings(cluster);
+        banks.arePatient = arePatient;
         banks.send(bottleneck.percent(percent), ofSeconds(2));
 
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(2)));
@@ -43,8 +48,8 @@ class SurgeTest {
 
         cluster.healAndCheck();
         assertThat(cluster.alerts()).isNotEmpty();
-        assertThat(banks.between(4 + seconds, 9).refused()).isZero();
-        assertThat(banks.between(7, 9).inTime()).isEqualTo(banks.between(7, 9).tries());
+        assertThat(banks.lastAnswer(Banks.Try::isRefused)).isLessThan(5);
+        assertThat(banks.lastAnswer(each -> each.attempt() > 1 || !each.isInTime())).isLessThan(7);
     }
 
     @ParameterizedTest

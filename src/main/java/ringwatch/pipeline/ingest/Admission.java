@@ -138,9 +138,16 @@ public final class Admission {
         turnedAway.addAndGet(transfers);
     }
 
-    /** The node can take transfers again. After an outage, a crowd that is still being refused is an overload from the first moment. */
+    void onClosedByStall() {
+        overload.onClosedByStall();
+    }
+
+    /**
+     * The node can take transfers again. After an outage, a crowd that is still being refused is an overload from the first moment. A
+     * stall that the queue has sat out is too short to gather one, though at a high rate its refusals are as many.
+     */
     void onOpened() {
-        if (hadCrowd && turnedAway.get() > 0 && cluster.isIdle()) {
+        if (hadCrowd && turnedAway.get() > 0 && cluster.isIdle() && !cluster.hasOverdue()) {
             overload.begin();
             limiter.onCrowd();
             limit = limiter.limit();
@@ -208,7 +215,7 @@ public final class Admission {
         queueDelayNanos = limiter.queueDelayNanos();
         if (isShedding() && nowNanos - loggedNanos >= LOG_EVERY_NANOS) {
             loggedNanos = nowNanos;
-            LOG.info("Shedding {}: {}", shares.isFlooded() ? "a flood" : "load", limiter.describe());
+            LOG.info("Shedding {}: {}", limiter.isFlooded() ? "a flood" : "load", limiter.describe());
         }
     }
 

@@ -105,6 +105,10 @@ public final class Headroom {
         return refusal != null;
     }
 
+    boolean isClosedByStall() {
+        return BEHIND.equals(refusal);
+    }
+
     /** From any thread. */
     boolean isRefusing() {
         return refusal != null || !backlogs.causes().isEmpty();

@@ -157,6 +157,8 @@ public final class Ingest implements Intake {
         headroom.tick(now, admission::hardTransfers);
         if (wasClosed && !headroom.isClosed()) {
             admission.onOpened();
+        } else if (headroom.isClosedByStall()) {
+            admission.onClosedByStall();
         }
         admission.tick(now, waitingRoom::queued, !pacer.isEmpty());
         if (admission.isInLongStall()) {

@@ -56,6 +56,7 @@ final class Limiter {
     private final LatencyTarget target = new LatencyTarget();
     private final ConcurrencyLimit limit = new ConcurrencyLimit(FIRST_LIMIT);
     private final ProvenRate provenRate = new ProvenRate();
+    private final Aftermath aftermath = new Aftermath();
     private final Throughput throughput = new Throughput(FLOOR_MEMORY_NANOS);
 
     /** The mean of all nodes' answers, and of this node's last few, which show a queue before any report does. */
@@ -82,6 +83,11 @@ final class Limiter {
 
     int inFlight() {
         return inFlight.size();
+    }
+
+    /** Whether a flood lasts, or its {@link Aftermath} is being shed. */
+    boolean isFlooded() {
+        return isFlooded;
     }
 
     LatencyTarget.Levels levels() {
@@ -172,11 +178,16 @@ final class Limiter {
     }
 
     /** {@code own} are this node's answers in the period, which the cluster's sums must include by now. */
-    void endPeriod(Load.Answers own, boolean hasBulk, boolean isFlooded) {
-        this.isFlooded = isFlooded;
+    void endPeriod(Load.Answers own, boolean hasBulk, boolean isFarTooMuch) {
         throughput.endPeriod(own.count() - own.late());
         boolean fits = cluster.offered() < FITTING * provenRate.in(Admission.PERIOD_NANOS);
         overload.endPeriod(cluster, isSlow(), fits, loop.nowNanos());
+        aftermath.endPeriod(provenRate.lately(), overload.isShedding(), isFarTooMuch);
+        if (aftermath.isOn() && overload.isSaturated() && !overload.isShedding()) {
+            // Paced resends fill the cluster without making a queue.
+            overload.begin();
+        }
+        isFlooded = isFarTooMuch || (aftermath.isOn() && overload.isShedding());
         if (cluster.hasAnswers()) {
             latencyNanos = cluster.latencyNanos();
             target.endPeriod(cluster, overload.isShedding() || hasBulk, isFlooded && provenRate.isNearlyMet());

@@ -34,6 +34,9 @@ final class Overload {
     /** One node's part of such a queue is not let in before the reports of all have come. */
     private static final int LARGEST_BURST_AT_NODE = LARGEST_BURST / 5;
 
+    /** What is decided in this time may be left of a long stall's queue, however slowly that drains. */
+    private static final long HARMLESS_NANOS = Nanos.millis(500);
+
     /** A queue has drained once nothing has been overdue for so long. */
     private static final long DRAINED_NANOS = Nanos.millis(300);
 
@@ -62,6 +65,9 @@ final class Overload {
     private long stalledNanos;
     private long slowNanos;
 
+    /** It was left by a stall that was too long to sit out. */
+    private boolean followsStall;
+
     /** From any thread. */
     boolean isShedding() {
         return isShedding;
@@ -72,9 +78,9 @@ final class Overload {
         return waiting < LARGEST_BURST_AT_NODE || 2 * Math.min(lastOverdue, overdueBefore) >= waiting;
     }
 
-    /** Whether overdue transfers have only just appeared, as they do after any pause. */
+    /** Whether overdue transfers have only just appeared, as they do after any pause, or a long stall has only just ended. */
     boolean isYoung() {
-        return !isShedding && ageNanos <= BURST_NANOS;
+        return !isShedding && (followsStall ? !isOld() : ageNanos <= BURST_NANOS);
     }
 
     /** Whether answers have been slow for some periods while the cluster worked at its full speed, which no pause explains. */
@@ -88,6 +94,12 @@ final class Overload {
                 && stalledNanos > STALL_NANOS / 2
                 && stalledNanos <= SPARED_NANOS
                 && load.throughput().speed() < 1 - STALLED_SPEED;
+    }
+
+    /** All is being refused for a stall. The queue's time to drain counts from the end of that, when the resends come too. */
+    void onClosedByStall() {
+        followsStall = true;
+        ageNanos = 0;
     }
 
     void begin() {
@@ -110,6 +122,16 @@ final class Overload {
         isShedding = sheddingLeftNanos > (isShedding ? 0 : JOIN_NANOS);
     }
 
+    private boolean isOld() {
+        return ageNanos > BURST_NANOS + Math.min(stalledNanos, STALL_NANOS);
+    }
+
+    /** Whether more is left than of a load of about half the capacity. It would then wait for so long that it displaces new transfers. */
+    private boolean drainsTooSlowly(ClusterLoad load) {
+        long leftNanos = Math.max(HARMLESS_NANOS, STALL_NANOS - ageNanos / 2);
+        return ageNanos > BURST_NANOS && load.overdue() > load.throughput().atBestIn(leftNanos);
+    }
+
     private boolean stands(ClusterLoad load, boolean isSlow, long nowNanos) {
         int overdue = load.overdue();
         overdueBefore = lastOverdue;
@@ -119,6 +141,7 @@ final class Overload {
             mostOverdue = 0;
             ageNanos = 0;
             stalledNanos = 0;
+            followsStall = false;
             return false;
         }
         overdueNanos = load.hasOverdue() || isSlow ? nowNanos : overdueNanos;
@@ -130,7 +153,8 @@ final class Overload {
                 && load.overdueRequests() > (slowNanos > BURST_NANOS ? 2 : LEAST_REQUESTS);
         boolean grows = overdue > mostOverdue;
         mostOverdue = Math.max(mostOverdue, overdue);
-        return (grows && isLong && ageNanos > BURST_NANOS + Math.min(stalledNanos, STALL_NANOS))
+        return (grows && isLong && isOld())
+                || (followsStall && isLong && drainsTooSlowly(load))
                 || overdue > LARGEST_BURST + load.throughput().in(STALL_NANOS);
     }
 }

@@ -39,6 +39,11 @@ final class ProvenRate {
         return trust * perPeriod * (double) nanos / Admission.PERIOD_NANOS;
     }
 
+    /** How many have lately been decided in time in a period. */
+    double lately() {
+        return lately;
+    }
+
     boolean isNearlyMet() {
         return lately > LEAST_KEPT * perPeriod;
     }
