@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +67,12 @@ final class Lane extends VerticleBase {
     /** A node whose writer lags asks for no chunks for a while. It gets them only if all have asked. */
     private final long[] restsUntilNanos;
 
+    private final LongAdder allRefusals;
+
     private int turn;
 
-    private Lane(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
+    private Lane(ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
+        this.allRefusals = allRefusals;
         this.shares = shares;
         credit = new double[settings.nodes().size()];
         restsUntilNanos = new long[credit.length];
@@ -80,14 +84,14 @@ final class Lane extends VerticleBase {
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(ClientSettings settings, NodeWeights shares, boolean stays, HttpVersion version) {
+    static Lane started(ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())
                 .setPreferNativeTransport(true)
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        var lane = new Lane(settings, shares, stays, version);
+        var lane = new Lane(settings, shares, allRefusals, stays, version);
         vertx.deployVerticle(lane).await();
         return lane;
     }
@@ -265,7 +269,10 @@ final class Lane extends VerticleBase {
             }
             boolean isUnserved = Link.isAway(status);
             maybeSaved |= status == UNKNOWN || Link.isAwayByProxy(status, headers);
-            refusals += status == REFUSED ? 1 : 0;
+            if (status == REFUSED) {
+                refusals++;
+                allRefusals.increment();
+            }
             boolean again = status == REFUSED || (call.repeatable() && (isUnserved || status == UNKNOWN));
             again |= status == OVERTAKEN && call.isChunk();
             if (again && inTime()) {

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class RingwatchClient implements AutoCloseable {
     private final OpenCalls openCalls = new OpenCalls();
     private final ChangePositions positions = new ChangePositions(this::call);
     private final AtomicInteger turn = new AtomicInteger();
+    private final LongAdder allRefusals = new LongAdder();
 
     /** All nodes of the cluster, as its admin. */
     public RingwatchClient(ClusterFolder folder) {
@@ -54,7 +56,7 @@ public final class RingwatchClient implements AutoCloseable {
     private RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version) {
         this.settings = settings;
         var shares = new NodeWeights(settings.nodes().size(), System.nanoTime());
-        lanes = Stream.generate(() -> Lane.started(settings, shares, stays, version))
+        lanes = Stream.generate(() -> Lane.started(settings, shares, allRefusals, stays, version))
                 .limit(settings.threads())
                 .toList();
     }
@@ -140,6 +142,11 @@ public final class RingwatchClient implements AutoCloseable {
 
     private static String pathOfPage(String feed, @Nullable String after, int limit) {
         return "/v1/" + feed + "?limit=" + limit + (after == null ? "" : "&after=" + Call.encode(after));
+    }
+
+    /** How many attempts have been refused so far, in whole or in part. A {@link Reply} tells of its own only when the call ends. */
+    public long refusals() {
+        return allRefusals.sum();
     }
 
     /** Calls still under way end with {@link CallFailed}, and so do later ones. */
@@ -233,6 +240,7 @@ public final class RingwatchClient implements AutoCloseable {
             open.removeIf(i -> !AnswerLines.isUnsettled(answers.get(i)));
             boolean isRefused = lines.stream().anyMatch(AnswerLines::isRefused);
             refusals += isRefused ? 1 : 0;
+            allRefusals.add(isRefused ? 1 : 0);
             if (open.isEmpty() || !settings.stillRetries(startNanos)) {
                 end(reply.node(), false);
                 return;

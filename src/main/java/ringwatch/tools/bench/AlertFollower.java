@@ -18,11 +18,15 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Follows the feed of alerts during a run, on a thread of its own. An alert's delay runs from when its transfer was due
- * to be sent until it was read here, which is a little more than the promise counts.
+ * to be sent until it was read here, which is a little more than the promise counts. A transfer that was refused is not
+ * saved yet, so its delay runs from its acknowledgement.
  */
 final class AlertFollower {
     /** Each has a sample of its own, since strong alerts and those of plants would be lost among the accidents. */
     private record Stratum(Reason kind, boolean weak, boolean planted) {}
+
+    /** An alert was read so long after its transfer was due. */
+    private record Sighting(int turn, long millis) {}
 
     /** From one page's start to the next's. Each asks every shard, however few alerts it finds. */
     private static final Duration POLL = Duration.ofMillis(250);
@@ -36,6 +40,9 @@ final class AlertFollower {
     private final Histogram delayMillis = new Histogram(3);
 
     private final Map<Stratum, Sample<ShownAlert>> samples = new LinkedHashMap<>();
+
+    /** Of transfers that have no answer yet. The sender bounds those. */
+    private final List<Sighting> early = new ArrayList<>();
 
     private long read;
     private volatile long readThrough = Long.MAX_VALUE;
@@ -58,11 +65,21 @@ final class AlertFollower {
             long nowNanos = System.nanoTime();
             items.forEach(item -> onAlert(item, nowNanos));
             read += items.size();
+            early.removeIf(this::timesIfAnswered);
             ended = through != Long.MAX_VALUE && (read >= through || items.isEmpty());
             if (!ended && items.size() < Feed.PAGE) {
                 Sender.parkUntil(askedNanos + POLL.toNanos());
             }
         }
+        early.forEach(sighting -> delayMillis.recordValue(sighting.millis));
+    }
+
+    private boolean timesIfAnswered(Sighting sighting) {
+        int refusedMillis = answers.refusedMillis(sighting.turn);
+        if (refusedMillis >= 0) {
+            delayMillis.recordValue(Math.max(0, sighting.millis - refusedMillis));
+        }
+        return refusedMillis >= 0;
     }
 
     /** A feed that cannot be read during the run shows as late alerts. Only at the end is it a failure. */
@@ -100,7 +117,8 @@ final class AlertFollower {
             wrong.unless(
                     answers.onAlert(turn, alert.kind(), alert.weak()),
                     () -> "alert " + alert.id() + " was raised twice");
-            delayMillis.recordValue(Math.max(0, nowNanos - startNanos - answers.schedule.dueNanos(turn)) / 1_000_000);
+            long delayNanos = Math.max(0, nowNanos - startNanos - answers.schedule.dueNanos(turn));
+            early.add(new Sighting(turn, delayNanos / 1_000_000));
             var stratum = new Stratum(alert.kind(), alert.weak(), answers.meridian.isPlanted(index.getAsLong()));
             samples.computeIfAbsent(stratum, _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
                     .offer(alert);

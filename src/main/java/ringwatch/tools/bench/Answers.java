@@ -8,7 +8,7 @@ import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.generate.Meridian;
 
 /**
- * What came back for each turn of a run, in twelve bytes. A cell has one writer, and is read once the run has ended.
+ * What came back for each turn of a run, in fourteen bytes. A cell has one writer, and most are read only once the run has ended.
  */
 final class Answers {
     final Meridian meridian;
@@ -18,17 +18,33 @@ final class Answers {
     private final short[] reasons;
     private final short[] alerted;
 
+    /** One more than {@link #refusedMillis}. */
+    private final char[] refused;
+
     Answers(Meridian meridian, Schedule schedule) {
         this.meridian = meridian;
         this.schedule = schedule;
         positions = new long[schedule.turns()];
         reasons = new short[schedule.turns()];
         alerted = new short[schedule.turns()];
+        refused = new char[schedule.turns()];
     }
 
     void onRow(int turn, long position, int rowReasons) {
         positions[turn] = position;
         reasons[turn] = (short) rowReasons;
+    }
+
+    void onEnded(int turn, long refusedMillis) {
+        refused[turn] = (char) Math.min(refusedMillis + 1, Character.MAX_VALUE);
+    }
+
+    /**
+     * How long after it was due a transfer that had been refused got its answer, or 0 if it never was refused. It is negative until
+     * the calling thread can see that its request has ended.
+     */
+    int refusedMillis(int turn) {
+        return refused[turn] - 1;
     }
 
     /** Says whether this was the first alert of its kind for the transfer. */

@@ -10,9 +10,11 @@ import ringwatch.tools.audit.Reasons;
 /** What happened in a stretch of a run. Whoever shares one between threads holds its lock. */
 public final class Figures {
     private static final int DIGITS = 3;
+    static final long DEADLINE_MILLIS = 150;
 
     private final Histogram latencyMicros = new Histogram(DIGITS);
     private final long[] decisions = new long[Decision.values().length];
+    private long inTime;
     private long timeouts;
     private long undecided;
     private long refusals;
@@ -21,7 +23,9 @@ public final class Figures {
     void onRow(long latencyNanos, Decision decision, int reasons) {
         latencyMicros.recordValue(latencyNanos / 1_000);
         decisions[decision.ordinal()]++;
-        timeouts += Reasons.has(reasons, Reason.TIMEOUT) ? 1 : 0;
+        boolean timedOut = Reasons.has(reasons, Reason.TIMEOUT);
+        timeouts += timedOut ? 1 : 0;
+        inTime += !timedOut && latencyNanos <= DEADLINE_MILLIS * 1_000_000 ? 1 : 0;
     }
 
     void onUndecided(int transfers) {
@@ -38,6 +42,7 @@ public final class Figures {
         for (var part : List.of(this, other)) {
             both.latencyMicros.add(part.latencyMicros);
             Arrays.setAll(both.decisions, i -> both.decisions[i] + part.decisions[i]);
+            both.inTime += part.inTime;
             both.timeouts += part.timeouts;
             both.undecided += part.undecided;
             both.refusals += part.refusals;
@@ -63,6 +68,11 @@ public final class Figures {
 
     public double latencyMillis(double percentile) {
         return latencyMicros.getValueAtPercentile(percentile) / 1e3;
+    }
+
+    /** Decided without a timeout, and answered within the deadline of when they were due. */
+    long inTime() {
+        return inTime;
     }
 
     public long timeouts() {

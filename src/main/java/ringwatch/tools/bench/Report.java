@@ -43,7 +43,6 @@ public record Report(
         }
     }
 
-    private static final double MAX_P99_MILLIS = 150;
     private static final double MAX_TIMEOUT_PERCENT = 0.1;
     private static final long MAX_ALERT_DELAY_MILLIS = 5_000;
 
@@ -84,7 +83,7 @@ public record Report(
     List<String> misses() {
         var misses = new ArrayList<String>();
         note(misses, "gave_up", !finished);
-        note(misses, "p99", figures.latencyMillis(99) > MAX_P99_MILLIS);
+        note(misses, "p99", figures.latencyMillis(99) > Figures.DEADLINE_MILLIS);
         note(misses, "timeouts", figures.percent(figures.timeouts()) > MAX_TIMEOUT_PERCENT);
         note(misses, "refused", figures.refusals() > 0);
         note(misses, "undecided", errors.count() > 0);
@@ -122,6 +121,7 @@ public record Report(
                 figures.latencyMillis(100),
                 figures.percent(figures.timeouts()),
                 figures.timeouts()));
+        lines.add(format("in time      %,d a second", inTimePerSecond()));
         lines.add(format(
                 "requests     %,d refused, %,d sent again; %,d transfers got no decision",
                 figures.refusals(), figures.retries(), figures.undecided()));
@@ -152,7 +152,7 @@ public record Report(
                 "result=%s rate=%.0f lines=%d seconds=%d decided=%d p50_ms=%.1f p99_ms=%.1f timeout_percent=%.3f"
                         + " refused=%d retries=%d alert_max_ms=%d backlog_growth=%d hold_percent=%.2f"
                         + " review_percent=%.2f planted=%d caught=%d wrong=%d missed=%s stopped=%d"
-                        + " innocent_held_percent=%.4f innocent_stopped_percent=%.4f",
+                        + " innocent_held_percent=%.4f innocent_stopped_percent=%.4f in_time_per_second=%d",
                 passed() ? "pass" : "miss",
                 schedule.rate(),
                 schedule.lines(),
@@ -173,7 +173,12 @@ public record Report(
                 passed() ? "none" : String.join(",", misses()),
                 plants.stopped(),
                 checks.innocents.heldPercent(),
-                checks.innocents.stoppedPercent());
+                checks.innocents.stoppedPercent(),
+                inTimePerSecond());
+    }
+
+    private long inTimePerSecond() {
+        return figures.inTime() / Math.max(1, schedule.duration().toSeconds());
     }
 
     private double percent(Decision decision) {

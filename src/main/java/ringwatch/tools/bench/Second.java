@@ -6,12 +6,13 @@ import java.util.Locale;
  * One second of a run.
  *
  * @param figures of the answers that came in it
+ * @param refusals that came in it. Those of its figures may have come long before
  * @param waiting transfers that were due and had no answer at its end
  * @param owedChecks as the cluster last said
  */
-public record Second(int number, boolean warmUp, long sent, Figures figures, long waiting, long owedChecks) {
+public record Second(int number, boolean warmUp, long sent, Figures figures, long refusals, long waiting, long owedChecks) {
     static final String CSV_HEADER =
-            "rate,second,warm_up,sent,decided,p50_ms,p99_ms,max_ms,timeouts,refusals,retries,undecided,waiting,owed_checks";
+            "rate,second,warm_up,sent,decided,p50_ms,p99_ms,max_ms,timeouts,refusals,retries,undecided,waiting,owed_checks,in_time";
 
     /** With the same second of another client. */
     Second plus(Second other) {
@@ -20,6 +21,7 @@ public record Second(int number, boolean warmUp, long sent, Figures figures, lon
                 warmUp,
                 sent + other.sent,
                 figures.plus(other.figures),
+                refusals + other.refusals,
                 waiting + other.waiting,
                 Math.max(owedChecks, other.owedChecks));
     }
@@ -31,7 +33,7 @@ public record Second(int number, boolean warmUp, long sent, Figures figures, lon
     String csv(long rate) {
         return String.format(
                 Locale.ROOT,
-                "%d,%d,%b,%d,%d,%.2f,%.2f,%.2f,%d,%d,%d,%d,%d,%d",
+                "%d,%d,%b,%d,%d,%.2f,%.2f,%.2f,%d,%d,%d,%d,%d,%d,%d",
                 rate,
                 number,
                 warmUp,
@@ -41,23 +43,25 @@ public record Second(int number, boolean warmUp, long sent, Figures figures, lon
                 figures.latencyMillis(99),
                 figures.latencyMillis(100),
                 figures.timeouts(),
-                figures.refusals(),
+                refusals,
                 figures.retries(),
                 figures.undecided(),
                 waiting,
-                owedChecks);
+                owedChecks,
+                figures.inTime());
     }
 
     public String line() {
         return String.format(
                 Locale.ROOT,
-                "%4d s %,9d decided   p50 %7.1f ms   p99 %7.1f ms   %,d timeouts%s%s",
+                "%4d s %,9d decided %,9d in time   p50 %7.1f ms   p99 %7.1f ms   %,d timeouts%s%s",
                 number,
                 figures.decided(),
+                figures.inTime(),
                 figures.latencyMillis(50),
                 figures.latencyMillis(99),
                 figures.timeouts(),
-                figures.refusals() > 0 ? "   " + figures.refusals() + " refused" : "",
+                refusals > 0 ? "   " + refusals + " refused" : "",
                 warmUp ? "   (warming up)" : "");
     }
 }

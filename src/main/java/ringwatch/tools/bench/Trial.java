@@ -122,15 +122,18 @@ public final class Trial {
         var seconds = new ArrayList<Second>();
         var asking = CompletableFuture.<Void>completedFuture(null);
         long sentBefore = 0;
+        long refusedBefore = records.client().refusals();
         for (int number = 1; !sending.isDone(); number++) {
             Sender.parkUntil(startNanos + number * NANOS_PER_SECOND);
             boolean warmUp = number <= answers.schedule.warmUp().toSeconds();
             long sent = sender.sent();
+            long refused = records.client().refusals();
             seconds.add(
-                    new Second(number, warmUp, sent - sentBefore, sender.takeSecond(), sender.waiting(), owedChecks));
+                    new Second(number, warmUp, sent - sentBefore, sender.takeSecond(), refused - refusedBefore, sender.waiting(), owedChecks));
             isSending = sender.isSending();
             progress.accept(seconds.getLast());
             sentBefore = sent;
+            refusedBefore = refused;
             if (asking.isDone()) {
                 asking = CompletableFuture.runAsync(
                         () -> owedChecks = records.totals().owedChecks(), OWN_THREAD);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.tools.audit.FakeNodes;
@@ -27,6 +28,7 @@ final class BenchCommandTest {
 
     private final AtomicInteger received = new AtomicInteger();
     private final CompletableFuture<Void> allReceived = new CompletableFuture<>();
+    private final AtomicInteger toRefuse = new AtomicInteger();
     private boolean holdAnswers;
     private boolean failReadsAtTheEnd;
 
@@ -47,6 +49,27 @@ final class BenchCommandTest {
                 .first()
                 .asString()
                 .startsWith("rate,second,");
+    }
+
+    @Test
+    void aRefusalCountsInTheSecondThatItCameAndItsTransferIsNotInTime() throws IOException {
+        toRefuse.set(300);
+        var csv = scratch.resolve("seconds.csv");
+
+        var bench = bench("--scale", "0.00001", "--csv", csv);
+
+        assertThat(bench.lastLine()).contains("decided=1000 ", "refused=300 ", "in_time_per_second=");
+        var refusals = column(csv, "refusals");
+        assertThat(LongStream.of(refusals).sum()).isEqualTo(300);
+        assertThat(LongStream.of(refusals).takeWhile(count -> count == 0).count())
+                .isLessThan(LongStream.of(column(csv, "retries")).takeWhile(count -> count == 0).count());
+        assertThat(LongStream.of(column(csv, "in_time")).sum()).isLessThanOrEqualTo(TRANSFERS - 300);
+    }
+
+    private static long[] column(Path csv, String name) throws IOException {
+        var rows = Files.readAllLines(csv).stream().map(row -> List.of(row.split(",", -1))).toList();
+        int column = rows.getFirst().indexOf(name);
+        return rows.stream().skip(1).mapToLong(row -> Long.parseLong(row.get(column))).toArray();
     }
 
     @Test
@@ -140,6 +163,10 @@ final class BenchCommandTest {
     }
 
     private void approve(HttpServerRequest request) {
+        if (toRefuse.getAndDecrement() > 0) {
+            var _ = request.response().setStatusCode(429).putHeader("retry-after", "1").end("{}");
+            return;
+        }
         int position = received.incrementAndGet();
         if (position == TRANSFERS || !holdAnswers) {
             allReceived.complete(null);
