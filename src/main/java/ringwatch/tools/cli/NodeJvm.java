@@ -39,6 +39,8 @@ public final class NodeJvm {
     /** Nodes that share a machine and have fewer each would lose it to their optimising compilers for the first minutes. */
     private static final int CORES_TO_OPTIMISE = 2;
 
+    private static final int MOST_NODES_PER_CORE = 3;
+
     private NodeJvm() {}
 
     /** Prints the flags for the launcher, given the arguments of {@code node}. */
@@ -80,9 +82,17 @@ public final class NodeJvm {
                 .count();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+        if (sharing == folder.members().size()) {
+            flags.add("-Dringwatch.nodes.per.core=" + nodesPerCore((int) sharing, system.getAvailableProcessors()));
+        }
         var extra = Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), "");
         Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(flags::add);
         return flags;
+    }
+
+    /** The log's timers are so many times as long. With more, a failed leader would not be replaced within two seconds. */
+    static int nodesPerCore(int nodes, int cores) {
+        return Math.clamp(Math.round((double) nodes / cores), 1, MOST_NODES_PER_CORE);
     }
 
     static List<String> flags(int sharing, int cores, long memoryMib) {

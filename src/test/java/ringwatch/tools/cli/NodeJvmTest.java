@@ -14,4 +14,10 @@ class NodeJvmTest {
         assertThat(flags.contains("-XX:TieredStopAtLevel=1")).isEqualTo(saves);
         assertThat(flags.contains("-Dringwatch.crowded=true")).isEqualTo(saves);
     }
+
+    @ParameterizedTest
+    @CsvSource({"5,1,3", "5,2,3", "5,3,2", "5,4,1", "5,32,1"})
+    void theLogIsMorePatientOnlyWhereNodesClearlyOutnumberCores(int nodes, int cores, int factor) {
+        assertThat(NodeJvm.nodesPerCore(nodes, cores)).isEqualTo(factor);
+    }
 }

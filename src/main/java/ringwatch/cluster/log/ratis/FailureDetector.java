@@ -12,7 +12,7 @@ final class FailureDetector {
     private static final long QUIET_NANOS = Nanos.millis(20);
 
     /** A stall this long has timed out most of what was under way, so an election has little left to spoil. */
-    private static final long LEAST_PATIENCE_NANOS = Nanos.millis(100);
+    private static final long LEAST_PATIENCE_NANOS = Nanos.millis(100 * Settings.NODES_PER_CORE);
 
     /** A longer silence was a fault, and says nothing of how noisy the machines are. */
     private static final long LONGEST_NOISE_NANOS = Nanos.millis(300);
@@ -21,7 +21,7 @@ final class FailureDetector {
     private static final int FADING = 100;
 
     /** Time for the one who is backed to ask for votes. Backing one at a time keeps the vote from splitting. */
-    private static final long PLEDGE_NANOS = Nanos.millis(30);
+    private static final long PLEDGE_NANOS = Nanos.millis(30 * Settings.NODES_PER_CORE);
 
     private long heardNanos;
     private long noiseNanos;

@@ -28,7 +28,7 @@ final class Guard {
     private static final Duration GRACE = Duration.ofMillis(200);
 
     /** Longer than an election takes, so that a fence does not break into one. */
-    private static final Duration LEADERLESS = Duration.ofMillis(600);
+    private static final Duration LEADERLESS = Settings.ELECTION_MAX.multipliedBy(2);
 
     private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(3);
 

@@ -28,7 +28,7 @@ import ringwatch.base.tls.MutualTls;
  */
 final class Link {
     /** Shorter than a leader waits for a majority, so that one stalled connection need not cost it the lead. */
-    static final Duration STALL = Duration.ofMillis(200);
+    static final Duration STALL = Settings.ELECTION_MIN;
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(500);
 

@@ -15,10 +15,16 @@ import ringwatch.base.memory.HeapBudget;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class Settings {
-    /** A follower that has heard its leader within this time grants no pre-vote. */
-    static final Duration ELECTION_MIN = Duration.ofMillis(200);
+    /**
+     * How many nodes take turns on each core, where the whole cluster shares one machine. Every silence is so many times as long there,
+     * and elections that are given no more time fail one after another: see journal/bugs/checks/hard-searches-on-two-cores.md.
+     */
+    static final long NODES_PER_CORE = Long.getLong("ringwatch.nodes.per.core", 1);
 
-    static final Duration ELECTION_MAX = Duration.ofMillis(300);
+    /** A follower that has heard its leader within this time grants no pre-vote. */
+    static final Duration ELECTION_MIN = Duration.ofMillis(200 * NODES_PER_CORE);
+
+    static final Duration ELECTION_MAX = Duration.ofMillis(300 * NODES_PER_CORE);
 
     /** Generous, since the first call of a cold JVM includes loading TLS. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
