@@ -11,6 +11,9 @@ final class Aftermath {
     /** Three times the capacity leaves a backlog of twice the flood's time. */
     private static final int OF_FLOOD = 2;
 
+    /** The resends after a stall look like a flood too, but earn less than this. */
+    private static final long LEAST_NANOS = Nanos.seconds(4);
+
     /** Our client gives a transfer up after so long. */
     private static final long LONGEST_NANOS = Nanos.seconds(120);
 
@@ -36,6 +39,6 @@ final class Aftermath {
             usualPeriods = Math.min(usualPeriods + 1, USUAL_PERIODS);
             usual += (decided - usual) / usualPeriods;
         }
-        isOn = leftNanos > 0 && decided > LEAST_OF_USUAL * usual;
+        isOn = leftNanos > LEAST_NANOS && decided > LEAST_OF_USUAL * usual;
     }
 }
