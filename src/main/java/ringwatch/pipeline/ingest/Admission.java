@@ -164,6 +164,10 @@ public final class Admission {
         return cluster.hard();
     }
 
+    boolean hasOverdue() {
+        return cluster.hasOverdue();
+    }
+
     boolean isInLongStall() {
         return overload.isInLongStall(cluster);
     }

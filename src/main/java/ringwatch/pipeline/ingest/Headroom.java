@@ -30,6 +30,9 @@ public final class Headroom {
 
     private static final long RECENT_NANOS = Nanos.seconds(1);
 
+    /** A stall's queue has the cluster to itself for so long. New transfers would mostly time out then, and a resend is in time. */
+    private static final long CLEARING_NANOS = Nanos.millis(300);
+
     /** Alerts are due within five seconds. What a stall of a second leaves is checked sooner than this. */
     private static final long OVERDUE_NANOS = Nanos.seconds(3);
 
@@ -51,6 +54,7 @@ public final class Headroom {
 
     private final BooleanSupplier isHeapNearlyFull;
     private long heapRoomNanos;
+    private long behindNanos;
     private final RecentPast saved = new RecentPast();
     private final RecentPast live = new RecentPast();
     private volatile @Nullable String refusal = "This node is starting";
@@ -149,12 +153,12 @@ public final class Headroom {
         return hasLiveTraffic;
     }
 
-    void tick(long nowNanos, IntSupplier hardTransfers) {
+    void tick(long nowNanos, IntSupplier hardTransfers, boolean hasOverdue) {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
         hasLiveTraffic = live.at(nowNanos - RECENT_NANOS) != ledger.owed().liveTransfers();
         heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
-        refusal = findRefusal(nowNanos);
+        refusal = findRefusal(nowNanos, hasOverdue);
         if (Math.abs(nowNanos - backlogsNanos) >= BACKLOGS_EVERY_NANOS) {
             backlogsNanos = nowNanos;
             var hard = presence.statuses()
@@ -164,7 +168,7 @@ public final class Headroom {
         }
     }
 
-    private @Nullable String findRefusal(long nowNanos) {
+    private @Nullable String findRefusal(long nowNanos, boolean hasOverdue) {
         var own = presence.lastStatus(self).orElseThrow();
         fullness = shortage(own, cause -> !cause.isEmpty());
         if (nowNanos - heapRoomNanos > RECENT_NANOS) {
@@ -176,7 +180,9 @@ public final class Headroom {
             return Presence.AWAITS_SHARDS;
         }
         boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Overload.STALL_NANOS);
-        return fullness.orElse(isBehind ? BEHIND : null);
+        behindNanos = isBehind ? nowNanos : behindNanos;
+        boolean isClearing = isClosedByStall() && hasOverdue && nowNanos - behindNanos < CLEARING_NANOS;
+        return fullness.orElse(isBehind || isClearing ? BEHIND : null);
     }
 
     /**

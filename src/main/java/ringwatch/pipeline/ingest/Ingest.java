@@ -154,7 +154,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         heedRevocations(now);
         boolean wasClosed = headroom.isClosed();
-        headroom.tick(now, admission::hardTransfers);
+        headroom.tick(now, admission::hardTransfers, admission.hasOverdue());
         if (wasClosed && !headroom.isClosed()) {
             admission.onOpened();
         } else if (headroom.isClosedByStall()) {

@@ -34,7 +34,9 @@ final class Overload {
     /** One node's part of such a queue is not let in before the reports of all have come. */
     private static final int LARGEST_BURST_AT_NODE = LARGEST_BURST / 5;
 
-    /** What is decided in this time may be left of a long stall's queue, however slowly that drains. */
+    /** A long stall's queue may hold what is decided in this time, and must then fall to the next. */
+    private static final long LEFT_BY_STALL_NANOS = Nanos.millis(1100);
+
     private static final long HARMLESS_NANOS = Nanos.millis(500);
 
     /** A queue has drained once nothing has been overdue for so long. */
@@ -128,7 +130,7 @@ final class Overload {
 
     /** Whether more is left than of a load of about half the capacity. It would then wait for so long that it displaces new transfers. */
     private boolean drainsTooSlowly(ClusterLoad load) {
-        long leftNanos = Math.max(HARMLESS_NANOS, STALL_NANOS - ageNanos / 2);
+        long leftNanos = Math.max(HARMLESS_NANOS, LEFT_BY_STALL_NANOS - ageNanos / 2);
         return ageNanos > BURST_NANOS && load.overdue() > load.throughput().atBestIn(leftNanos);
     }
 
