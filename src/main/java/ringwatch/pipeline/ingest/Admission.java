@@ -139,7 +139,9 @@ public final class Admission {
     }
 
     void onClosedByStall() {
-        overload.onClosedByStall();
+        if (limiter.hadRoomToSpare()) {
+            overload.onClosedByStall();
+        }
     }
 
     /**
@@ -147,7 +149,7 @@ public final class Admission {
      * stall that the queue has sat out is too short to gather one, though at a high rate its refusals are as many.
      */
     void onOpened() {
-        if (hadCrowd && turnedAway.get() > 0 && cluster.isIdle() && !cluster.hasOverdue()) {
+        if (hadCrowd && turnedAway.get() > 0 && cluster.isIdle() && !hasQueueToDrain()) {
             overload.begin();
             limiter.onCrowd();
             limit = limiter.limit();
@@ -164,8 +166,9 @@ public final class Admission {
         return cluster.hard();
     }
 
-    boolean hasOverdue() {
-        return cluster.hasOverdue();
+    /** Whether a stall has left a queue that may drain without shedding. */
+    boolean hasQueueToDrain() {
+        return cluster.hasOverdue() && limiter.hadRoomToSpare();
     }
 
     boolean isInLongStall() {

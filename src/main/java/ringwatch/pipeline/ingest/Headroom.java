@@ -153,12 +153,12 @@ public final class Headroom {
         return hasLiveTraffic;
     }
 
-    void tick(long nowNanos, IntSupplier hardTransfers, boolean hasOverdue) {
+    void tick(long nowNanos, IntSupplier hardTransfers, boolean hasQueueToDrain) {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
         hasLiveTraffic = live.at(nowNanos - RECENT_NANOS) != ledger.owed().liveTransfers();
         heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
-        refusal = findRefusal(nowNanos, hasOverdue);
+        refusal = findRefusal(nowNanos, hasQueueToDrain);
         if (Math.abs(nowNanos - backlogsNanos) >= BACKLOGS_EVERY_NANOS) {
             backlogsNanos = nowNanos;
             var hard = presence.statuses()
@@ -168,7 +168,7 @@ public final class Headroom {
         }
     }
 
-    private @Nullable String findRefusal(long nowNanos, boolean hasOverdue) {
+    private @Nullable String findRefusal(long nowNanos, boolean hasQueueToDrain) {
         var own = presence.lastStatus(self).orElseThrow();
         fullness = shortage(own, cause -> !cause.isEmpty());
         if (nowNanos - heapRoomNanos > RECENT_NANOS) {
@@ -181,7 +181,7 @@ public final class Headroom {
         }
         boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Overload.STALL_NANOS);
         behindNanos = isBehind ? nowNanos : behindNanos;
-        boolean isClearing = isClosedByStall() && hasOverdue && nowNanos - behindNanos < CLEARING_NANOS;
+        boolean isClearing = isClosedByStall() && hasQueueToDrain && nowNanos - behindNanos < CLEARING_NANOS;
         return fullness.orElse(isBehind || isClearing ? BEHIND : null);
     }
 

@@ -154,7 +154,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         heedRevocations(now);
         boolean wasClosed = headroom.isClosed();
-        headroom.tick(now, admission::hardTransfers, admission.hasOverdue());
+        headroom.tick(now, admission::hardTransfers, admission.hasQueueToDrain());
         if (wasClosed && !headroom.isClosed()) {
             admission.onOpened();
         } else if (headroom.isClosedByStall()) {

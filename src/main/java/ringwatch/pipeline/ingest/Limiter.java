@@ -90,6 +90,11 @@ final class Limiter {
         return isFlooded;
     }
 
+    /** A cluster that times transfers out in calm has no room to drain a stall's queue beside its resends, and had better shed at once. */
+    boolean hadRoomToSpare() {
+        return provenRate.isUsuallyInTime();
+    }
+
     LatencyTarget.Levels levels() {
         return target.levels();
     }

@@ -18,6 +18,9 @@ final class ProvenRate {
     /** With more late than this, less load would have more decided in time. */
     private static final double MOST_LATE = 0.05;
 
+    /** Five times what is promised, since the first moment of a stall counts too. */
+    private static final double FEW_LATE = 0.005;
+
     /** In a flood much is refused anyway, so there only this share more than usual may be late. */
     private static final double MORE_LATE_IN_FLOOD = 0.003;
 
@@ -42,6 +45,10 @@ final class ProvenRate {
     /** How many have lately been decided in time in a period. */
     double lately() {
         return lately;
+    }
+
+    boolean isUsuallyInTime() {
+        return usualLateShare < FEW_LATE;
     }
 
     boolean isNearlyMet() {
