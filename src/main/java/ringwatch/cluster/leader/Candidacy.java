@@ -32,6 +32,9 @@ final class Candidacy {
 
     private static final int MAX_CAUTION = 256;
 
+    /** Where nodes take turns on the same cores, only a leader that is stuck for 2 s is worth an election. */
+    private static final int CAUTION_ON_SCARCE_CORES = 8;
+
     /** A leader that is of no use is never put up with for long. */
     private static final long LONGEST_HOLD_IN_HASTE_NANOS = Nanos.seconds(3);
 
@@ -52,6 +55,7 @@ final class Candidacy {
     private record Tally(int gaining, int stranded, int ranks) {}
 
     private final Map<Integer, Heard> heard = new HashMap<>();
+    private final int leastCaution;
     private long term;
     private long tickedNanos;
     private long evidenceNanos;
@@ -60,6 +64,10 @@ final class Candidacy {
 
     /** For how long more this member doubts what it hears, because it may have been cut off together with those who complain. */
     private long doubtNanos;
+
+    Candidacy(boolean sharesScarceCores) {
+        leastCaution = sharesScarceCores ? CAUTION_ON_SCARCE_CORES : 1;
+    }
 
     void hear(int node, @Nullable Opinion opinion, long nowNanos) {
         heard.put(node, new Heard(nowNanos, opinion));
@@ -108,7 +116,7 @@ final class Candidacy {
     }
 
     private int caution(int leadersCaution) {
-        return contentNanos >= PROVEN_NANOS ? 1 : Math.max(1, leadersCaution);
+        return Math.max(leastCaution, contentNanos >= PROVEN_NANOS ? 1 : leadersCaution);
     }
 
     private Tally tally(boolean anyGainCounts) {

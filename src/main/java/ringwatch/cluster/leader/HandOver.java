@@ -51,7 +51,7 @@ public final class HandOver {
     private final BooleanSupplier isBackedUp;
     private final BooleanSupplier isCatchingUp;
     private final Steal steal;
-    private final Candidacy candidacy = new Candidacy();
+    private final Candidacy candidacy;
     private final RecentPast transfers = new RecentPast();
     private final RecentPast timeouts = new RecentPast();
     private boolean caughtUp;
@@ -77,6 +77,7 @@ public final class HandOver {
         this.ledger = ledger;
         this.presence = presence;
         this.poll = poll;
+        candidacy = new Candidacy(log.sharesScarceCores());
         this.isBackedUp = isBackedUp;
         this.isCatchingUp = isCatchingUp;
         steal = new Steal(loop, mesh);

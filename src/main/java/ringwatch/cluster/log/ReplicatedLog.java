@@ -114,6 +114,11 @@ public interface ReplicatedLog {
     /** How long entries have lately waited for this member's disk. A few milliseconds may count as none. */
     long diskLagNanos();
 
+    /** Whether all nodes take turns on too few cores. Each is then slow by turns, and none would be a quicker leader. */
+    default boolean sharesScarceCores() {
+        return false;
+    }
+
     /** An operator's word that a member's disk is gone for good, so that the guard stops waiting for it. */
     void declareLost(int node);
 }

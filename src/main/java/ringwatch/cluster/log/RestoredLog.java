@@ -99,6 +99,11 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean sharesScarceCores() {
+        return beneath.sharesScarceCores();
+    }
+
+    @Override
     public long diskLagNanos() {
         return beneath.diskLagNanos();
     }

@@ -252,6 +252,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public boolean sharesScarceCores() {
+        return Settings.NODES_PER_CORE > 1;
+    }
+
+    @Override
     public long diskLagNanos() {
         return diskLag.latelyNanos();
     }
