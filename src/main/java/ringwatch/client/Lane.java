@@ -71,7 +71,8 @@ final class Lane extends VerticleBase {
 
     private int turn;
 
-    private Lane(ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
+    private Lane(
+            ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
         this.allRefusals = allRefusals;
         this.shares = shares;
         credit = new double[settings.nodes().size()];
@@ -84,7 +85,8 @@ final class Lane extends VerticleBase {
     }
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
-    static Lane started(ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
+    static Lane started(
+            ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
         var vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())

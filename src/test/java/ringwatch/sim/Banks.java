@@ -113,7 +113,12 @@ final class Banks {
 
     /** The second in which the last such try got its answer. */
     double lastAnswer(Predicate<Try> which) {
-        return tries.stream().filter(which).mapToLong(each -> each.sentNanos + each.tookNanos).max().orElse(0) / 1e9;
+        return tries.stream()
+                        .filter(which)
+                        .mapToLong(each -> each.sentNanos + each.tookNanos)
+                        .max()
+                        .orElse(0)
+                / 1e9;
     }
 
     Tally all() {

@@ -49,7 +49,8 @@ class SurgeTest {
         cluster.healAndCheck();
         assertThat(cluster.alerts()).isNotEmpty();
         assertThat(banks.lastAnswer(Banks.Try::isRefused)).isLessThan(5);
-        assertThat(banks.lastAnswer(each -> each.attempt() > 1 || !each.isInTime())).isLessThan(7);
+        assertThat(banks.lastAnswer(each -> each.attempt() > 1 || !each.isInTime()))
+                .isLessThan(7);
     }
 
     @ParameterizedTest

@@ -10,7 +10,8 @@ import java.util.Locale;
  * @param waiting transfers that were due and had no answer at its end
  * @param owedChecks as the cluster last said
  */
-public record Second(int number, boolean warmUp, long sent, Figures figures, long refusals, long waiting, long owedChecks) {
+public record Second(
+        int number, boolean warmUp, long sent, Figures figures, long refusals, long waiting, long owedChecks) {
     static final String CSV_HEADER =
             "rate,second,warm_up,sent,decided,p50_ms,p99_ms,max_ms,timeouts,refusals,retries,undecided,waiting,owed_checks,in_time";
 

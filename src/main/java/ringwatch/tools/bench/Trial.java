@@ -128,8 +128,14 @@ public final class Trial {
             boolean warmUp = number <= answers.schedule.warmUp().toSeconds();
             long sent = sender.sent();
             long refused = records.client().refusals();
-            seconds.add(
-                    new Second(number, warmUp, sent - sentBefore, sender.takeSecond(), refused - refusedBefore, sender.waiting(), owedChecks));
+            seconds.add(new Second(
+                    number,
+                    warmUp,
+                    sent - sentBefore,
+                    sender.takeSecond(),
+                    refused - refusedBefore,
+                    sender.waiting(),
+                    owedChecks));
             isSending = sender.isSending();
             progress.accept(seconds.getLast());
             sentBefore = sent;

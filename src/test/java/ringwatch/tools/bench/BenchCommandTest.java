@@ -62,14 +62,21 @@ final class BenchCommandTest {
         var refusals = column(csv, "refusals");
         assertThat(LongStream.of(refusals).sum()).isEqualTo(300);
         assertThat(LongStream.of(refusals).takeWhile(count -> count == 0).count())
-                .isLessThan(LongStream.of(column(csv, "retries")).takeWhile(count -> count == 0).count());
+                .isLessThan(LongStream.of(column(csv, "retries"))
+                        .takeWhile(count -> count == 0)
+                        .count());
         assertThat(LongStream.of(column(csv, "in_time")).sum()).isLessThanOrEqualTo(TRANSFERS - 300);
     }
 
     private static long[] column(Path csv, String name) throws IOException {
-        var rows = Files.readAllLines(csv).stream().map(row -> List.of(row.split(",", -1))).toList();
+        var rows = Files.readAllLines(csv).stream()
+                .map(row -> List.of(row.split(",", -1)))
+                .toList();
         int column = rows.getFirst().indexOf(name);
-        return rows.stream().skip(1).mapToLong(row -> Long.parseLong(row.get(column))).toArray();
+        return rows.stream()
+                .skip(1)
+                .mapToLong(row -> Long.parseLong(row.get(column)))
+                .toArray();
     }
 
     @Test
@@ -164,7 +171,10 @@ final class BenchCommandTest {
 
     private void approve(HttpServerRequest request) {
         if (toRefuse.getAndDecrement() > 0) {
-            var _ = request.response().setStatusCode(429).putHeader("retry-after", "1").end("{}");
+            var _ = request.response()
+                    .setStatusCode(429)
+                    .putHeader("retry-after", "1")
+                    .end("{}");
             return;
         }
         int position = received.incrementAndGet();
