@@ -1,7 +1,5 @@
 package ringwatch.serve.casework;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.casework.Payments.Account;
 import ringwatch.serve.casework.Payments.Next;
+import ringwatch.serve.casework.Payments.Onward;
 import ringwatch.serve.casework.Payments.Place;
 import ringwatch.store.Ref;
 
@@ -54,7 +53,8 @@ final class MoneyFlow {
 
     private final Payments payments;
     private final int hops;
-    private final Int2ObjectMap<Holder> holders = new Int2ObjectLinkedOpenHashMap<>();
+    private final List<Holder> holders = new ArrayList<>();
+    private final @Nullable Holder[] holdersByNumber;
     private final PriorityQueue<Next.Paid> due =
             new PriorityQueue<>((one, other) -> one.place().compareTo(other.place()));
     private final List<Next.Unread> unread = new ArrayList<>();
@@ -63,11 +63,12 @@ final class MoneyFlow {
 
     /** If it {@code guesses}, it goes on past what it lacks, as if that led nowhere. That finds more to read at once, but no answer. */
     MoneyFlow(Transfer origin, Place place, int hops, Payments payments, boolean guesses) {
+        var first = payments.account(origin.payee());
         this.payments = payments;
         this.hops = hops;
-        var first = holder(payments.account(origin.payee()));
-        first.add(0, origin.amountMinor());
-        lookAhead(first, place);
+        this.holdersByNumber = new Holder[payments.accountsMet()];
+        holder(first).add(0, origin.amountMinor());
+        lookAhead(payments.onward(first, place));
         for (int carried = 0; carried < MAX_LEGS && !due.isEmpty() && (guesses || isNextSure()); carried++) {
             carry(due.remove());
         }
@@ -83,7 +84,7 @@ final class MoneyFlow {
     }
 
     Trace trace() {
-        var all = holders.values().stream().map(Holder::rest).toList();
+        var all = holders.stream().map(Holder::rest).toList();
         var resting = all.stream()
                 .filter(rest -> rest.amountMinor() > 0)
                 .sorted(Comparator.comparingLong(Trace.Rest::amountMinor).reversed())
@@ -99,7 +100,7 @@ final class MoneyFlow {
     private void carry(Next.Paid payment) {
         var details = payment.details();
         var from = holder(payment.payer());
-        var to = details == null ? new Holder(payment.payer(), hops) : holder(details.payee());
+        var to = details == null ? new Holder(payment.payer(), hops) : holder(details.payee().account);
         long traced = 0;
         int fewest = hops;
         for (int hop = 0; hop < hops; hop++) {
@@ -113,21 +114,23 @@ final class MoneyFlow {
             from.end = Trace.End.HOPS;
         }
         from.hasPaymentDue = false;
-        lookAhead(from, payment.place());
         if (details == null) {
+            lookAhead(payments.onward(payment.payer(), payment.place()));
             withoutDetails.add(payment.place().ref());
         } else {
             legs.add(new Trace.Leg(
                     details.transfer(), Ref.position(payment.place().ref()), traced, fewest));
-            lookAhead(to, payment.place());
+            lookAhead(details.payer());
+            lookAhead(details.payee());
         }
     }
 
-    private void lookAhead(Holder holder, Place after) {
+    private void lookAhead(Onward onward) {
+        var holder = holder(onward.account);
         if (holder.hasPaymentDue || (holder.movableMinor == 0 && holder.money[hops] == 0)) {
             return;
         }
-        switch (payments.next(holder.account, after)) {
+        switch (onward.next()) {
             case Next.Paid payment
             when holder.movableMinor > 0 -> {
                 holder.hasPaymentDue = true;
@@ -150,6 +153,12 @@ final class MoneyFlow {
     }
 
     private Holder holder(Account account) {
-        return holders.computeIfAbsent(account.number, (int _) -> new Holder(account, hops));
+        var holder = holdersByNumber[account.number];
+        if (holder == null) {
+            holder = new Holder(account, hops);
+            holdersByNumber[account.number] = holder;
+            holders.add(holder);
+        }
+        return holder;
     }
 }

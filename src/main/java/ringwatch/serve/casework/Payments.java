@@ -73,7 +73,29 @@ final class Payments {
     }
 
     /** What an edge's transfer adds to it. */
-    record Details(Transfer transfer, Account payer, Account payee, boolean isUndone) {}
+    record Details(Transfer transfer, Onward payer, Onward payee, boolean isUndone) {}
+
+    /** An account from some place on. Every play asks what it paid next, so the answer is kept once no reading can change it. */
+    final class Onward {
+        final Account account;
+        private final Place after;
+        private @Nullable Next settled;
+
+        private Onward(Account account, Place after) {
+            this.account = account;
+            this.after = after;
+        }
+
+        Next next() {
+            if (settled != null) {
+                return settled;
+            }
+            var next = find(account, after);
+            boolean mayChange = next instanceof Next.Unread || (next instanceof Next.Paid paid && paid.details == null);
+            settled = mayChange ? null : next;
+            return next;
+        }
+    }
 
     /** What an account paid next. */
     sealed interface Next {
@@ -99,15 +121,25 @@ final class Payments {
         return accounts.computeIfAbsent(name, _ -> new Account(name, accounts.size()));
     }
 
+    Onward onward(Account account, Place after) {
+        return new Onward(account, after);
+    }
+
     void add(long ref, Transfer transfer, boolean isUndone) {
-        byRef.put(ref, new Details(transfer, account(transfer.payer()), account(transfer.payee()), isUndone));
+        var place = new Place(transfer.timeMicros(), ref);
+        var payer = onward(account(transfer.payer()), place);
+        byRef.put(ref, new Details(transfer, payer, onward(account(transfer.payee()), place), isUndone));
+    }
+
+    int accountsMet() {
+        return accounts.size();
     }
 
     int transfersRead() {
         return byRef.size();
     }
 
-    Next next(Account account, Place after) {
+    private Next find(Account account, Place after) {
         for (var from = after; ; ) {
             var known = account.stretches.floorEntry(from);
             if (known == null) {
@@ -131,7 +163,7 @@ final class Payments {
         for (int i = stretch.firstAfter(after); i < stretch.size(); i++) {
             var place = stretch.place(i);
             var details = byRef.get(place.ref);
-            if (details == null || (!details.isUndone && details.payer.number == account.number)) {
+            if (details == null || (!details.isUndone && details.payer.account.number == account.number)) {
                 return new Next.Paid(account, place, stretch.edges[i * STRIDE + 1], details);
             }
         }
