@@ -190,7 +190,8 @@ final class Courier {
             var batch = unsent.remove();
             int node = switch (lane) {
                 case QUICK -> peers.steered(batch, now);
-                case SLOW, QUERY -> peers.best(batch);
+                case SLOW -> peers.best(batch);
+                case QUERY -> peers.withRoom(batch, window);
                 case BACKGROUND -> peers.leastBusy(batch);
             };
             boolean isWanted = batch.isWanted();

@@ -91,6 +91,18 @@ final class Peers {
         return best(batch, node -> get(node).open);
     }
 
+    /** The best copy, or while that holds a full window, a built and ready one that does not. So the copies share a wide read. */
+    int withRoom(QuestionBatch batch, int window) {
+        int chosen = best(batch);
+        for (int i = 0; i < batch.group.built() && get(chosen).open >= window; i++) {
+            int node = batch.group.copies()[i];
+            if (standing(node) == Standing.READY) {
+                chosen = node;
+            }
+        }
+        return chosen;
+    }
+
     private boolean isAtHand(int node, long now) {
         if (!presence.isUp(node)) {
             routes.onAbsent(node, now);

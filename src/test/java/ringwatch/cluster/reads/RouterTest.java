@@ -85,6 +85,20 @@ class RouterTest {
     }
 
     @Test
+    void aQueryStaysAtHomeUntilItIsTooWideForThatCopy() {
+        IntStream.range(0, 256).forEach(_ -> ask(new Job(0), Lane.QUERY));
+        fleet.run(10);
+        assertThat(home.worked).hasSize(256);
+
+        IntStream.range(0, 3000).forEach(_ -> ask(new Job(0), Lane.QUERY));
+        fleet.run(10);
+
+        assertThat(waitedMillis).hasSize(asked);
+        assertThat(copies).allSatisfy(copy -> assertThat(copy.worked).hasSizeGreaterThan(750));
+        assertThat(copies).flatMap(copy -> copy.worked).hasSize(asked);
+    }
+
+    @Test
     void queriesThatWereGivenUpDoNotPileUpAtAStuckCopy() {
         copies.forEach(copy -> copy.query.hold(true));
         for (int i = 0; i < 2000; i++) {
