@@ -18,6 +18,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
+import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.Scrub;
 import ringwatch.store.Table;
@@ -76,6 +77,20 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     public void scan(int shard, Table table, byte[] prefix, byte[] from, Visitor visitor) {
         var start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
         database.step(() -> tables.of(table).scan(shard, prefix, start, visitor));
+    }
+
+    /** A prefix that is too short for the filters is lengthened by the bytes that all the numbers begin with, if that is enough. */
+    @Override
+    public void scanNumbers(int shard, Table table, byte[] prefix, long after, long through, Visitor visitor) {
+        if (after < through) {
+            var first = FactKey.of(prefix, after + 1);
+            int filtered = RocksSettings.FILTERED_PREFIX_BYTES - StoredKeys.HEADER_BYTES;
+            boolean canGrow = prefix.length < filtered
+                    && first.length >= filtered
+                    && Arrays.equals(first, 0, filtered, FactKey.of(prefix, through), 0, filtered);
+            var shared = canGrow ? Arrays.copyOf(first, filtered) : prefix;
+            scan(shard, table, shared, first, (key, value) -> FactKey.number(key) <= through && visitor.visit(key, value));
+        }
     }
 
     @Override

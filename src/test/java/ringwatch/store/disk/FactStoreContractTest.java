@@ -145,6 +145,29 @@ class FactStoreContractTest {
     }
 
     @Test
+    void numbersUnderAShortPrefixAreFoundWhateverBytesTheirRangeShares() {
+        var numbers = List.of(1L, 256L, 1L << 40, (1L << 48) - 1, 1L << 48, (1L << 48) + 1, Long.MAX_VALUE);
+        for (long owner = 6; owner <= 8; owner++) {
+            for (long number : numbers) {
+                facts.write(List.of(new Fact(0, Table.OUTCOMES, FactKey.of(FactKey.of(owner), number), value(1))));
+                if (random.nextInt(8) == 0) {
+                    facts.flush();
+                }
+            }
+        }
+
+        for (long first : numbers) {
+            for (long last : numbers) {
+                var found = new ArrayList<Long>();
+                facts.scanNumbers(
+                        0, Table.OUTCOMES, FactKey.of(7), first - 1, last, (key, _) -> found.add(FactKey.number(key)));
+                assertThat(found)
+                        .isEqualTo(numbers.stream().filter(it -> it >= first && it <= last).toList());
+            }
+        }
+    }
+
+    @Test
     void idsThatShareADigestOrAreWrittenAgainAreEachFoundOnceAndInOrder() {
         var expected = new TreeSet<String>();
         for (int round = 0; round < 6_000; round++) {
