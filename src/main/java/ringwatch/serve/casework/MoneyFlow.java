@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.casework.Payments.Account;
 import ringwatch.serve.casework.Payments.Next;
-import ringwatch.serve.casework.Payments.Onward;
+import ringwatch.serve.casework.Payments.Paid;
+import ringwatch.serve.casework.Payments.Detailed;
+import ringwatch.serve.casework.Payments.Unread;
 import ringwatch.serve.casework.Payments.Place;
 import ringwatch.store.Ref;
 
@@ -45,6 +47,10 @@ final class MoneyFlow {
             movableMinor += hop < money.length - 1 ? minor : 0;
         }
 
+        boolean lacksNext() {
+            return !hasPaymentDue && (movableMinor > 0 || money[money.length - 1] > 0);
+        }
+
         Trace.Rest rest() {
             return new Trace.Rest(
                     account.name, Arrays.stream(money).sum(), hasPaymentDue || isUnread ? Trace.End.LIMIT : end);
@@ -55,9 +61,9 @@ final class MoneyFlow {
     private final int hops;
     private final List<Holder> holders = new ArrayList<>();
     private final @Nullable Holder[] holdersByNumber;
-    private final PriorityQueue<Next.Paid> due =
-            new PriorityQueue<>((one, other) -> one.place().compareTo(other.place()));
-    private final List<Next.Unread> unread = new ArrayList<>();
+    private final PriorityQueue<Paid> due =
+            new PriorityQueue<>(Paid::byPlace);
+    private final List<Unread> unread = new ArrayList<>();
     private final LongSet withoutDetails = new LongLinkedOpenHashSet();
     private final List<Trace.Leg> legs = new ArrayList<>();
 
@@ -68,14 +74,14 @@ final class MoneyFlow {
         this.hops = hops;
         this.holdersByNumber = new Holder[payments.accountsMet()];
         holder(first).add(0, origin.amountMinor());
-        lookAhead(payments.onward(first, place));
+        expect(holder(first), payments.next(first, place));
         for (int carried = 0; carried < MAX_LEGS && !due.isEmpty() && (guesses || isNextSure()); carried++) {
             carry(due.remove());
         }
     }
 
     /** The earliest first, as are the {@link #refsWithoutDetails}. With neither, the trace is right. */
-    List<Next.Unread> unread() {
+    List<Unread> unread() {
         return unread;
     }
 
@@ -94,61 +100,53 @@ final class MoneyFlow {
     }
 
     private boolean isNextSure() {
-        return unread.isEmpty() && due.element().details() != null;
+        return unread.isEmpty() && due.element() instanceof Detailed;
     }
 
-    private void carry(Next.Paid payment) {
-        var details = payment.details();
-        var from = holder(payment.payer());
-        var to = details == null ? new Holder(payment.payer(), hops) : holder(details.payee().account);
+    private void carry(Paid payment) {
+        var detailed = payment instanceof Detailed known ? known : null;
+        var from = holder(payment.payer);
+        var to = detailed == null ? new Holder(payment.payer, hops) : holder(detailed.payee);
         long traced = 0;
         int fewest = hops;
         for (int hop = 0; hop < hops; hop++) {
-            long part = Math.min(from.money[hop], payment.amountMinor() - traced);
+            long part = Math.min(from.money[hop], payment.amountMinor - traced);
             from.add(hop, -part);
             to.add(hop + 1, part);
             traced += part;
             fewest = part > 0 ? Math.min(fewest, hop + 1) : fewest;
         }
-        if (traced < payment.amountMinor() && from.money[hops] > 0) {
+        if (traced < payment.amountMinor && from.money[hops] > 0) {
             from.end = Trace.End.HOPS;
         }
         from.hasPaymentDue = false;
-        if (details == null) {
-            lookAhead(payments.onward(payment.payer(), payment.place()));
-            withoutDetails.add(payment.place().ref());
-        } else {
-            legs.add(new Trace.Leg(
-                    details.transfer(), Ref.position(payment.place().ref()), traced, fewest));
-            lookAhead(details.payer());
-            lookAhead(details.payee());
+        if (from.lacksNext()) {
+            expect(from, detailed == null ? payments.next(payment.payer, payment.place()) : payments.nextOfPayer(detailed));
+        }
+        if (detailed == null) {
+            withoutDetails.add(payment.ref);
+            return;
+        }
+        legs.add(new Trace.Leg(detailed.transfer, Ref.position(payment.ref), traced, fewest));
+        if (to.lacksNext()) {
+            expect(to, payments.nextOfPayee(detailed));
         }
     }
 
-    private void lookAhead(Onward onward) {
-        var holder = holder(onward.account);
-        if (holder.hasPaymentDue || (holder.movableMinor == 0 && holder.money[hops] == 0)) {
-            return;
-        }
-        switch (onward.next()) {
-            case Next.Paid payment
-            when holder.movableMinor > 0 -> {
-                holder.hasPaymentDue = true;
-                due.add(payment);
-            }
-            case Next.Paid payment
-            when payment.details() == null -> {
-                holder.end = Trace.End.LIMIT;
-                withoutDetails.add(payment.place().ref());
-            }
-            case Next.Paid _ -> holder.end = Trace.End.HOPS;
-            case Next.Exempt _ -> holder.end = Trace.End.EXEMPT;
-            case Next.Unread more
-            when !holder.isUnread -> {
-                holder.isUnread = true;
-                unread.add(more);
-            }
-            case Next.Unread _, Next.Nothing _ -> {}
+    private void expect(Holder holder, Next next) {
+        if (next instanceof Paid payment && holder.movableMinor > 0) {
+            holder.hasPaymentDue = true;
+            due.add(payment);
+        } else if (next instanceof Detailed) {
+            holder.end = Trace.End.HOPS;
+        } else if (next instanceof Paid payment) {
+            holder.end = Trace.End.LIMIT;
+            withoutDetails.add(payment.ref);
+        } else if (next == Payments.None.EXEMPT) {
+            holder.end = Trace.End.EXEMPT;
+        } else if (next instanceof Unread more && !holder.isUnread) {
+            holder.isUnread = true;
+            unread.add(more);
         }
     }
 

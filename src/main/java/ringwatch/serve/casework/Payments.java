@@ -12,15 +12,20 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 
-/** What a trace has read so far: stretches of accounts' outgoing edges, and the transfers of those that carry its money. */
+/**
+ * What a trace has read so far: stretches of accounts' outgoing edges, and the transfers of those that carry its money. It keeps few
+ * objects for each, since the collector copies them all while the node stands still.
+ */
 final class Payments {
     /** A place in the order of payments: by time, and then by position. */
     record Place(long timeMicros, long ref) implements Comparable<Place> {
+        static int compare(long micros, long ref, long otherMicros, long otherRef) {
+            return micros != otherMicros ? Long.compare(micros, otherMicros) : Long.compare(ref, otherRef);
+        }
+
         @Override
         public int compareTo(Place other) {
-            return timeMicros != other.timeMicros
-                    ? Long.compare(timeMicros, other.timeMicros)
-                    : Long.compare(ref, other.ref);
+            return compare(timeMicros, ref, other.timeMicros, other.ref);
         }
     }
 
@@ -52,11 +57,15 @@ final class Payments {
         }
     }
 
+    /** One of an account's stretches, and those that were read before it. Each round adds one at most. */
+    private record Reading(Place after, Stretch stretch, @Nullable Reading earlier) {}
+
     /** One that the trace has met. They are numbered from 0. */
     static final class Account {
         final Name name;
         final int number;
-        private final NavigableMap<Place, Stretch> stretches = new TreeMap<>();
+        private @Nullable Reading latest;
+        private int stretchesRead;
 
         private Account(Name name, int number) {
             this.name = name;
@@ -64,71 +73,85 @@ final class Payments {
         }
 
         void add(Place after, Stretch stretch) {
-            stretches.put(after, stretch);
+            latest = new Reading(after, stretch, latest);
+            stretchesRead++;
         }
 
         int stretchesRead() {
-            return stretches.size();
-        }
-    }
-
-    /** What an edge's transfer adds to it. */
-    record Details(Transfer transfer, Onward payer, Onward payee, boolean isUndone) {}
-
-    /** An account from some place on. Every play asks what it paid next, so the answer is kept once no reading can change it. */
-    final class Onward {
-        final Account account;
-        private final Place after;
-        private @Nullable Next settled;
-
-        private Onward(Account account, Place after) {
-            this.account = account;
-            this.after = after;
+            return stretchesRead;
         }
 
-        Next next() {
-            if (settled != null) {
-                return settled;
+        private @Nullable Reading lastToBeginBy(Place place) {
+            Reading found = null;
+            for (var each = latest; each != null; each = each.earlier) {
+                if (each.after.compareTo(place) <= 0 && (found == null || each.after.compareTo(found.after) > 0)) {
+                    found = each;
+                }
             }
-            var next = find(account, after);
-            boolean mayChange = next instanceof Next.Unread || (next instanceof Next.Paid paid && paid.details == null);
-            settled = mayChange ? null : next;
-            return next;
+            return found;
         }
     }
 
     /** What an account paid next. */
-    sealed interface Next {
-        /** Until its details are read, it may yet turn out to be undone or another account's. */
-        record Paid(
-                Account payer,
-                Place place,
-                long amountMinor,
-                @Nullable Details details) implements Next {}
+    sealed interface Next {}
 
-        record Nothing() implements Next {}
+    /** No payment that the trace would follow. */
+    enum None implements Next {
+        NO_MORE,
+        EXEMPT
+    }
 
-        record Exempt() implements Next {}
+    /** Its payments after this place have not been read. */
+    record Unread(Account account, Place after) implements Next {}
 
-        /** Its payments after this place have not been read. */
-        record Unread(Account account, Place after) implements Next {}
+    /** Until it is {@link Detailed}, it may yet turn out to be undone or another account's. */
+    static sealed class Paid implements Next {
+        final Account payer;
+        final long timeMicros;
+        final long ref;
+        final long amountMinor;
+
+        private Paid(Account payer, long timeMicros, long ref, long amountMinor) {
+            this.payer = payer;
+            this.timeMicros = timeMicros;
+            this.ref = ref;
+            this.amountMinor = amountMinor;
+        }
+
+        static int byPlace(Paid one, Paid other) {
+            return Place.compare(one.timeMicros, one.ref, other.timeMicros, other.ref);
+        }
+
+        Place place() {
+            return new Place(timeMicros, ref);
+        }
+    }
+
+    /** One whose transfer has been read. Every play asks what its accounts paid next, so it keeps what no reading can change. */
+    static final class Detailed extends Paid {
+        final Transfer transfer;
+        final Account payee;
+        private final boolean isUndone;
+        private @Nullable Next payersNext;
+        private @Nullable Next payeesNext;
+
+        private Detailed(long ref, Transfer transfer, Account payer, Account payee, boolean isUndone) {
+            super(payer, transfer.timeMicros(), ref, transfer.amountMinor());
+            this.transfer = transfer;
+            this.payee = payee;
+            this.isUndone = isUndone;
+        }
     }
 
     private final Map<Name, Account> accounts = new HashMap<>();
-    private final Long2ObjectMap<Details> byRef = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Detailed> byRef = new Long2ObjectOpenHashMap<>();
 
     Account account(Name name) {
         return accounts.computeIfAbsent(name, _ -> new Account(name, accounts.size()));
     }
 
-    Onward onward(Account account, Place after) {
-        return new Onward(account, after);
-    }
-
     void add(long ref, Transfer transfer, boolean isUndone) {
-        var place = new Place(transfer.timeMicros(), ref);
-        var payer = onward(account(transfer.payer()), place);
-        byRef.put(ref, new Details(transfer, payer, onward(account(transfer.payee()), place), isUndone));
+        byRef.put(ref, new Detailed(ref, transfer, account(transfer.payer()), account(transfer.payee()), isUndone));
     }
 
     int accountsMet() {
@@ -139,32 +162,50 @@ final class Payments {
         return byRef.size();
     }
 
-    private Next find(Account account, Place after) {
+    Next nextOfPayer(Detailed payment) {
+        var next = renewed(payment.payersNext, payment.payer, payment);
+        payment.payersNext = next;
+        return next;
+    }
+
+    Next nextOfPayee(Detailed payment) {
+        var next = renewed(payment.payeesNext, payment.payee, payment);
+        payment.payeesNext = next;
+        return next;
+    }
+
+    Next next(Account account, Place after) {
         for (var from = after; ; ) {
-            var known = account.stretches.floorEntry(from);
+            var known = account.lastToBeginBy(from);
             if (known == null) {
-                return new Next.Unread(account, from);
+                return new Unread(account, from);
             }
-            var stretch = known.getValue();
+            var stretch = known.stretch;
             var paid = firstIn(stretch, account, from);
             if (paid != null) {
                 return paid;
             } else if (stretch.through == null) {
-                return stretch.isExempt ? new Next.Exempt() : new Next.Nothing();
+                return stretch.isExempt ? None.EXEMPT : None.NO_MORE;
             } else if (stretch.through.compareTo(from) <= 0) {
-                return new Next.Unread(account, from);
+                return new Unread(account, from);
             }
             from = stretch.through;
         }
     }
 
+    private Next renewed(@Nullable Next known, Account account, Paid after) {
+        return known instanceof Detailed || known instanceof None ? known : next(account, after.place());
+    }
+
     /** Edges are found by key, so their transfers confirm that they are this account's. */
-    private Next.@Nullable Paid firstIn(Stretch stretch, Account account, Place after) {
+    private @Nullable Paid firstIn(Stretch stretch, Account account, Place after) {
         for (int i = stretch.firstAfter(after); i < stretch.size(); i++) {
             var place = stretch.place(i);
-            var details = byRef.get(place.ref);
-            if (details == null || (!details.isUndone && details.payer.account.number == account.number)) {
-                return new Next.Paid(account, place, stretch.edges[i * STRIDE + 1], details);
+            var detailed = byRef.get(place.ref);
+            if (detailed == null) {
+                return new Paid(account, place.timeMicros, place.ref, stretch.edges[i * STRIDE + 1]);
+            } else if (!detailed.isUndone && detailed.payer.number == account.number) {
+                return detailed;
             }
         }
         return null;

@@ -148,7 +148,7 @@ final class Tracer {
                     });
         }
 
-        private void readStretches(List<Payments.Next.Unread> unread) {
+        private void readStretches(List<Payments.Unread> unread) {
             var asks = new ArrayList<PaidAfter>();
             for (int wanted = 0;
                     asks.size() < unread.size() && wanted < EDGES_PER_ROUND;
@@ -165,7 +165,7 @@ final class Tracer {
         }
 
         /** Each stretch of an account is eight times as long as its last. */
-        private PaidAfter question(Payments.Next.Unread unread) {
+        private PaidAfter question(Payments.Unread unread) {
             int most = FIRST_STRETCH << (3 * Math.min(unread.account().stretchesRead(), MOST_GROWTHS));
             long until = Math.min(Transfer.MAX_TIME_MICROS, start.timeMicros() + bounds.withinMicros);
             return new PaidAfter(
