@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
@@ -86,6 +87,7 @@ final class Courier {
     private @Nullable QuestionBatch[] filling = new QuestionBatch[0];
 
     private final ArrayDeque<QuestionBatch> unsent = new ArrayDeque<>();
+    private final HeldBack heldBack = new HeldBack();
     private final Long2ObjectLinkedOpenHashMap<Attempt> attempts = new Long2ObjectLinkedOpenHashMap<>();
 
     /** Those that all copies have handed back, or that have none to go to. */
@@ -168,7 +170,7 @@ final class Courier {
                 onHandedBack(batch, attempt.node, replies.behind(), now);
             }
         }
-        if (!unsent.isEmpty()) {
+        if (!heldBack.isEmpty()) {
             flushing.request();
         }
     }
@@ -186,32 +188,34 @@ final class Courier {
         long urgentBelowNanos = shards.urgency.slackLimitNanos(now);
         long hedgedBelowNanos = earlyHedges.slackLimitNanos(batchesSent);
         var pressed = new ArrayList<QuestionBatch>(0);
-        for (int left = unsent.size(); left > 0; left--) {
-            var batch = unsent.remove();
+        Predicate<QuestionBatch> leaves = batch -> {
             int node = switch (lane) {
                 case QUICK -> peers.steered(batch, now);
                 case SLOW -> peers.best(batch);
                 case QUERY -> peers.withRoom(batch, window);
                 case BACKGROUND -> peers.leastBusy(batch);
             };
-            boolean isWanted = batch.isWanted();
-            if (isWanted && peers.get(node).open >= window) {
-                unsent.add(batch);
-                continue;
+            if (closeIfUnwanted(batch)) {
+                return true;
+            } else if (peers.get(node).open >= window) {
+                return false;
             }
-            if (batch.group.number() < filling.length && batch.equals(filling[batch.group.number()])) {
-                filling[batch.group.number()] = null;
+            close(batch);
+            long slackNanos = lane == Lane.QUICK ? batch.slackNanos(now) : Long.MAX_VALUE;
+            batch.isUrgent = slackNanos == Job.NO_SLACK || slackNanos < urgentBelowNanos;
+            if (batch.isUrgent && slackNanos != Job.NO_SLACK && node != shards.self()) {
+                shards.urgency.spend(now);
             }
-            if (isWanted) {
-                long slackNanos = lane == Lane.QUICK ? batch.slackNanos(now) : Long.MAX_VALUE;
-                batch.isUrgent = slackNanos == Job.NO_SLACK || slackNanos < urgentBelowNanos;
-                if (batch.isUrgent && slackNanos != Job.NO_SLACK && node != shards.self()) {
-                    shards.urgency.spend(now);
-                }
-                sendFirst(batch, node, now);
-                if (batch.isUrgent && slackNanos < hedgedBelowNanos) {
-                    pressed.add(batch);
-                }
+            sendFirst(batch, node, now);
+            if (batch.isUrgent && slackNanos < hedgedBelowNanos) {
+                pressed.add(batch);
+            }
+            return true;
+        };
+        heldBack.release(leaves);
+        for (var batch = unsent.poll(); batch != null; batch = unsent.poll()) {
+            if (!leaves.test(batch)) {
+                heldBack.add(batch);
             }
         }
         if (!pressed.isEmpty()) {
@@ -220,6 +224,21 @@ final class Courier {
         }
         for (var asks = own.poll(); asks != null; asks = own.poll()) {
             shards.deskFor(shards.self(), asks).answerNow(asks, replies -> onReplies(replies, loop.nowNanos()));
+        }
+    }
+
+    private boolean closeIfUnwanted(QuestionBatch batch) {
+        boolean isUnwanted = !batch.isWanted();
+        if (isUnwanted) {
+            close(batch);
+        }
+        return isUnwanted;
+    }
+
+    /** It takes no further questions. */
+    private void close(QuestionBatch batch) {
+        if (batch.group.number() < filling.length && batch.equals(filling[batch.group.number()])) {
+            filling[batch.group.number()] = null;
         }
     }
 
@@ -354,9 +373,10 @@ final class Courier {
                 resting.add(batch);
             }
         }
+        heldBack.removeIf(this::closeIfUnwanted);
         flush();
         sweeping = false;
-        if (!resting.isEmpty() || !unsent.isEmpty()) {
+        if (!resting.isEmpty() || !unsent.isEmpty() || !heldBack.isEmpty()) {
             sweepBy(now + sweepNanos, now);
         } else if (!attempts.isEmpty()) {
             // Until the oldest message is overdue, a sweep would only wake the loop.

@@ -99,6 +99,22 @@ class RouterTest {
     }
 
     @Test
+    void groupsThatWaitForTheSameNodeTakeTurns() {
+        var five = new Fleet(5, SHARDS, 1);
+        var reads = five.nodes.getFirst().shards.quick().getFirst().reads(new Job(0));
+        var answered = new ArrayList<Integer>();
+
+        for (int number = 0; number < 40_000; number++) {
+            reads.ask(0, new Knock(number, Lane.BACKGROUND), answered::add);
+        }
+        reads.ask(SHARDS - 1, new Knock(-1, Lane.BACKGROUND), answered::add);
+        five.run(100);
+
+        assertThat(answered).hasSize(40_001);
+        assertThat(answered.indexOf(-1)).isLessThan(10_000);
+    }
+
+    @Test
     void queriesThatWereGivenUpDoNotPileUpAtAStuckCopy() {
         copies.forEach(copy -> copy.query.hold(true));
         for (int i = 0; i < 2000; i++) {
