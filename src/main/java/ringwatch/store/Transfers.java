@@ -1,6 +1,9 @@
 package ringwatch.store;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,6 +15,9 @@ import ringwatch.base.wire.Codec;
 /** The facts that say which transfer has an id, and what it is. Both stand on the id's shard. */
 public final class Transfers {
     private static final Codec<StoredPayment> PAYMENT = Codec.of(StoredPayment.class);
+
+    /** An import can lie between two wanted transfers, so a scan passes only so many for each. */
+    private static final int MOST_SCANNED_FOR_EACH = 4;
 
     private Transfers() {}
 
@@ -57,6 +63,25 @@ public final class Transfers {
     public static Optional<Event.Payment> ifAt(Facts facts, int shard, long position) {
         return Optional.ofNullable(facts.get(shard, Table.TRANSFERS, FactKey.of(position)))
                 .map(Transfers::paymentIn);
+    }
+
+    /** As {@link #ifAt}, in any order. Positions that lie close together share blocks, which are then unpacked only once. */
+    public static void eachAt(Facts facts, int shard, List<Long> positions, ObjLongConsumer<Event.Payment> each) {
+        if (positions.isEmpty()) {
+            return;
+        }
+        var left = new LongLinkedOpenHashSet(positions);
+        int[] steps = {MOST_SCANNED_FOR_EACH * positions.size()};
+        facts.scanNumbers(
+                shard, Table.TRANSFERS, FactKey.NONE, Collections.min(positions) - 1, Collections.max(positions), (key, value) -> {
+                    long position = FactKey.number(key);
+                    if (left.remove(position)) {
+                        each.accept(paymentIn(value), position);
+                    }
+                    return --steps[0] > 0;
+                });
+        left.forEach((long position) ->
+                ifAt(facts, shard, position).ifPresent(payment -> each.accept(payment, position)));
     }
 
     /** Takes the value of a fact of {@link Table#TRANSFERS}. */

@@ -1,5 +1,6 @@
 package ringwatch.serve.casework;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
@@ -29,13 +30,12 @@ public final class DecidedTransfers {
     private DecidedTransfers() {}
 
     static void serve(Archive archive, Answers answers) {
-        answers.serve(
-                TransfersAt.class,
-                Found.class,
-                (shard, ask) -> new Found(ask.positions.stream()
-                        .flatMap(position -> Transfers.ifAt(archive.facts, shard, position).stream()
-                                .map(payment -> new At(position, payment.transfer())))
-                        .toList()));
+        answers.serve(TransfersAt.class, Found.class, (shard, ask) -> {
+            var found = new ArrayList<At>();
+            Transfers.eachAt(
+                    archive.facts, shard, ask.positions, (payment, position) -> found.add(new At(position, payment.transfer())));
+            return new Found(found);
+        });
     }
 
     static void read(Archive archive, Reads reads, List<Row> rows, Consumer<List<Item>> done) {
