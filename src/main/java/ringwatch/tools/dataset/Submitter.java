@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.loop.Nanos;
 import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
-import ringwatch.pipeline.ingest.Intake;
 import ringwatch.tools.dataset.TransferReader.Entry;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,7 +22,6 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Submitter {
     private static final int BATCH_TRANSFERS = 2000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
-    private static final long QUICK_NANOS = Nanos.millis(45);
 
     /** Hears the answers in the file's order. */
     public interface Listener {
@@ -71,17 +68,13 @@ public final class Submitter {
         }
     }
 
-    /**
-     * A node paces a large request itself, but lets a small one in at once, which is too much for a cold or slow machine.
-     * So a few lines go in requests that grow while their answers are quick.
-     */
     private void flush() {
-        int size = batch.size() > Intake.MAX_UNPACED ? batch.size() : 1;
+        var size = new RequestSize(batch.size());
         while (!batch.isEmpty()) {
-            var next = batch.subList(0, Math.min(size, batch.size()));
+            var next = batch.subList(0, Math.min(size.lines(), batch.size()));
             long sentNanos = System.nanoTime();
             send(next);
-            size = System.nanoTime() - sentNanos < QUICK_NANOS ? 2 * size : Math.max(1, size / 2);
+            size.onAnswered(System.nanoTime() - sentNanos);
             next.clear();
         }
         batchBytes = 0;
