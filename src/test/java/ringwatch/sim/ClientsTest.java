@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,10 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reading;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 
 /** Clients race, repeat themselves and send too much. Besides what each story asserts, every checker watches it. */
@@ -122,6 +126,33 @@ class ClientsTest {
 
         cluster.healAndCheck();
         assertThat(cluster.rows()).hasSameSizeAs(transfers);
+    }
+
+    @Test
+    void theLookUpOfUetrsIsNotTakenForAQueueThatSlowsALargeRequest() {
+        long plainNanos = timeOfALargeRequest(transfer -> transfer);
+        long withLookUpsNanos = timeOfALargeRequest(transfer -> transfer.with(
+                transfer.print(),
+                new Reading(Reading.ResendTime.SAME, false, null, List.of(Name.of("U" + transfer.id())), List.of())));
+
+        assertThat(withLookUpsNanos).isLessThan(plainNanos * 3 / 2);
+    }
+
+    private static long timeOfALargeRequest(UnaryOperator<Transfer> form) {
+        var slow = SimulatedCluster.withSeed(4);
+        slow.hosts.forEach(host -> slow.faults.slowNetwork(host, Nanos.millis(8)));
+        for (int i = 0; i < 100; i++) {
+            slow.clients.submit(slow.scheduler.pick(slow.hosts), List.of(slow.world.harmless()));
+            slow.runFor(ofMillis(20));
+        }
+        var transfers = Stream.generate(slow.world::harmless).limit(3000).map(form).toList();
+        long sentNanos = slow.scheduler.now();
+        slow.clients.submitOnce(slow.followers().getFirst(), transfers, _ -> {});
+        slow.runUntil("it is answered", slow.clients::areIdle);
+        long tookNanos = slow.scheduler.now() - sentNanos;
+        slow.healAndCheck();
+        assertThat(slow.rows()).hasSize(3100).noneMatch(Row::timedOut);
+        return tookNanos;
     }
 
     @Test

@@ -49,7 +49,10 @@ final class Identification {
                 Precondition.at(ledger.lastPosition()),
                 _ -> then.run(),
                 then);
-        this.onIdentified = onIdentified;
+        this.onIdentified = ticket -> {
+            ticket.onIdentified(lookup.nowNanos());
+            onIdentified.accept(ticket);
+        };
         this.onAnswered = onAnswered;
     }
 

@@ -138,7 +138,7 @@ final class InFlight {
 
     private void time(Ticket ticket, long nowNanos) {
         answers++;
-        sumNanos += Math.min(nowNanos - ticket.letInNanos, DEADLINE_NANOS);
-        savingNanos += Math.min(ticket.savingNanos, DEADLINE_NANOS);
+        sumNanos += Math.min(nowNanos - ticket.letInNanos - ticket.untimedNanos, DEADLINE_NANOS);
+        savingNanos += Math.clamp(ticket.savingNanos - ticket.untimedNanos, 0, DEADLINE_NANOS);
     }
 }

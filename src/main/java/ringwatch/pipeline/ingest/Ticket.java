@@ -18,6 +18,12 @@ final class Ticket {
     /** An {@link Inquiry} may find that it is stored under another id. */
     Transfer transfer;
 
+    /**
+     * How long a large request's line waited for its {@link Inquiry}. That wait is there at any load, so it does not count as latency:
+     * the {@link Pacer} would take it for a queue.
+     */
+    long untimedNanos;
+
     /** Where it was saved, or 0 until that is known. */
     long position;
 
@@ -46,6 +52,10 @@ final class Ticket {
         this.arrivedNanos = arrivedNanos;
         this.letInNanos = letInNanos;
         this.wasOverdue = submission.isOverdue;
+    }
+
+    void onIdentified(long nowNanos) {
+        untimedNanos = submission.isPaced() ? nowNanos - letInNanos : 0;
     }
 
     /** Notes a refusal of stamps, if there is one and the transfer needs a stamp. Returns whether it has met one, now or before. */

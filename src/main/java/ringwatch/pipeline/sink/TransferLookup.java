@@ -27,6 +27,10 @@ public final class TransferLookup {
         this.router = router;
     }
 
+    public long nowNanos() {
+        return router.loop().nowNanos();
+    }
+
     public boolean canForget() {
         return ledger.aging().retention().recordsMicros() != Retention.FOREVER
                 || ledger.policy().cutoff().records() > 0;
