@@ -39,10 +39,50 @@ Now the flow is played on the edges' amounts, and a transfer is read once its ed
 | 20 million through a hub, 7 days, 4,100 legs | 586, 763 | 517, 637 |
 | The same, 90 days | 1,813, 2,543, for 6,900 legs | 1,136, 1,454, for 10,000 |
 
-So a trace that reaches 10,000 legs still takes about a second. On the asking node, replaying the flow is 37% of the query loop and the scans for undoings 24%. A play that resumes at its first gap would save most of the former.
+## Traces that reach the bound
 
-Both runs had 1.9% timeouts, and the guess was that the traces caused them. The second run's figures by the second showed them in one stall of a second, after the traces had ended.
-Making each other call by itself then gave 49 timeouts once, all waiting for the log, while feeds were read. Two runs on seed 23 had no such stall. The disk was shared with other work, but the cause is not known.
+A trace of 10,000 legs still took over a second. We logged its rounds. It has about 18, and reads 13,500 transfers and 10,000 stretches, most of them in three rounds. The last ten rounds read little, and each plays all 10,000 legs again.
+The asking node's one query thread did two thirds of all the work, since it is its own home for three shards in five. Two of the five nodes did none.
+
+One cluster had a switch for each change. Nine traces ran under each setting in turns, beside 500 transfers a second: seed 9, scale 0.001, six shared cores, the quick compiler. Three more, without traffic, gave equal answers under all settings.
+
+| Medians, ms | The call | The asker's query thread | All query threads |
+| --- | ---: | ---: | ---: |
+| Before | 1,215 | 778 | 1,154 |
+| A leg keeps what its two accounts paid next, and has half as many objects | 1,010 | 678 | 977 |
+| Questions that do not fit home's window go to the other copies | 1,190 | 674 | 1,242 |
+| The look for a transfer's outcomes uses RocksDB's filters | 1,094 | 725 | 1,049 |
+| All three | 931 | 504 | 988 |
+
+The second gains no time by itself where five nodes share six cores, and costs 8% for messages. We kept it because it takes work off the one thread that bounds a trace.
+The third was an accident of layout: filters serve prefixes of ten bytes, and that table's has eight. The two high bytes of the position now make up the rest, so nothing stored changes. Checks ask the same question of their evidence.
+
+| Not built | Why |
+| --- | --- |
+| A play that resumes at its first gap | It needs a copy of the flow's state, or a way to undo guesses, and still repeats all after the earliest gap. Half of a play's time was looking up what came next, which a leg can simply keep |
+| Playing on the edges' keys, without waiting for names | It would halve the rounds, but needs a new question, which a node of the same format would not know |
+
+Our first version of the first change added objects. The asker's collections then paused it for 45 to 70 ms, seven times in one run, on a busier machine. The second version had one such pause.
+
+What is left is three seeks and one block to unpack for each leg. With 18 cores the median is 0.5 to 0.7 s. The slowest of those 30 traces took 1.6 s. It was among a new cluster's first wide ones, so we suspect the compiler, but did not show it.
+
+## The stall
+
+Both runs of the first table had 1.9% timeouts, and the guess was that the traces caused them. The second run's figures by the second showed them in one stall of a second, after the traces had ended.
+Making each other call by itself then gave 49 timeouts once, all waiting for the log.
+
+So we ran a probe beside the nodes: a process that syncs 100 bytes of a file of its own every 20 ms, which takes about 1 ms, and notes when it wakes late. The nodes logged their pauses.
+
+| Run | What it showed |
+| --- | --- |
+| The same build and seed, `cf9f352a` and 9, as far as that build has the calls | 7 timeouts in 30,000, and no stall. So neither the seed nor those calls make it |
+| A minute of wide traces, one after the other | 1 timeout |
+| Scale 0.05 | 923 timeouts in five seconds, before the wide traces. Of the run's timeouts 95% waited for the log. No node paused for over 21 ms, and none left a file of any size from that time. **The probe's own sync took 107 ms** in the first of those seconds |
+| Deleting 26 GB beside the probe | No sync over 20 ms. We had suspected the discards after an import |
+
+Five members on one machine share one disk, so when others' work slows it, no majority is quick and a new leader cannot help. That fits all that we know of the first stall, but there was no probe then.
+
+Twice a single second beside wide traces had about 85 timeouts, which is a stop of 0.2 s. Neither a pause nor the probe showed in those seconds, and their cause is not known.
 
 ## A bank's alerts
 

@@ -51,7 +51,7 @@ By the profile, all of this is worth a tenth of HTTP and a seventh of the front 
 
 ## The other ways in
 
-`bench/ways_in.py` and `bench/changes.py` send one request at a time over HTTP/1.1. Five nodes shared six cores, with the quick compiler and the thrifty pace. Each build ran once, and cells are medians in ms. Others' changes lie between the builds too.
+`bench/ways_in.py`, as it then was, and `bench/changes.py` send one request at a time over HTTP/1.1. Five nodes shared six cores, with the quick compiler and the thrifty pace. Each build ran once, and cells are medians in ms. Others' changes lie between the builds too.
 
 | Request | `37b8aaa1` | `ccc35231` |
 | --- | --- | --- |
@@ -66,6 +66,36 @@ The worst in waiting is a UETR, which is looked up in capitals before it is save
 
 **Why changes had become slower.** For one row it was the second barrier. For 10,000 it is the checks of names, the read of each row's history, and the same barrier, which is little there.
 That script's accounts are no IBANs, so the short cut misses them: their checks were still a fifth of the time of the threads that handle them, and the histories an eighth. This gap is not mended.
+
+## All ways at one rate
+
+Sending one request at a time hid the costs, since its random accounts had nothing to check. `bench/ways_in.py` now sends the workload's own traffic by each way in turns, at 2,000 a second, beside our own client, and reads the nodes' processor time.
+[The figures](../docs/performance.md) show that a plain HTTP/1.1 client loses nothing that we can measure at that rate, and that a connection for each request costs a quarter more.
+
+**The worst gap was a large pacs.008 with UETRs.** On six crowded cores 10,000 took 13 and 24 s, against 5.8 and 8.5 with a `TxId` alone. The profile had the look-ups at 2% of the node, so the time was waiting.
+The pacer steers a large request by the latency of its lines, to a fifth above the cluster's base. The look-up adds a round to each line, whatever the load. The pacer took that for a queue, and cut its limit.
+
+| 5,000 transactions, seconds, three turns on one cluster with switches | |
+| --- | --- |
+| With a `TxId` alone | 4.4, 4.1, 2.9 |
+| With UETRs | 12.3, 9.3, 10.0 |
+| The look-up of a paced line does not count as latency. Chosen | 9.9, 5.2, 3.8 |
+| The look-up is urgent, while that budget is nearly unused | 9.7, 5.9, 6.3 |
+| Both | 6.6, 4.5, 4.8 |
+
+In the simulator, with 8 ms on every wire, 3,000 such lines took 18.3 s against 3.2. `ClientsTest` now holds them to half as long again. A line's deadline still includes its look-up, and so do the counts of slow and late answers.
+Urgency was meant for single payments, and gave them nothing clear: medians of 110, 77 and 60 ms against 105, 97 and 59. It would also spend what slow checks need, so it stayed a switch in that one experiment.
+
+## Files, feeds and the console
+
+`bench/commands` times these at any size. Reading its figures and the code behind them gave four gaps.
+
+| Gap | Cause | Cure |
+| --- | --- | --- |
+| `submit` took 6 to 10 s for 100 lines, and 19 s for 20,000 | Its small requests doubled only after an answer in under 45 ms. On a crowded machine, or across sites, none is | It doubles what an answer took beyond the quickest, and grows while the sum is under 90 ms |
+| A page of 10,000 decisions took 66 ms, and with their transfers 211. Exports to PostgreSQL read the latter | Each transfer unpacked its block anew | One scan of each shard. It gives up after four transfers for each wanted one, since an import may lie between |
+| A repeated import kept the front loop busy | After each reply, a courier went through all the batches that wait for room, which is quadratic | They wait in a line for each group, and only heads are tried: from 13% of that loop to 7%, and 107 s of the nodes' time to 102, in one run each |
+| `import` of a file that is already saved takes longer than the first: 24 s against 17 for a million rows | It looks up the last two million ids, one by one, to name those that were taken | **Not mended.** It has that bound, and a cure needs a new question or a record of what the first run was told |
 
 ## The JVM
 

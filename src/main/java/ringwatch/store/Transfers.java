@@ -3,10 +3,10 @@ package ringwatch.store;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ObjLongConsumer;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
@@ -73,15 +73,20 @@ public final class Transfers {
         var left = new LongLinkedOpenHashSet(positions);
         int[] steps = {MOST_SCANNED_FOR_EACH * positions.size()};
         facts.scanNumbers(
-                shard, Table.TRANSFERS, FactKey.NONE, Collections.min(positions) - 1, Collections.max(positions), (key, value) -> {
+                shard,
+                Table.TRANSFERS,
+                FactKey.NONE,
+                Collections.min(positions) - 1,
+                Collections.max(positions),
+                (key, value) -> {
                     long position = FactKey.number(key);
                     if (left.remove(position)) {
                         each.accept(paymentIn(value), position);
                     }
                     return --steps[0] > 0;
                 });
-        left.forEach((long position) ->
-                ifAt(facts, shard, position).ifPresent(payment -> each.accept(payment, position)));
+        left.forEach(
+                (long position) -> ifAt(facts, shard, position).ifPresent(payment -> each.accept(payment, position)));
     }
 
     /** Takes the value of a fact of {@link Table#TRANSFERS}. */

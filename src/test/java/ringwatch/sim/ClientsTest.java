@@ -145,7 +145,8 @@ class ClientsTest {
             slow.clients.submit(slow.scheduler.pick(slow.hosts), List.of(slow.world.harmless()));
             slow.runFor(ofMillis(20));
         }
-        var transfers = Stream.generate(slow.world::harmless).limit(3000).map(form).toList();
+        var transfers =
+                Stream.generate(slow.world::harmless).limit(3000).map(form).toList();
         long sentNanos = slow.scheduler.now();
         slow.clients.submitOnce(slow.followers().getFirst(), transfers, _ -> {});
         slow.runUntil("it is answered", slow.clients::areIdle);

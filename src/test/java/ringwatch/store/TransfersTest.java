@@ -24,7 +24,8 @@ class TransfersTest {
                 facts,
                 0,
                 List.of(4L, 2L, 5L, 990L, 7L, 1001L),
-                (payment, position) -> found.add(position + " " + payment.transfer().id()));
+                (payment, position) ->
+                        found.add(position + " " + payment.transfer().id()));
 
         assertThat(found).containsExactlyInAnyOrder("2 T2", "4 T4", "7 T7", "990 T990");
     }

@@ -33,7 +33,10 @@ public final class DecidedTransfers {
         answers.serve(TransfersAt.class, Found.class, (shard, ask) -> {
             var found = new ArrayList<At>();
             Transfers.eachAt(
-                    archive.facts, shard, ask.positions, (payment, position) -> found.add(new At(position, payment.transfer())));
+                    archive.facts,
+                    shard,
+                    ask.positions,
+                    (payment, position) -> found.add(new At(position, payment.transfer())));
             return new Found(found);
         });
     }

@@ -11,11 +11,11 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.casework.Payments.Account;
+import ringwatch.serve.casework.Payments.Detailed;
 import ringwatch.serve.casework.Payments.Next;
 import ringwatch.serve.casework.Payments.Paid;
-import ringwatch.serve.casework.Payments.Detailed;
-import ringwatch.serve.casework.Payments.Unread;
 import ringwatch.serve.casework.Payments.Place;
+import ringwatch.serve.casework.Payments.Unread;
 import ringwatch.store.Ref;
 
 /**
@@ -61,8 +61,7 @@ final class MoneyFlow {
     private final int hops;
     private final List<Holder> holders = new ArrayList<>();
     private final @Nullable Holder[] holdersByNumber;
-    private final PriorityQueue<Paid> due =
-            new PriorityQueue<>(Paid::byPlace);
+    private final PriorityQueue<Paid> due = new PriorityQueue<>(Paid::byPlace);
     private final List<Unread> unread = new ArrayList<>();
     private final LongSet withoutDetails = new LongLinkedOpenHashSet();
     private final List<Trace.Leg> legs = new ArrayList<>();
@@ -121,7 +120,9 @@ final class MoneyFlow {
         }
         from.hasPaymentDue = false;
         if (from.lacksNext()) {
-            expect(from, detailed == null ? payments.next(payment.payer, payment.place()) : payments.nextOfPayer(detailed));
+            expect(
+                    from,
+                    detailed == null ? payments.next(payment.payer, payment.place()) : payments.nextOfPayer(detailed));
         }
         if (detailed == null) {
             withoutDetails.add(payment.ref);

@@ -6,8 +6,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
@@ -58,7 +56,8 @@ final class Payments {
     }
 
     /** One of an account's stretches, and those that were read before it. Each round adds one at most. */
-    private record Reading(Place after, Stretch stretch, @Nullable Reading earlier) {}
+    private record Reading(
+            Place after, Stretch stretch, @Nullable Reading earlier) {}
 
     /** One that the trace has met. They are numbered from 0. */
     static final class Account {

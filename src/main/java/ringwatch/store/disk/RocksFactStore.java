@@ -89,7 +89,12 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
                     && first.length >= filtered
                     && Arrays.equals(first, 0, filtered, FactKey.of(prefix, through), 0, filtered);
             var shared = canGrow ? Arrays.copyOf(first, filtered) : prefix;
-            scan(shard, table, shared, first, (key, value) -> FactKey.number(key) <= through && visitor.visit(key, value));
+            scan(
+                    shard,
+                    table,
+                    shared,
+                    first,
+                    (key, value) -> FactKey.number(key) <= through && visitor.visit(key, value));
         }
     }
 

@@ -162,7 +162,9 @@ class FactStoreContractTest {
                 facts.scanNumbers(
                         0, Table.OUTCOMES, FactKey.of(7), first - 1, last, (key, _) -> found.add(FactKey.number(key)));
                 assertThat(found)
-                        .isEqualTo(numbers.stream().filter(it -> it >= first && it <= last).toList());
+                        .isEqualTo(numbers.stream()
+                                .filter(it -> it >= first && it <= last)
+                                .toList());
             }
         }
     }
