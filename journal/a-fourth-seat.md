@@ -30,4 +30,4 @@ Eight real nodes ran in namespaces, five of them log-only, with 7 ms between sit
 
 No checked answer was wrong. In `DistantSitesTest` one of the three other members freezes for a second, 8 s after the cut, and no transfer times out.
 
-This does nothing for the first seconds, or for a starved leader, which [now loses the lead sooner](what-slows-the-log.md#the-lead-goes-by-steal). The newcomer counts only once it has the untrimmed log, which is 100 to 200 MB at 30,000 a second.
+This does nothing for the first seconds, or for a starved leader, which [now loses the lead sooner](what-slows-the-log.md#the-lead-goes-by-steal). The newcomer counts only once it has the untrimmed log, which we reckon at 100 to 200 MB at 30,000 a second.

@@ -61,6 +61,14 @@ Entries were put together from a real log of generated traffic, at scale 0.003 f
 By the fit, that takes about 1.1 ms off a trip at 100,000 a second, and adds 0.3. A reader spends about as much on decompressing as its tunnel saves.
 A feeder compresses once for all, and only for four readers or more, so an original does not do it for its mirror. The reader asks for it, so builds with and without it run side by side.
 
+## Trimming in steps
+
+After a site had been away for 15 minutes, 43,000 transfers timed out in four seconds, under a leader with no steal. The log stood still for about 0.4 s and the lead moved, just as its members' disks gained up to 1.7 GB.
+Ratis deletes segments on the thread that writes entries, and all members trim at the same entry. At that speed the usual trim, of 50 to 90 MB every 10 s, stops the log for 10 to 20 ms.
+On 66 nodes, samples with a trim had nearly four times the timeouts of the others, and at 60,000 a second a fifth more. But a trim follows a checkpoint, which may be the cause.
+
+A member now deletes two segments at a time, 50 ms apart. We have not measured what that gains.
+
 ## Not built
 
 | Idea | Why not |

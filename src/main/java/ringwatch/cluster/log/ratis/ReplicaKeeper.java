@@ -21,6 +21,10 @@ import ringwatch.cluster.log.ReplicatedLog;
 final class ReplicaKeeper {
     private static final Duration PAUSE = Duration.ofMillis(50);
 
+    /** Ratis deletes segments on the thread that writes entries, and all members trim at once. A step ends with the segment that
+     * reaches this, which is the second, and holds commits up for about 4 ms. */
+    private static final long TRIM_STEP_BYTES = 12 << 20;
+
     private final Context context;
     private final Gate gate;
     private final MemberLinks peers;
@@ -72,9 +76,10 @@ final class ReplicaKeeper {
             dropDamagedLogs(running);
             running.dropOldIndexes();
             long through = trimAsked.get();
-            if (through > running.log().getSnapshotIndex()
-                    && through <= running.info().getLastAppliedIndex()) {
-                running.rpc().inbox().trim(through);
+            long trimmed = running.log().getSnapshotIndex();
+            if (through > trimmed && through <= running.info().getLastAppliedIndex()) {
+                long stepEnd = Segment.endAfter(context.folder(), trimmed, TRIM_STEP_BYTES);
+                running.rpc().inbox().trim(Math.min(through, stepEnd));
             }
         } catch (IllegalStateException | RaftException e) {
             // A server that is closing refuses these, and is dealt with once it has closed.

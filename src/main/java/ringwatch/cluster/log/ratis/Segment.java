@@ -26,4 +26,16 @@ record Segment(Path file, long first, long last) {
         segments.sort(Comparator.comparingLong(Segment::first).thenComparingLong(Segment::last));
         return segments;
     }
+
+    /** Where the first segments above an index end that have so many bytes together, or {@link #OPEN} if the closed ones have fewer. */
+    static long endAfter(LogFolder folder, long index, long bytes) throws IOException {
+        long sum = 0;
+        for (var segment : allIn(folder)) {
+            sum += segment.last > index ? segment.file.toFile().length() : 0;
+            if (sum >= bytes) {
+                return segment.last;
+            }
+        }
+        return OPEN;
+    }
 }
