@@ -447,3 +447,48 @@ Not run: `long`, `--timed`, a mirror that is killed or loses its disk, and a log
 
 **8,218 new runs of the simulator passed, and none failed.** Their seeds began at 31, 32 and 33 million. 1,574 had mirrors, which in 344 joined during the faults while a node left.
 Seed 41 of `RestoringTest` failed on `418d4efa` because a right answer took 266 ms. [This cure](bugs/checks/a-rebuilt-node-inherited-no-checks.md) alone, applied to that commit, makes it pass.
+
+## The long suites on the rebuilt system
+
+They had not had a whole run since the plain files, parcels, cold edges, the new admission and sites. Each ran once on `f3f37b21`, on eight cores of a virtual machine whose 32 had a load of 90 to 210.
+`upkeep` shared its cores with other work. **All 25 checks of safety held in every run, and the cluster recovered from every fault.**
+
+| Run | Minutes | Transfers | Ordinary load: p99, timeouts | Floods: p99, timeouts | Checks of time missed, of 14 |
+| --- | --- | --- | --- | --- | --- |
+| `rebuild --timed` | 7 | 69,859 | 163 ms, 0.20% | | 5 |
+| `long --timed`, five nodes, as far as the new faults below | 28 | 413,119 | 158 ms, 0.45% | 296 ms, 1.4% | 7 |
+| Its rest, after an import, on `8370fd39` | 8 | 106,757 | 107 ms, 0.08% | | 3 |
+| `sites --timed` | 4 | 43,674 | 248 ms, 1.2% | 202 ms, 3.5% | 3 |
+| `upkeep` | 41 | 135,400 in its first half | 122 ms, 0.34% | | 5 |
+
+| Largest misses | |
+| --- | --- |
+| After all five were killed | 17 to 31% timed out in the 4 to 15 s after they were ready, in each of five such faults. Some refusals lasted up to 8 s more |
+| After all seven were killed | 4,066 of 4,347 timed out in 17 s. Each node had rehearsed 1,240 to 1,720 transfers, where it aims at 12,000, since seven optimising compilers shared eight cores |
+| Beside one bank's hard searches | 54 of the stories' 409 transfers timed out, and beside the tenfold ones 73 of 1,278 |
+
+So the earlier failure of `rebuild` did not come again. The second row makes a starved start its likely cause, but does not show it. The rolling restart timed out nothing.
+
+### What the faults no longer hit
+
+| Gap | Now |
+| --- | --- |
+| "Corrupt facts" flips a bit in RocksDB's tables, but transfers and rows had moved to plain files. `upkeep` damaged those only together with RocksDB's `CURRENT`, which a start finds first | Three faults of their own. In two, the node must say that it has found the damage |
+| Every import ran beside live transfers, so none made a parcel | A story of `upkeep`, which fails unless parcels are there to damage |
+
+**Our first two versions of the flipped bit were wrong,** and only the demand that the node find it showed that. One bit in the middle of each file was never found, presumably since it lay in imported history, which nobody reads.
+Fifteen bits were found only in the last reads: we had asked once, for the feed alone, and before the node was ready. Now the bit lies in each file's first block, and the ready node is asked for the oldest transfers.
+
+### The archive
+
+| Version | What it added to `sites` on six cores |
+| --- | --- |
+| The backup before the faults, one host restored after another, and nodes that warm up as usual | 129 s |
+| **The backup during the faults, all hosts at once, and restored nodes that are told of one core** | 53 s, and the archiver's start |
+
+A backup of almost nothing took 22 s, in which it asks for each table of each shard, four at a time. To see the check fail, we left the killed archiver dead. It reported 23 rows and 4 alerts as lost, and the ring that did not close.
+
+### Two cores
+
+There `sites` failed twice, both times because none of the calm banks' 42 or 46 transfers was in time. Their latency was still falling, from 0.7 s, when the six calm seconds ended. Two of the doctor's lies need a true approval.
+A gentle run now holds its calm start until five probes are approved, as it does each fault. Every lie must still be caught. If no approval comes, the run fails and says why, where it used to end in a traceback.

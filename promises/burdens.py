@@ -28,6 +28,9 @@ DAY_SECONDS = 86_400
 HUB_STORY_SECONDS = 0.2
 SHORTEST_PAUSE = 0.01
 HARD_CONNECTIONS = 50
+HISTORY_ACCOUNTS = 500_000
+# Fewer than the rows of one chunk.
+SAMPLED_ONE_IN = 701
 
 
 class Groups(NamedTuple):
@@ -62,6 +65,20 @@ def load(launcher: Path, cluster: Path, record: Path, prefix: str, size: str, hu
                     spokes[hub].append([micros(when), cents])
         write_spokes(record, size, spokes)
         subprocess.run([launcher, "import", f"--dir={cluster}", folder], check=True)
+
+
+def write_history(folder: Path, rows: int) -> list[Json]:
+    """Random transfers, for clusters without a judge. Returns what lookups of a sample of them must show."""
+    rng, sample = random.Random(1), []
+    folder.mkdir()
+    with (folder / "history.csv").open("w") as file:
+        print("id,payer,payee,amount,time", file=file)
+        for number in range(rows):
+            payer, payee = f"A{rng.randrange(HISTORY_ACCOUNTS)}", f"B{rng.randrange(HISTORY_ACCOUNTS)}"
+            print(f"H{number},{payer},{payee},{rng.randrange(1, 9999)},2026-01-01T00:00:00Z", file=file)
+            if number % SAMPLED_ONE_IN == 0:
+                sample.append({"id": f"H{number}", "payer": payer, "payee": payee, "history": True})
+    return sample
 
 
 def _trade(prefix: str, groups: Groups, rng: random.Random) -> Iterator[tuple[str, str, int]]:

@@ -1,5 +1,6 @@
 """What can happen to the data folder of a stopped node."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -8,6 +9,9 @@ from machines import Stuck
 LOG = "log/**/log_*"
 EDGES = "graph/**/*.run"
 FACTS = "graph/**/*.sst"
+# The plain files of transfers, rows and alerts.
+SEGMENTS = "graph/facts/*.facts"
+PARCELS = "graph/edges/parcel-*"
 CHECKPOINT = "graph/**/checkpoint*"
 VOTE = "log/**/raft-meta"
 
@@ -32,12 +36,24 @@ def tear(data: Path, pattern: str) -> None:
     file.write_bytes(file.read_bytes().rstrip(b"\0")[:-11])
 
 
-def corrupt(data: Path, pattern: str) -> None:
-    """One bit flips in the middle of each file."""
+def corrupt(data: Path, pattern: str, at: int | None = None) -> None:
+    """One bit flips in each file, at that offset or in the middle."""
     for file in _files(data, pattern):
         content = bytearray(file.read_bytes())
-        content[len(content.rstrip(b"\0")) // 2] ^= 0x10
+        middle = len(content.rstrip(b"\0")) // 2
+        content[middle if at is None else min(at, middle)] ^= 0x10
         file.write_bytes(content)
+
+
+def halve(data: Path, pattern: str) -> None:
+    """Each file loses its second half."""
+    for file in _files(data, pattern):
+        os.truncate(file, file.stat().st_size // 2)
+
+
+def delete(data: Path, pattern: str) -> None:
+    for file in _files(data, pattern):
+        file.unlink()
 
 
 def _files(data: Path, pattern: str) -> list[Path]:

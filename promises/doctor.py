@@ -1,7 +1,7 @@
 """Shows that every check can fail: each is given a true record with one lie told in it."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 import beat
@@ -33,9 +33,13 @@ def _alter(history: History, path: str, victim: Json, **fields: object) -> Recor
     return _rewrite(history, path, lambda _, item: item.get("id") == victim["id"] and item.update(fields))
 
 
-def _ring_alert(history: History, index: int = 0) -> Json:
+def _ring_alerts(history: History) -> list[Json]:
     rings = (alert for alert in history.alerts if (alert["kind"], alert["strength"]) == ("ring", "strong"))
-    return [alert for alert in rings if ":" not in alert["id"]][index]
+    return [alert for alert in rings if ":" not in alert["id"]]
+
+
+def _ring_alert(history: History, index: int = 0) -> Json:
+    return _ring_alerts(history)[index]
 
 
 def _ring_row(history: History) -> Json:
@@ -235,6 +239,15 @@ MORE_LIES: dict[safety.Check, list[Lie]] = {
     safety.two_nodes_down_stop_nothing: [_only_the_beat(200, 2)],
     timing.failover_is_quick: [_only_the_beat(*end) for end in ((200, 2), (202, 2), (NO_REPLY, 15), (429, 0.001))],
 }
+
+
+def lacks(history: History) -> Iterator[str]:
+    """What the lies need of the true record, and do not find there."""
+    calm = [attempt for attempt in history.decided if attempt.is_calm]
+    if all("timeout" in attempt.answer["reasons"] for attempt in calm):
+        yield f"of the calm banks' {len(calm)} decided transfers, none was in time. Is the machine overloaded?"
+    if len(_ring_alerts(history)) < 2:
+        yield "the stories raised fewer than two strong alerts of rings. Is the machine overloaded?"
 
 
 def is_caught(check: safety.Check, history: History) -> bool:

@@ -3,7 +3,7 @@
 import itertools
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from machines import Stuck, call
@@ -15,12 +15,22 @@ PATIENCE_SECONDS = 120
 READERS = 8
 
 
+def lone_transfer(number: int) -> Json:
+    return {"id": f"K{number}", "payer": f"KA{number}", "payee": f"KB{number}", "amount": 10}
+
+
+def ring(name: str) -> list[Json]:
+    return [{"id": f"{name}{i}", "payer": f"{name}{i}", "payee": f"{name}{(i + 1) % 3}", "amount": 9} for i in range(3)]
+
+
 class Keeper:
     """Pays through each node in turn, in a thread of its own, until the block ends."""
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, transfer: Callable[[int], Json] = lone_transfer) -> None:
         self.rows: list[Json] = []
-        self._target = target
+        # It pays nothing while another holds this.
+        self.resting = threading.Lock()
+        self._target, self._transfer = target, transfer
         self._over = threading.Event()
         self._thread = threading.Thread(target=self._pay)
 
@@ -36,8 +46,9 @@ class Keeper:
         for number in itertools.count():
             if self._over.wait(PAUSE_SECONDS):
                 return
-            transfer = {"id": f"K{number}", "payer": f"KA{number}", "payee": f"KB{number}", "amount": 10}
-            status, row = call(self._target, number % len(self._target.addresses), "/v1/transfers", transfer)
+            with self.resting:
+                node = number % len(self._target.addresses)
+                status, row = call(self._target, node, "/v1/transfers", self._transfer(number))
             if status == 200:
                 self.rows.append(row)
 

@@ -63,7 +63,6 @@ class Machines:
         """With sites, node I is in site I mod their number."""
         self.nodes = list(range(count))
         self.sites = [self.nodes[site::sites] for site in range(sites)]
-        self.cluster = folder / "cluster"
         # Nodes that ended by themselves, with their exit status. They are started again, as the systemd unit would.
         self.exits: list[tuple[int, int]] = []
         self.launcher, self._folder, self._gentle = launcher, folder, gentle
@@ -72,10 +71,7 @@ class Machines:
         self._line: subprocess.Popen[bytes] | None = None
         # More variables for a node's next start.
         self.environments: dict[int, dict[str, str]] = {}
-        hosts = ",".join(_address(node) + (f"@site{node % sites}" if sites else "") for node in self.nodes)
-        init = [str(launcher), "init", "--dir", str(self.cluster), "--hosts", hosts, *options]
-        subprocess.run(init, check=True, capture_output=True)
-        self.target = Target(self.cluster)
+        self.found("cluster", options)
         shell("ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
         self._networks = [_plug_in(node) for node in self.nodes]
         # The last three disks can be filled.
@@ -85,6 +81,16 @@ class Machines:
             if node in self.fillable:
                 subprocess.run(["mount", "-t", "tmpfs", "-o", ROOMY, "disk", self.data(node)], check=True)
 
+    def found(self, name: str, options: list[str]) -> None:
+        """From now on the machines belong to a new cluster, whose folder has this name."""
+        self.cluster, sites = self._folder / name, len(self.sites)
+        hosts = ",".join(_address(node) + (f"@site{node % sites}" if sites else "") for node in self.nodes)
+        self.command("init", "--hosts", hosts, *options)
+        self.target = Target(self.cluster)
+
+    def log(self, node: int) -> Path:
+        return self._folder / f"node-{node}.log"
+
     def data(self, node: int) -> Path:
         return self._folder / f"data-{node}"
 
@@ -93,7 +99,7 @@ class Machines:
             enter = ["nsenter", "--net", "--target", str(self._networks[node].pid)]
             run = [str(self.launcher), "node", f"--dir={self.cluster}", f"--id={node}", f"--data={self.data(node)}"]
             env = self.share() | self.environments.get(node, {})
-            with (self._folder / f"node-{node}.log").open("ab") as log:
+            with self.log(node).open("ab") as log:
                 self._running[node] = subprocess.Popen(
                     enter + run, stdout=log, stderr=log, env=env, start_new_session=True
                 )
@@ -184,6 +190,17 @@ class Machines:
     def call(self, node: int, path: str, body: Json | None = None, after: int | None = None) -> tuple[int, Json]:
         return call(self.target, node, path, body, after)
 
+    def settled(self, node: int, path: str, body: Json | None = None, after: int | None = None) -> tuple[int, Json]:
+        """Calls until the answer is final."""
+        answers: list[tuple[int, Json]] = []
+
+        def is_final() -> bool:
+            answers.append(self.call(node, path, body, after))
+            return answers[-1][0] in (200, 404, 410)
+
+        self.wait(f"node {node} to answer {path}", 240, is_final)
+        return answers[-1]
+
     def wait(self, what: str, seconds: float, done: Callable[[], object]) -> None:
         deadline = time.monotonic() + seconds
         while not done():
@@ -194,6 +211,10 @@ class Machines:
                     self.exits.append((node, process.returncode))
                     self.start(node)
             time.sleep(0.2)
+
+    def let_pass(self, seconds: float) -> None:
+        end = time.monotonic() + seconds
+        self.wait("time to pass", seconds + 5, lambda: time.monotonic() > end)
 
     def wait_until_ready(self) -> None:
         self.wait("all nodes to be ready", 240, lambda: all(self.ask(node, "/readyz") for node in self._running))

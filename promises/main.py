@@ -8,25 +8,40 @@ import re
 import shutil
 import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
+import archive
 import burdens
 import crush
 import parts
 import recorder
+import retention
 import scenarios
 import timetable
 import upkeep
 from machines import CORES, Machines
-from suite import Load, Report, Suite
+from suite import Ending, Load, Report, Suite
 
-PLANS: dict[str, list[tuple[int, list[str], list[scenarios.Scenario]]]] = {
-    "short": [(5, [], scenarios.SHORT)],
-    "rebuild": [(7, ["--rebuild-after=PT20S"], scenarios.REBUILD)],
-    "sites": [(6, [], scenarios.SITES)],
-    "upkeep": [(5, [], parts.PLAN)],
+
+class Plan(NamedTuple):
+    nodes: int
+    faults: list[scenarios.Scenario]
+    settings: Sequence[str] = ()
+    sites: int = 0
+    ending: Ending | None = None
+
+
+FORGETTING = Ending("a retention forgets in time and on every node", retention.forgets_in_time_and_on_every_node)
+LOSING_ALL = Ending("an archive brings back all but the last 5 s", archive.keep)
+PLANS = {
+    "short": [Plan(5, scenarios.SHORT)],
+    "rebuild": [Plan(7, scenarios.REBUILD, ["--rebuild-after=PT20S"], ending=FORGETTING)],
+    "sites": [Plan(6, scenarios.SITES, sites=3, ending=LOSING_ALL)],
+    "upkeep": [Plan(5, parts.PLAN)],
 }
-PLANS["long"] = [(5, [], scenarios.LONG), *PLANS["rebuild"], *PLANS["sites"]]
+PLANS["long"] = [Plan(5, scenarios.LONG), *PLANS["rebuild"], *PLANS["sites"]]
 NEEDS = dict.fromkeys(["record", "flood", "hubs", "hard"], "dir record") | {
     "stall": "dir",
     "conduct": "dir record at conductor",
@@ -82,14 +97,14 @@ def run_plans(options: argparse.Namespace, report: Report) -> None:
     load = Load(options.seed, rate, rate if gentle else max(rate, CALM_RATE), gentle, options.timed)
     if gentle:
         print(f"With under {STRICT_CORES} cores the load is lighter, and faults are held until decisions flow")
-    for count, settings, plan in PLANS[options.command]:
-        if chosen := [scenario for scenario in plan if options.only.search(scenario.name)]:
-            folder = root / f"{count}-nodes"
+    for plan in PLANS[options.command]:
+        if chosen := [scenario for scenario in plan.faults if options.only.search(scenario.name)]:
+            folder = root / f"{plan.nodes}-nodes"
             folder.mkdir(parents=True)
-            machines = Machines(options.launcher, folder, count, settings, gentle, 3 if plan is scenarios.SITES else 0)
+            machines = Machines(options.launcher, folder, plan.nodes, list(plan.settings), gentle, plan.sites)
             if machines.sites:
                 machines.move_sites_apart(SITES_ROUND_TRIP_MS)
-            Suite(machines, folder, report, load).run(chosen, then_forget=plan is scenarios.REBUILD)
+            Suite(machines, folder, report, load).run(chosen, plan.ending)
     for story in upkeep.STORIES if options.command == "upkeep" else []:
         if options.only.search(story.name):
             report.add(story.name, upkeep.play(story, options.launcher, root, gentle))

@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 from urllib.parse import quote
 
+from keeper import ring
 from machines import Machines
 from record import Json
 
@@ -13,10 +14,10 @@ PATIENCE_SECONDS = 60
 
 def forgets_in_time_and_on_every_node(machines: Machines) -> Iterator[str]:
     """The last node is down while the others forget."""
-    cursor = _settled(machines, 0, "/v1/decisions?limit=1")[1]["next"]
-    position = _settled(machines, 0, "/v1/committed")[1]["announced_through"]
-    _settled(machines, 0, "/v1/retention", {"records": f"PT{KEPT_SECONDS}S", "confirm": True}, position)
-    old, began = _ring("OLD"), time.monotonic()
+    cursor = machines.settled(0, "/v1/decisions?limit=1")[1]["next"]
+    position = machines.settled(0, "/v1/committed")[1]["announced_through"]
+    machines.settled(0, "/v1/retention", {"records": f"PT{KEPT_SECONDS}S", "confirm": True}, position)
+    old, began = ring("OLD"), time.monotonic()
     rows = [_pay(machines, leg) for leg in old[:2]]
     machines.kill(machines.nodes[-1])
     lookup = f"/v1/transfers/{old[0]['id']}"
@@ -26,32 +27,15 @@ def forgets_in_time_and_on_every_node(machines: Machines) -> Iterator[str]:
     machines.start(machines.nodes[-1])
     for node in reversed(machines.nodes):
         for path, status in ((lookup, 404), (f"/v1/decisions?after={quote(cursor)}", 410)):
-            if (answer := _settled(machines, node, path))[0] != status:
+            if (answer := machines.settled(node, path))[0] != status:
                 yield f"node {node} answered {path} with {answer}, not {status}"
     if "ring" in (row := _pay(machines, old[2]))["reasons"]:
         yield f"{row} has a ring whose first leg is forgotten"
     if (row := _pay(machines, old[0]))["position"] <= rows[1]["position"]:
         yield f"a forgotten transfer, sent again, got {row}"
-    if not {"ring", "timeout"} & {*(row := [_pay(machines, leg) for leg in _ring("NEW")][-1])["reasons"]}:
+    if not {"ring", "timeout"} & {*(row := [_pay(machines, leg) for leg in ring("NEW")][-1])["reasons"]}:
         yield f"{row} closes a ring of legs that are kept"
 
 
-def _ring(name: str) -> list[Json]:
-    return [{"id": f"{name}{i}", "payer": f"{name}{i}", "payee": f"{name}{(i + 1) % 3}", "amount": 9} for i in range(3)]
-
-
 def _pay(machines: Machines, transfer: Json) -> Json:
-    return _settled(machines, 0, "/v1/transfers", transfer)[1]
-
-
-def _settled(
-    machines: Machines, node: int, path: str, body: Json | None = None, after: int | None = None
-) -> tuple[int, Json]:
-    answers: list[tuple[int, Json]] = []
-
-    def settled() -> bool:
-        answers.append(machines.call(node, path, body, after))
-        return answers[-1][0] in (200, 404, 410)
-
-    machines.wait(f"node {node} to answer {path}", 4 * PATIENCE_SECONDS, settled)
-    return answers[-1]
+    return machines.settled(0, "/v1/transfers", transfer)[1]

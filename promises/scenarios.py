@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Literal, NamedTuple
+from urllib.parse import quote
 
 import burdens
 import disks
@@ -19,6 +20,8 @@ from record import Kind
 MAIN = [sys.executable, str(Path(__file__).with_name("main.py"))]
 CHECKPOINT_SECONDS = 30
 LOSES_THE_LEAD_SECONDS = 10
+# The middle of a segment is imported history, which nobody reads. Its first block has the oldest transfers.
+FIRST_BLOCK = partial(disks.corrupt, at=100)
 
 
 class Scene(NamedTuple):
@@ -201,6 +204,24 @@ def damage(scene: Scene, harm: Callable[[Path, str], None], patterns: list[str])
     scene.machines.start(*scene.victims)
 
 
+def damage_segments(scene: Scene, harm: Callable[[Path, str], None]) -> Iterator[None]:
+    """A start reads only their ends. So the node is asked for old transfers until it has found the damage."""
+    machines, (node,) = scene.machines, scene.victims
+
+    def findings() -> int:
+        return machines.log(node).read_text().count("copies are set aside")
+
+    def has_found_it() -> bool:
+        rows = machines.ask(node, "/v1/decisions?limit=20").get("items", [])
+        return any(machines.ask(node, f"/v1/transfers/{quote(row['id'])}") and findings() > before for row in rows)
+
+    before = findings()
+    yield from damage(scene, harm, [disks.SEGMENTS])
+    # Until then it asks the other copies.
+    machines.wait_until_ready()
+    machines.wait(f"node {node} to find the damage", 30, has_found_it)
+
+
 def fill(scene: Scene, count: int) -> Iterator[None]:
     """Names no victims, since a full node is not a stopped one: it may still have room in a file."""
     for node in scene.machines.fillable[-count:]:
@@ -338,6 +359,9 @@ LONG = [
     _damaged("corrupt vote", disks.corrupt, disks.VOTE),
     _damaged("corrupt edges", disks.corrupt, disks.EDGES),
     _damaged("corrupt facts", disks.corrupt, disks.FACTS),
+    Scenario("corrupt transfers and rows", "tolerated", "last", partial(damage_segments, harm=FIRST_BLOCK), 1),
+    Scenario("halved transfers and rows", "tolerated", "last", partial(damage_segments, harm=disks.halve), 1),
+    _damaged("torn transfers and rows", disks.tear, disks.SEGMENTS),
     *(Scenario(f"a rolling restart: node {node}", "restart", str(node), restart, 2) for node in range(5)),
 ]
 

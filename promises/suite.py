@@ -3,13 +3,13 @@
 import random
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import doctor
 import record
-import retention
 import safety
 import scenarios
 import service
@@ -20,6 +20,7 @@ from scenarios import MAIN, Scenario, Scene
 
 EXAMPLES_SHOWN = 8
 SERVICE_SECONDS = 60
+CALM_SECONDS = 6
 CHECKS = safety.CHECKS + timing.CHECKS + service.CHECKS
 
 
@@ -31,6 +32,14 @@ class Load(NamedTuple):
     calm_rate: float
     gentle: bool
     timed: bool
+
+
+class Ending(NamedTuple):
+    """A promise whose check leaves the cluster unfit for the record's, and so comes after the last reads."""
+
+    title: str
+    # It is called before the faults, and what it finds broken is read after them.
+    check: Callable[[Machines], Iterator[str]]
 
 
 class Report:
@@ -57,7 +66,8 @@ class Report:
     def doctor(self, folder: Path) -> None:
         history = History(record.load(folder))
         self.add("every promise holds without faults", [found for check in safety.CHECKS for found in check(history)])
-        missed = [_title(check) for check in CHECKS if not doctor.is_caught(check, history)]
+        missed = [f"no lie can be told: {lack}" for lack in doctor.lacks(history)]
+        missed = missed or [_title(check) for check in CHECKS if not doctor.is_caught(check, history)]
         self.add(f"each of the {len(doctor.LIES)} checks fails on a doctored record", missed)
 
 
@@ -73,14 +83,15 @@ class Suite:
         self._rng = random.Random(load.seed)
         self._excused: set[int] = set()
 
-    def run(self, plan: list[Scenario], then_forget: bool) -> None:
+    def run(self, plan: list[Scenario], ending: Ending | None) -> None:
         machines, calm, faulty = self._machines, self._folder / "calm", self._folder / "faults"
         machines.start(*machines.nodes)
         machines.wait_until_ready()
-        self._record(calm, "C", self._load.calm_rate, 6, beats=not self._load.gentle).wait()
+        self._record_calm(calm)
         self._report.doctor(calm)
         scenarios.back_up(machines)
         machines.wait_until_ready()
+        findings = ending.check(machines) if ending else iter(())
         faulty.mkdir()
         with self._record(faulty, "F", self._load.rate, 7200, beats=self._load.timed) as recorder:
             try:
@@ -91,23 +102,37 @@ class Suite:
             finally:
                 recorder.terminate()
             machines.wait("the last reads", 600, lambda: recorder.poll() is not None)
-        if fit and then_forget:
-            self._forget()
+        if fit and ending:
+            self._end(ending.title, findings)
         machines.close()
         self._report.check(faulty)
+
+    def _record_calm(self, folder: Path) -> None:
+        """The doctor needs decisions that were in time, and a small machine makes none in its first seconds."""
+        if not self._load.gentle:
+            self._record(folder, "C", self._load.calm_rate, CALM_SECONDS, beats=True).wait()
+            return
+        with self._record(folder, "C", self._load.calm_rate, 7200, beats=False) as recorder:
+            # If they never come, the doctor says so.
+            with suppress(Stuck):
+                self._machines.wait("the clients to start", 300, (folder / "started").exists)
+                self._machines.let_pass(CALM_SECONDS / 2)
+                self._await_service([])
+            self._machines.let_pass(CALM_SECONDS / 2)
+            recorder.terminate()
 
     def _record(self, folder: Path, prefix: str, rate: float, seconds: int, beats: bool) -> subprocess.Popen[bytes]:
         places = [f"--dir={self._machines.cluster}", f"--record={folder}", f"--prefix={prefix}"]
         load = [f"--seed={self._load.seed}", f"--rate={rate}", f"--seconds={seconds}"]
         return subprocess.Popen([*MAIN, "record", *places, *load, *([] if beats else ["--no-beat"])])
 
-    def _forget(self) -> None:
-        check = retention.forgets_in_time_and_on_every_node
+    def _end(self, title: str, findings: Iterator[str]) -> None:
+        broken: list[str] = []
         try:
-            broken = list(check(self._machines))
+            broken.extend(findings)
         except Stuck as stuck:
-            broken = [str(stuck)]
-        self._report.add(f"a retention {_title(check)}", broken)
+            broken.append(str(stuck))
+        self._report.add(title, broken)
 
     def _play(self, scenario: Scenario, folder: Path) -> bool:
         """Returns whether the cluster is fit for the next one."""

@@ -16,15 +16,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 import disks
+from burdens import write_history
 from keeper import Keeper, losses
 from machines import Machines, Stuck, shell
+from parcels import an_import_outlives_its_keepers
 from record import Json
 from scenarios import CHECKPOINT_SECONDS, back_up, backup_of, pick
 from wire import Target
 
 # Gives each of the 60 shards more edges than one page of a rebuild or a backup holds.
 HISTORY_ROWS = 1_400_000
-ACCOUNTS = 500_000
 REBUILDS_SOON = ["--rebuild-after=PT15S"]
 
 
@@ -94,14 +95,14 @@ def a_late_retention_undoes_no_correction(machines: Machines, keeper: Keeper) ->
         try:
             machines.wait("changes to be saved", 60, lambda: answers[200] >= 5)
             machines.signal(signal.SIGSTOP, victim)
-            _pass(machines, 3)
+            machines.let_pass(3)
         finally:
             frozen = True
     forever: Json = {"records": None, "edges": None}
     machines.wait("the correction", 60, lambda: retain(other, forever) == 200)
     machines.signal(signal.SIGCONT, victim)
     machines.wait_until_ready()
-    _pass(machines, 10)
+    machines.let_pass(10)
     if (now := machines.ask(other, "/v1/retention")).get("records", "unknown") is not None:
         yield f"after the correction the retention is {now}; the changes got {dict(answers)}"
 
@@ -131,7 +132,7 @@ def a_flapping_clock_forgets_nothing_early(machines: Machines, keeper: Keeper) -
         for node, clock in enumerate(clocks):
             clock.with_suffix(".next").write_text(offset if node == leader else "+0")
             clock.with_suffix(".next").replace(clock)
-        _pass(machines, 2.2)
+        machines.let_pass(2.2)
     yield from losses(keeper.rows[:], machines.target, machines.nodes)
 
 
@@ -201,19 +202,13 @@ def all_five_members_can_be_removed(machines: Machines, keeper: Keeper) -> Itera
 
 def _let_edges_expire(machines: Machines) -> None:
     """Returns while the keeper's first edges come of age step by step, so that no two copies have erased the same."""
-    began, rng = time.monotonic(), random.Random(1)
-    history = machines.cluster.with_name("history")
-    history.mkdir()
-    with (history / "history.csv").open("w") as file:
-        print("id,payer,payee,amount,time", file=file)
-        for number in range(HISTORY_ROWS):
-            payer, payee, amount = rng.randrange(ACCOUNTS), rng.randrange(ACCOUNTS), rng.randrange(1, 9999)
-            print(f"H{number},A{payer},B{payee},{amount},2026-01-01T00:00:00Z", file=file)
-    _pass(machines, 90)
+    began, history = time.monotonic(), machines.cluster.with_name("history")
+    write_history(history, HISTORY_ROWS)
+    machines.let_pass(90)
     machines.command("import", history)
     machines.wait_until_ready()
     machines.command("retention", "--edges", f"PT{math.ceil(time.monotonic() - began)}S", "--confirm")
-    _pass(machines, CHECKPOINT_SECONDS + 5)
+    machines.let_pass(CHECKPOINT_SECONDS + 5)
 
 
 def _replace(machines: Machines, *nodes: int) -> None:
@@ -234,11 +229,6 @@ def _await_moves(machines: Machines, witness: int, goal: Callable[[dict[int, int
     machines.wait("shards and seats to move", 300, reached)
 
 
-def _pass(machines: Machines, seconds: float) -> None:
-    end = time.monotonic() + seconds
-    machines.wait("time to pass", seconds + 5, lambda: time.monotonic() > end)
-
-
 STORIES = [
     Story(a_backup_under_a_retention_restores),
     Story(a_rebuild_under_a_retention_ends_no_node, 6, REBUILDS_SOON),
@@ -247,4 +237,5 @@ STORIES = [
     Story(a_hung_disk_is_rebuilt_and_the_log_trimmed, 6, REBUILDS_SOON),
     Story(former_members_start_no_second_log, 8, REBUILDS_SOON),
     Story(all_five_members_can_be_removed, 10),
+    Story(an_import_outlives_its_keepers),
 ]
