@@ -180,7 +180,7 @@ since the record has neither tokens nor headers.
 
 ## The same machines, two hours later
 
-The run on `ae880d5` is in [the manual](../docs/promise-check.md#eight-machines). Every pause was within its limit, that of a leader with a slow disk too. But the
+In the run on `ae880d5`, every pause was within its limit, that of a leader with a slow disk too. But the
 hosts had slowed, and the checks that had passed with room to spare on `64a9ede` failed: the flood, now 18 times what was decided, and the seconds after a start of
 all, in which the five members' machines were 76 to 91 percent busy. One run of each cannot tell the code from the hosts, and it was not repeated.
 
@@ -492,3 +492,35 @@ A backup of almost nothing took 22 s, in which it asks for each table of each sh
 
 There `sites` failed twice, both times because none of the calm banks' 42 or 46 transfers was in time. Their latency was still falling, from 0.7 s, when the six calm seconds ended. Two of the doctor's lies need a true approval.
 A gentle run now holds its calm start until five probes are approved, as it does each fault. Every lie must still be caught. If no approval comes, the run fails and says why, where it used to end in a traceback.
+
+## The figures of `d054080` and `c6a77bb`
+
+### Eight machines
+
+Two runs were made, one for each of two commits, on the same eight virtual machines of 4 cores, with the clients on a ninth. Each went through the timetable's twelve faults, a
+partition, and power loss on two nodes and on all. **All 25 checks of safety held in both. Of the 14 of time, 11 held in one and 8 in the other.** Misses are in bold.
+
+| | `d054080` | `c6a77bb` |
+| --- | --- | --- |
+| Transfers | 1,253,957 | 1,243,106 |
+| Ordinary load: p99, timeouts | 106 ms, **0.15%** | **180 ms, 0.60%** |
+| A flood of 12 times what was decided | **198 ms, 1.8%** | **194 ms, 1.8%** |
+| The calm banks in it | **192 ms, 2.7%** | **187 ms, 1.3%** |
+| Slowest alert in a fault | 1.0 s | 1.2 s |
+| Pause when the leader is frozen or killed | 0.23 and 0.11 s | 0.16 and 0.24 s |
+| Pause during hard searches | 0.07 s | **Just over 0.1 s** |
+| Timeouts in a restart of the leader | None | **179 of 12,390** |
+| Timeouts just after power loss on all | **239 of 10,099** | **467 of 14,688** |
+| Timeouts just after the other three starts | None | **33 to 55 each** |
+| Refusals that no fault excuses | None | None |
+| Normal again soon | Yes | **Not in the bridged partition, nor around at least four of the last five faults** |
+
+In the second run, nearly all timeouts of the last five faults and between them were at one node, but for the first two seconds of service after power loss on all. They went on after its restart, so we suspect
+its machine, but that is not shown. The bridged partition is a fault of the product: the two nodes of the bridge timed out about 20 transfers a second for as long as it lasted.
+
+`c6a77bb` adds a loop that only answers questions, from nine nodes on. No run of this check had it.
+
+### One machine
+
+On a virtual machine of 8 cores, the short suite passed its 44 checks on both commits, and `rebuild` its 32 on `d054080`. The long suite was not run on either.
+The promises about time do not bind there, and several were missed: 0.3 percent of the short suite's ordinary load timed out, and 11 and 30 percent of its flood.
