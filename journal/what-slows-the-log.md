@@ -39,13 +39,17 @@ Steal does not last. Its correlation with itself is 0.85 after 2 s, 0.53 after 1
 | The leader's is twice a member's, and | Moves | The leader's mean steal | Time with over 50% |
 | --- | ---: | ---: | ---: |
 | As it ran | 5 | 11% | 5.7% |
-| **20 points more, for 2 s** | 28 | 6% | 0.9% |
+| 20 points more, for 2 s | 28 | 6% | 0.9% |
 | The same, but a member is also held to its last 30 s | 21 | 9% | 2.4% |
 | 20 points more, for 4 s | 22 | 8% | 2.8% |
+| **30 points more, for 2 s** | 22 | 7% | 1.7% |
 | 40 points more, for 2 s | 22 | 8% | 2.8% |
 
 We had expected a long memory to find the good host. There was none. A move stops the log for about 40 ms, and at 60,000 a second timed out up to some hundred transfers.
 So steal moves the lead only while one transfer in 2,000 times out, and most nodes' pings must agree that the member is no worse.
+
+We first took 20 points (`fea659fb`). On 33 + 5 machines at scale 0.25, a minute at 60,000 a second passed with no move, under a leader that lost at most 0.3 of a core. So **no run has yet shown what this gains.**
+A flood then moved the lead twice in 10 s. The second leader had lost only 0.4 of a core, and that move cost about 2,000 timeouts. Hence 30.
 
 ## A smaller feed
 
@@ -60,6 +64,8 @@ Entries were put together from a real log of generated traffic, at scale 0.003 f
 
 By the fit, that takes about 1.1 ms off a trip at 100,000 a second, and adds 0.3. A reader spends about as much on decompressing as its tunnel saves.
 A feeder compresses once for all, and only for four readers or more, so an original does not do it for its mirror. The reader asks for it, so builds with and without it run side by side.
+
+On 33 + 5 machines at scale 0.25 and 60,000 a second, a node got 77 bytes for each transfer. Full size had sent 107. Trips took 10 ms as before, with one member that lost 2.4 cores, so no gain in time showed.
 
 ## Trimming in steps
 

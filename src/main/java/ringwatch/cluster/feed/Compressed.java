@@ -5,7 +5,7 @@ import ringwatch.base.wire.Zstandard;
 import ringwatch.cluster.mesh.Transport;
 
 /**
- * A frame of the feed, a third shorter. A feeder's readers get an entry one after another, so the last waits for the bytes of all.
+ * A frame of the feed, over a quarter shorter. A feeder's readers get an entry one after another, so the last waits for the bytes of all.
  * See journal/what-slows-the-log.md.
  */
 @WireId(234)

@@ -14,7 +14,7 @@ import ringwatch.cluster.mesh.Mesh;
  */
 final class Steal {
     /** The leader's must be twice a member's, and so much more. */
-    private static final int MARGIN_PERCENT = 20;
+    private static final int MARGIN_PERCENT = 30;
 
     private static final long TELL_NANOS = Nanos.millis(250);
     private static final long FORGET_NANOS = 3 * TELL_NANOS;
