@@ -16,6 +16,9 @@ final class Selector implements Source.Parts {
     private static final Comparator<Part> EARLIEST_FIRST = Comparator.comparingLong(part -> part.edges.minTime());
     private static final Comparator<Part> LATEST_FIRST = Comparator.comparingLong(part -> -part.edges.maxTime());
 
+    /** With no more edges left, walking to the next bucket reads fewer than a search would. */
+    private static final int MOST_WALKED = 256;
+
     private record Part(SortedEdges edges, int from, int to) {}
 
     private final Selection selection;
@@ -60,10 +63,22 @@ final class Selector implements Source.Parts {
                 bucket <= last && selection.hasRoomAt(nearTime); ) {
             long firstKey = Slicer.firstKey(band, bucket);
             long endKey = Slicer.endKey(band, bucket);
-            near = edges.seek(near, part.to, rising ? firstKey : endKey);
+            near = seek(part, near, rising ? firstKey : endKey);
             read(part, rising ? near : near - 1, firstKey, endKey);
             bucket = near == part.to ? Integer.MAX_VALUE : Math.max(bucket + 1, edges.bucket(near));
         }
+    }
+
+    /** A count of activity spans dozens of buckets, and a list of moderate length has only a few edges in each. */
+    private static int seek(Part part, int from, long key) {
+        if (from == part.from || part.to - from > MOST_WALKED || part.edges instanceof ColdPart) {
+            return part.edges.seek(from, part.to, key);
+        }
+        int index = from;
+        while (index < part.to && part.edges.sortKey(index) < key) {
+            index++;
+        }
+        return index;
     }
 
     private void read(Part part, int first, long firstKey, long endKey) {
@@ -84,8 +99,11 @@ final class Selector implements Source.Parts {
     }
 
     private void offer(SortedEdges edges, int index) {
-        if (edges.ref(index) <= maxRef) {
-            selection.offer(edges.other(index), edges.amount(index), edges.time(index), edges.ref(index));
+        var band = selection.band();
+        long amount = edges.amount(index);
+        // A recent edge's ref lies elsewhere, so it is read last.
+        if (amount >= band.minAmount() && amount <= band.maxAmount() && edges.ref(index) <= maxRef) {
+            selection.offer(edges.other(index), amount, edges.time(index), edges.ref(index));
         }
     }
 }

@@ -50,8 +50,10 @@ record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, 
         var nearest = alike.minTime() > time ? Selection.Order.EARLIEST : Selection.Order.LATEST;
         var candidates = selector.apply(new Selection(alike, nearest, busyLimit + 1, forgottenThrough));
         boolean hasLeftOut = candidates.size() > busyLimit && isWithinTheHour(candidates.getLast());
+        // What counts against one edge counts against all further ones that count from no higher an amount.
+        long busyCountingFrom = -1;
         for (var edge : candidates) {
-            if (edge.amountMinor() < minAmount) {
+            if (edge.amountMinor() < minAmount || leastCountedWith(edge.amountMinor()) <= busyCountingFrom) {
                 continue;
             }
             if (!isBusyUpTo(selector, alike.account(), edge)) {
@@ -59,9 +61,7 @@ record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, 
                 continue;
             }
             hasLeftOut |= isWithinTheHour(edge);
-            if (leastCountedWith(edge.amountMinor()) == alike.minAmount()) {
-                break; // What counts against this one counts against the rest.
-            }
+            busyCountingFrom = leastCountedWith(edge.amountMinor());
         }
         return hasLeftOut;
     }
