@@ -68,6 +68,11 @@ public interface Machine {
         return Pace.PROMPT;
     }
 
+    /** From so many transfers a second for each node on, there is a {@link Rush}. */
+    default int rushRate() {
+        return Integer.MAX_VALUE;
+    }
+
     /** How much of the log may wait in memory for the writer. */
     default long maxBacklogBytes() {
         return 32 << 20;

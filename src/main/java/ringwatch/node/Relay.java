@@ -27,6 +27,7 @@ final class Relay implements Follower.Listener {
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Expiry expiry;
+    private final Rush rush;
     private IntConsumer formatListener = _ -> {};
     private int format;
     private boolean begun;
@@ -37,6 +38,7 @@ final class Relay implements Follower.Listener {
         machine = parts.machine;
         ledger = parts.ledger;
         pipeline = new Pipeline(parts);
+        rush = new Rush(machine.rushRate());
         expiry = new Expiry(
                 parts.casework,
                 new Expiry.Host(
@@ -178,6 +180,9 @@ final class Relay implements Follower.Listener {
             var owed = ledger.owed();
             parts.rebuildPace.tick(
                     parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
+            rush.tick(parts.front.nowNanos(), owed.liveTransfers(), ledger.placement().members().size());
+            parts.sequencer.setSparing(rush.isOn());
+            parts.headStarts.setSparing(rush.isOn());
             expiry.tick();
         }
     }

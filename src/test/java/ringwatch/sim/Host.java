@@ -51,6 +51,8 @@ final class Host {
     /** Even one row of history goes in a parcel, and even beside live transfers. */
     boolean parcelsAll;
 
+    int rushRate = Integer.MAX_VALUE;
+
     long edgeMemoryBytes = Long.MAX_VALUE;
     ShardPages.Size pageSize = ShardPages.Size.USUAL;
     CacheLimits cacheLimits = CacheLimits.DEFAULT;

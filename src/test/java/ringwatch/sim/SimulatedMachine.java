@@ -106,6 +106,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public int rushRate() {
+        return host.rushRate;
+    }
+
+    @Override
     public boolean isWarm() {
         return !host.isCold;
     }

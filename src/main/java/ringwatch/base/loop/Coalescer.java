@@ -15,13 +15,13 @@ public final class Coalescer {
     }
 
     private final Loop loop;
-    private final long gapNanos;
     private final Runnable task;
     private final Runnable run = this::run;
     private final Runnable endRest = this::endRest;
     private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
 
     // Owned by the loop.
+    private long gapNanos;
     private boolean isTimed;
     private boolean isPutOff;
     private long restEndsNanos;
@@ -30,6 +30,11 @@ public final class Coalescer {
         this.loop = loop;
         this.gapNanos = gapNanos;
         this.task = task;
+    }
+
+    /** On the loop. It holds from the next run on. */
+    public void setGap(long nanos) {
+        gapNanos = nanos;
     }
 
     /** From any thread. The task will start after this call. */

@@ -60,6 +60,11 @@ public final class NodeProcess {
     private final ClusterConfig config;
     private final List<Member> added;
     private final Member self;
+    private final List<Member> members;
+
+    /** Whether the whole cluster runs on this machine. */
+    private final boolean hasAllNodes;
+
     private final Path data;
     private final Optional<Credentials> tls;
     private final CertificateWatch certificates;
@@ -73,6 +78,8 @@ public final class NodeProcess {
         config = folder.config();
         added = folder.added();
         self = folder.member(id);
+        members = folder.members();
+        hasAllNodes = members.stream().allMatch(member -> member.host().equals(self.host()));
         tls = folder.credentials(id);
         certificates = new CertificateWatch(tls, self);
     }
@@ -124,6 +131,7 @@ public final class NodeProcess {
                             Volume.of(logFolder),
                             aside::isInTheWay,
                             () -> !warming.isAlive(),
+                            hasAllNodes,
                             onFailure);
                 });
                 if (end instanceof Damaged damage) {

@@ -35,6 +35,9 @@ public final class RealMachine implements Machine, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int CORES_TO_SPARE = 4;
 
+    /** So many transfers a second keep a core about two fifths busy. */
+    private static final int RUSH_RATE_OF_A_CORE = 1_000;
+
     /** At a millisecond a read, they keep up with some thousand a second. Only as many wake as are needed. */
     private static final int DISK_LOOPS = 8;
 
@@ -77,6 +80,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     private final Transport transport;
     private final BooleanSupplier awaitsRoom;
     private final BooleanSupplier isWarm;
+    private final boolean hasAllNodes;
 
     public RealMachine(
             Path graph,
@@ -85,10 +89,12 @@ public final class RealMachine implements Machine, AutoCloseable {
             Volume logVolume,
             BooleanSupplier awaitsRoom,
             BooleanSupplier isWarm,
+            boolean hasAllNodes,
             Consumer<Throwable> onFailure) {
         this.transport = transport;
         this.awaitsRoom = awaitsRoom;
         this.isWarm = isWarm;
+        this.hasAllNodes = hasAllNodes;
         this.onFailure = onFailure;
         this.log = log;
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
@@ -224,6 +230,12 @@ public final class RealMachine implements Machine, AutoCloseable {
             return Pace.THRIFTY;
         }
         return CORES >= CORES_TO_SPARE ? Pace.EAGER : Pace.PROMPT;
+    }
+
+    /** Between machines a round takes so long that checks need their head starts. */
+    @Override
+    public int rushRate() {
+        return hasAllNodes && pace().equals(Pace.EAGER) ? RUSH_RATE_OF_A_CORE * CORES : Machine.super.rushRate();
     }
 
     @Override

@@ -47,6 +47,7 @@ public final class HeadStarts {
     private final Long2ObjectLinkedOpenHashMap<EarlyRun> saved = new Long2ObjectLinkedOpenHashMap<>();
 
     private int unsaved;
+    private boolean isSparing;
 
     /** The last notice, or the last moment when no head start waited for one. */
     private long progressNanos;
@@ -56,6 +57,11 @@ public final class HeadStarts {
         this.ledger = ledger;
         this.worker = worker;
         this.tail = tail;
+    }
+
+    /** Then none is given. A check that runs in one go takes nearly a tenth less processor time. */
+    public void setSparing(boolean sparing) {
+        isSparing = sparing;
     }
 
     /** Comes before a batch's owner hears of it. */
@@ -113,7 +119,7 @@ public final class HeadStarts {
 
     private List<Lot> begin(List<Transfer> transfers, long deadlineNanos) {
         var base = base();
-        if (base == null || !tail.reaches(base.position) || hasMetStall(deadlineNanos)) {
+        if (isSparing || base == null || !tail.reaches(base.position) || hasMetStall(deadlineNanos)) {
             return List.of();
         }
         var lots = new ArrayList<Lot>(1);

@@ -235,6 +235,7 @@ public final class Rehearsal {
                 () -> Long.MAX_VALUE,
                 () -> false,
                 () -> true,
+                false,
                 onFailure);
     }
 }
