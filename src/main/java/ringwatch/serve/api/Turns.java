@@ -14,7 +14,15 @@ final class Turns {
     /** About as long as a node gathers transfers for the log anyway. */
     private static final long TURN_NANOS = Nanos.millis(2);
 
+    /** With so many requests and replies in a period, which is 5,000 requests a second, turns are twice as long. */
+    private static final int MUCH_WORK = 2_500;
+
+    private static final long PERIOD_NANOS = Nanos.millis(250);
+
     private final SingleThreadEventLoop loop;
+    private long turnNanos = TURN_NANOS;
+    private long periodBeganNanos = System.nanoTime();
+    private long work;
     private boolean hasWorked;
     private long beganNanos = System.nanoTime() - TURN_NANOS;
 
@@ -23,6 +31,7 @@ final class Turns {
     }
 
     void onWork() {
+        work++;
         if (!hasWorked && !loop.isShuttingDown()) {
             hasWorked = true;
             loop.executeAfterEventLoopIteration(this::rest);
@@ -32,8 +41,14 @@ final class Turns {
     private void rest() {
         hasWorked = false;
         if (loop.pendingTasks() == 0) {
-            LockSupport.parkNanos(beganNanos + TURN_NANOS - System.nanoTime());
+            LockSupport.parkNanos(beganNanos + turnNanos - System.nanoTime());
         }
         beganNanos = System.nanoTime();
+        long periodNanos = beganNanos - periodBeganNanos;
+        if (periodNanos >= PERIOD_NANOS) {
+            turnNanos = work * PERIOD_NANOS / periodNanos >= MUCH_WORK ? 2 * TURN_NANOS : TURN_NANOS;
+            periodBeganNanos = beganNanos;
+            work = 0;
+        }
     }
 }
