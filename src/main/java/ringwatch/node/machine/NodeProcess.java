@@ -93,6 +93,9 @@ public final class NodeProcess {
                         "A node listens on " + self.host() + " only with the credentials that `ringwatch init` makes");
             }
             LOG.info("Node {} starts with Ringwatch {}", self.id(), Release.VERSION);
+            if (hasAllNodes && members.contains(self)) {
+                Affinity.keepToPart(members.indexOf(self), members.size());
+            }
             var transport = new TcpTransport(config.id(), self, tls);
             var logFolder = data.resolve("log").toAbsolutePath();
             if (own.format() < Formats.WRITTEN.oldest() && Files.exists(logFolder)) {
