@@ -1,9 +1,11 @@
 package ringwatch.node;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import ringwatch.base.files.Volume;
+import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.ingest.Headroom;
 import ringwatch.serve.metrics.Forecast;
 import ringwatch.serve.metrics.Outlook;
@@ -26,6 +28,9 @@ final class FreeSpace {
     /** More than any cluster has. */
     private static final int MANY_SHARDS = 1000;
 
+    /** Weighing the facts asks for the size of each of thousands of files. */
+    private static final long WEIGHING_NANOS = Nanos.seconds(3);
+
     /** Each has its own forecast, since the one with the least room need not be the first to fill. */
     private record Watched(Volume volume, LongSupplier reserveBytes, Forecast forecast) {
         Watched(Volume volume, LongSupplier reserveBytes, long nowNanos) {
@@ -47,6 +52,7 @@ final class FreeSpace {
 
     private final Forecast memory;
     private final long[] mostRoomBytes;
+    private final long[] factBytes;
     private final boolean onlyKeepsLog;
     private volatile long freeDiskBytes;
     private volatile boolean isTight;
@@ -57,6 +63,7 @@ final class FreeSpace {
     private volatile double roomToGrow;
 
     private long nextTryNanos;
+    private long nextWeighingNanos;
 
     FreeSpace(Machine machine, EdgeStore edges, boolean onlyKeepsLog, long nowNanos) {
         this.onlyKeepsLog = onlyKeepsLog;
@@ -69,6 +76,8 @@ final class FreeSpace {
                 nowNanos));
         machine.otherVolumes().forEach(other -> volumes.add(new Watched(other, () -> Volume.RESERVE_BYTES, nowNanos)));
         mostRoomBytes = new long[volumes.size()];
+        factBytes = new long[volumes.size()];
+        nextWeighingNanos = nowNanos;
         memory = new Forecast(nowNanos, lookAtMemory());
         look(nowNanos);
     }
@@ -81,6 +90,10 @@ final class FreeSpace {
         }
         freeDiskBytes = least;
         memory.note(nowNanos, lookAtMemory());
+        if (nowNanos - nextWeighingNanos >= 0) {
+            Arrays.setAll(factBytes, i -> machine.factBytesOn(volumes.get(i).volume));
+            nextWeighingNanos = nowNanos + WEIGHING_NANOS;
+        }
         lookAtMargins(nowNanos);
     }
 
@@ -92,7 +105,7 @@ final class FreeSpace {
             long room = volumes.get(i).forecast.freeBytes();
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
             long margin = Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / marginDivisor);
-            long usedBytes = (i == 0 ? edges.runBytes() : 0) + machine.factBytesOn(volumes.get(i).volume);
+            long usedBytes = (i == 0 ? edges.runBytes() : 0) + factBytes[i];
             growth = Math.min(growth, ratio(room - margin, usedBytes));
             tight = tight
                     || room <= mostRoomBytes[i] / MARGIN_DIVISOR
