@@ -123,3 +123,19 @@ Two runs at 60,000 a second on 33 + 5 machines, for each transfer that was decid
 
 Both kinds of thread took as many cores as before, 17.9 and 9.9, for a quarter more decisions. Much of that is fixed, so part of the fall is only the higher rate. The loops are still near three times their need.
 We did not find out why listing rose. It now packs its answers, and the runs have gained a way to be read from disk.
+
+## Five nodes at 45,000 a second
+
+Scale 0.05 on 32 cores, in µs for each transfer. The columns are the first pair of runs from [that entry](five-nodes-on-32-cores.md#together).
+
+| Threads | Needs | Before | In a rush, on their own cores |
+| --- | ---: | ---: | ---: |
+| Checks, their sockets and their reads of the disk | 50 | 189 | 175 |
+| HTTP | 18 | 35 | 30 |
+| The writer, compressing and merges | 20 | 45 | 43 |
+| The front loop | 10 | 28 | 22 |
+| The log's members | 5 | 24 | 13 |
+| Compilers in their first minute, collectors and the rest | | 47 | 40 |
+| **All** | **about 100** | **368** | **323** |
+
+The client takes 35 more. The processes get about 27 of the cores before queues form, so 80,000 a second would need the nodes near 270, with room for checkpoints and compactions.

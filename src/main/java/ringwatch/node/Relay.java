@@ -180,7 +180,10 @@ final class Relay implements Follower.Listener {
             var owed = ledger.owed();
             parts.rebuildPace.tick(
                     parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
-            rush.tick(parts.front.nowNanos(), owed.liveTransfers(), ledger.placement().members().size());
+            rush.tick(
+                    parts.front.nowNanos(),
+                    owed.liveTransfers(),
+                    ledger.placement().members().size());
             parts.sequencer.setSparing(rush.isOn());
             parts.headStarts.setSparing(rush.isOn());
             expiry.tick();

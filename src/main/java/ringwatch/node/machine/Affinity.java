@@ -46,7 +46,10 @@ final class Affinity {
         }
         int width = Math.ceilDiv(5 * cores, 4 * parts);
         var own = new BitSet();
-        allowed.stream().skip((long) part * (cores - width) / (parts - 1)).limit(width).forEach(own::set);
+        allowed.stream()
+                .skip((long) part * (cores - width) / (parts - 1))
+                .limit(width)
+                .forEach(own::set);
         return own;
     }
 
