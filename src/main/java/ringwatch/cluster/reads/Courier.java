@@ -192,7 +192,7 @@ final class Courier {
             int node = switch (lane) {
                 case QUICK -> peers.steered(batch, now);
                 case SLOW -> peers.best(batch);
-                case QUERY -> peers.withRoom(batch, window);
+                case QUERY -> hasCoresToSpare() ? peers.withRoom(batch, window) : peers.best(batch);
                 case BACKGROUND -> peers.leastBusy(batch);
             };
             if (closeIfUnwanted(batch)) {
@@ -225,6 +225,11 @@ final class Courier {
         for (var asks = own.poll(); asks != null; asks = own.poll()) {
             shards.deskFor(shards.self(), asks).answerNow(asks, replies -> onReplies(replies, loop.nowNanos()));
         }
+    }
+
+    /** Where nodes have one loop for checks, a read that kept all copies busy would take the cores that decisions need. */
+    private boolean hasCoresToSpare() {
+        return shards.quick().size() > 1;
     }
 
     private boolean closeIfUnwanted(QuestionBatch batch) {

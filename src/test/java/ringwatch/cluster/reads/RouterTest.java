@@ -86,16 +86,23 @@ class RouterTest {
 
     @Test
     void aQueryStaysAtHomeUntilItIsTooWideForThatCopy() {
-        IntStream.range(0, 256).forEach(_ -> ask(new Job(0), Lane.QUERY));
-        fleet.run(10);
-        assertThat(home.worked).hasSize(256);
+        assertThat(sharesOfAQuery(2, 256)).containsExactly(256, 0, 0);
+        var shares = sharesOfAQuery(2, 3000);
+        assertThat(shares).allMatch(share -> share > 750);
+        assertThat(shares.stream().mapToInt(share -> share).sum()).isEqualTo(3000);
+    }
 
-        IntStream.range(0, 3000).forEach(_ -> ask(new Job(0), Lane.QUERY));
-        fleet.run(10);
+    @Test
+    void aWideQueryStaysAtHomeWhereCoresAreFew() {
+        assertThat(sharesOfAQuery(1, 3000)).containsExactly(3000, 0, 0);
+    }
 
-        assertThat(waitedMillis).hasSize(asked);
-        assertThat(copies).allSatisfy(copy -> assertThat(copy.worked).hasSizeGreaterThan(750));
-        assertThat(copies).flatMap(copy -> copy.worked).hasSize(asked);
+    private static List<Integer> sharesOfAQuery(int quickLoops, int questions) {
+        var nine = new Fleet(9, SHARDS, quickLoops);
+        var reads = nine.nodes.get(3).shards.quick().getFirst().reads(new Job(0));
+        IntStream.range(0, questions).forEach(number -> reads.ask(0, new Knock(number, Lane.QUERY), _ -> {}));
+        nine.run(20);
+        return nine.nodes.subList(0, 3).stream().map(copy -> copy.worked.size()).toList();
     }
 
     @Test
