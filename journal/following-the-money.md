@@ -54,7 +54,7 @@ One cluster had a switch for each change. Nine traces ran under each setting in 
 | The look for a transfer's outcomes uses RocksDB's filters | 1,094 | 725 | 1,049 |
 | All three | 931 | 504 | 988 |
 
-The second gains no time by itself where five nodes share six cores, and costs 8% for messages. We kept it because it takes work off the one thread that bounds a trace.
+The second gains no time by itself where five nodes share six cores, and costs 8% for messages. It takes work off the one thread that bounds a trace, so nodes of four cores or more keep it. [Others do not](#the-stall).
 The third was an accident of layout: filters serve prefixes of ten bytes, and that table's has eight. The two high bytes of the position now make up the rest, so nothing stored changes. Checks ask the same question of their evidence.
 
 | Not built | Why |
@@ -82,7 +82,9 @@ So we ran a probe beside the nodes: a process that syncs 100 bytes of a file of 
 
 Five members on one machine share one disk, so when others' work slows it, no majority is quick and a new leader cannot help. That fits all that we know of the first stall, but there was no probe then.
 
-Twice a single second beside wide traces had about 85 timeouts, which is a stop of 0.2 s. Neither a pause nor the probe showed in those seconds, and their cause is not known.
+Two of four runs on six cores also had one second of about 85 timeouts beside wide traces, while the copies shared them. The two runs before that change had none, and the probe showed nothing.
+We looked into one: the whole second was slow, and four nodes collected garbage in it while five query threads were busy. So "reads: share a wide query only among nodes with cores to spare" takes the sharing back there.
+The run on 18 cores had one such second too, with no long pause. **Its cause is not known.**
 
 ## A bank's alerts
 
