@@ -8,11 +8,17 @@ public interface Fetch {
     /** Begins the read. The result, which the same thread must run, waits for it. */
     Runnable begin();
 
-    static void all(List<Fetch> fetches) {
+    static void all(List<? extends Fetch> fetches) {
+        beginAll(fetches).run();
+    }
+
+    static Runnable beginAll(List<? extends Fetch> fetches) {
         var begun = new Runnable[fetches.size()];
         Arrays.setAll(begun, i -> fetches.get(i).begin());
-        for (var one : begun) {
-            one.run();
-        }
+        return () -> {
+            for (var one : begun) {
+                one.run();
+            }
+        };
     }
 }
