@@ -8,17 +8,11 @@ public interface Fetch {
     /** Begins the read. The result, which the same thread must run, waits for it. */
     Runnable begin();
 
-    static void all(List<? extends Fetch> fetches) {
-        beginAll(fetches).run();
-    }
-
-    static Runnable beginAll(List<? extends Fetch> fetches) {
+    static void all(List<Fetch> fetches) {
         var begun = new Runnable[fetches.size()];
         Arrays.setAll(begun, i -> fetches.get(i).begin());
-        return () -> {
-            for (var one : begun) {
-                one.run();
-            }
-        };
+        for (var one : begun) {
+            one.run();
+        }
     }
 }

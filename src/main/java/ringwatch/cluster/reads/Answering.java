@@ -42,24 +42,13 @@ final class Answering {
         return left.isEmpty() || DiskWaits.refusedIn(this::answerTheRest);
     }
 
-    /** As {@link Fetch#begin}, for what the rest is known to lack. After a failure its questions read for themselves. */
-    Runnable beginFetches() {
-        var begun = Fetch.beginAll(fetches);
-        return () -> {
-            try {
-                begun.run();
-            } catch (RuntimeException failure) {
-                failureLog.survive(FailureLog.Work.QUESTION, failure);
-            }
-        };
-    }
-
-    boolean hasFetches() {
-        return !fetches.isEmpty();
-    }
-
     /** Returns true, unless waits are refused. */
     boolean answerTheRest() {
+        try {
+            Fetch.all(fetches);
+        } catch (RuntimeException failure) {
+            failureLog.survive(FailureLog.Work.QUESTION, failure);
+        }
         for (int i = left.nextSetBit(0); i >= 0; i = left.nextSetBit(i + 1)) {
             left.set(i, !answer(i));
         }

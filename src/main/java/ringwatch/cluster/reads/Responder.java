@@ -15,7 +15,6 @@ import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Replies;
 import ringwatch.cluster.reads.Questions.Slots;
-import ringwatch.store.Fetch;
 
 /**
  * Answers questions from this node's copies. A message waits until the writer has seen the asker's notice, so a copy that is
@@ -32,27 +31,20 @@ final class Responder {
     }
 
     /** A message that waits for the disk. Its reply comes from the loop that reads, or from this one if a quick one takes too long. */
-    private final class Errand implements Fetch {
+    private final class Errand {
         final Visit visit;
-        final Answering answering;
         final AtomicBoolean isTaken = new AtomicBoolean();
         volatile boolean hasReplied;
 
-        Errand(Visit visit, Answering answering) {
+        Errand(Visit visit) {
             this.visit = visit;
-            this.answering = answering;
         }
 
-        @Override
-        public Runnable begin() {
-            Runnable fetching = isTaken.get() ? () -> {} : answering.beginFetches();
-            return () -> {
-                fetching.run();
-                if (!isTaken.get()) {
-                    answering.answerTheRest();
-                    end(false, answering.answers());
-                }
-            };
+        void run(Answering answering) {
+            if (!isTaken.get()) {
+                answering.answerTheRest();
+                end(false, answering.answers());
+            }
         }
 
         void handBack() {
@@ -168,8 +160,9 @@ final class Responder {
         if (mayWait ? answering.answerTheRest() : answering.answerFromMemory()) {
             return Optional.of(answering.answers());
         }
-        var errand = new Errand(visit, answering);
-        if (isSlow ? disk.offerLong(errand) : answering.hasFetches() ? disk.offerToShare(errand) : disk.offer(errand)) {
+        var errand = new Errand(visit);
+        Runnable reading = () -> errand.run(answering);
+        if (isSlow ? disk.offerLong(reading) : disk.offer(reading)) {
             errands.removeIf(earlier -> earlier.hasReplied);
             errands.add(errand);
             expiring.request();

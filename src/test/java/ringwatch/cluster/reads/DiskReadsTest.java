@@ -110,22 +110,6 @@ class DiskReadsTest {
         assertThat(home.worked).containsExactly(2, 3, 4, 5, 1);
     }
 
-    @Test
-    void errandsThatComeBeforeTheirLoopWakesAllBeginBeforeAnyWaits() {
-        var disk = new DiskReads(List.copyOf(home.disk));
-        var steps = new ArrayList<String>();
-
-        for (var together : List.of(List.of("a", "b"), List.of("c"))) {
-            together.forEach(name -> disk.offerToShare(() -> {
-                steps.add("begin " + name);
-                return () -> steps.add("end " + name);
-            }));
-            fleet.run(1);
-        }
-
-        assertThat(steps).containsExactly("begin a", "begin b", "end a", "end b", "begin c", "end c");
-    }
-
     private void ask(int asker, Question<Integer> question) {
         fleet.nodes.get(asker).shards.quick().getFirst().reads(new Job(0)).ask(0, question, answered::add);
     }
