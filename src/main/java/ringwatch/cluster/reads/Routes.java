@@ -81,7 +81,7 @@ final class Routes {
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Map<Integer, Choice> choices = new ConcurrentHashMap<>();
     private final Trips overall = new Trips();
-    private volatile long leastTollNanos = LEAST_TOLL_NANOS;
+    private volatile boolean arePooled;
 
     Routes(int self, IntToLongFunction strainNanos) {
         this.self = self;
@@ -96,8 +96,8 @@ final class Routes {
         }
     }
 
-    void setCachesPooled(boolean arePooled) {
-        leastTollNanos = LEAST_TOLL_NANOS + (arePooled ? POOL_TOLL_NANOS : 0);
+    void setCachesPooled(boolean pooled) {
+        arePooled = pooled;
     }
 
     void onAbsent(int node, long now) {
@@ -117,8 +117,13 @@ final class Routes {
         return copy(node).trips.meanNanos + (node == self ? 0 : STRAIN_WEIGHT * (double) strainNanos.applyAsLong(node));
     }
 
+    /** With pooled caches this node counts as any other. Or all would turn to themselves just when all are busy, and read far more. */
     double costWithTollNanos(int node) {
-        return (1 + TOLL_SHARE) * costNanos(node) + leastTollNanos + lot(node) * (MOST_TOLL_NANOS - LEAST_TOLL_NANOS);
+        double cost = arePooled && node == self
+                ? Math.max(costNanos(self), overall.meanNanos) + STRAIN_WEIGHT * (double) strainNanos.applyAsLong(self)
+                : costNanos(node);
+        double tollNanos = LEAST_TOLL_NANOS + lot(node) * (MOST_TOLL_NANOS - LEAST_TOLL_NANOS);
+        return (1 + TOLL_SHARE) * cost + tollNanos + (arePooled ? POOL_TOLL_NANOS : 0);
     }
 
     /** Whether one more message for a group goes to the other copy. */

@@ -42,6 +42,19 @@ class RoutesTest {
     }
 
     @Test
+    void withPooledCachesAnAskerTurnsToItselfOnlyIfHomeIsSlowerThanTheRest() {
+        var pooled = new Routes(OTHER, _ -> millis(8));
+        pooled.setCachesPooled(true);
+        for (int reply = 0; reply < 500; reply++) {
+            pooled.onReply(OTHER, 0, 0);
+            IntStream.of(2, 3, 4).forEach(node -> pooled.onReply(node, millis(20), 0));
+            pooled.onReply(HOME, millis(90), 0);
+        }
+
+        assertThat(pooled.costWithTollNanos(OTHER)).isBetween(pooled.costNanos(2), pooled.costNanos(HOME));
+    }
+
+    @Test
     void itTakesMoreStrainToLeaveForAnotherSite() {
         assertThat(leaversAt(millis(5), millis(10))).isZero();
         assertThat(leaversAt(millis(9), millis(10))).isEqualTo(100);

@@ -43,7 +43,8 @@ class StoredRunsTest {
             for (var direction : Direction.values()) {
                 all.parts(direction, (edges, from, to) -> {
                     for (int i = from; i < to; i++, edgesFound++) {
-                        var band = new Band(account, direction, edges.amount(i), edges.amount(i), edges.time(i), edges.time(i));
+                        var band = new Band(
+                                account, direction, edges.amount(i), edges.amount(i), edges.time(i), edges.time(i));
                         assertThat(shard.slice(band, to - from, Shard.MAX_REF).edges())
                                 .containsSequence(edges.other(i), edges.amount(i), edges.time(i), edges.ref(i));
                     }
