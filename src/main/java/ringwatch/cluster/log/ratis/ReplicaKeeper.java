@@ -21,8 +21,10 @@ import ringwatch.cluster.log.ReplicatedLog;
 final class ReplicaKeeper {
     private static final Duration PAUSE = Duration.ofMillis(50);
 
-    /** Ratis deletes segments on the thread that writes entries, and all members trim at once. A step ends with the segment that
-     * reaches this, which is the second, and holds commits up for about 4 ms. */
+    /**
+     * Ratis deletes segments on the thread that writes entries, and all members trim at once. A step ends with the segment that
+     * reaches this, which is the second, and holds commits up for about 4 ms.
+     */
     private static final long TRIM_STEP_BYTES = 12 << 20;
 
     private final Context context;
@@ -75,17 +77,23 @@ final class ReplicaKeeper {
             endFounding(running);
             dropDamagedLogs(running);
             running.dropOldIndexes();
-            long through = trimAsked.get();
-            long trimmed = running.log().getSnapshotIndex();
-            if (through > trimmed && through <= running.info().getLastAppliedIndex()) {
-                long stepEnd = Segment.endAfter(context.folder(), trimmed, TRIM_STEP_BYTES);
-                running.rpc().inbox().trim(Math.min(through, stepEnd));
-            }
+            trimOneStep(running);
         } catch (IllegalStateException | RaftException e) {
             // A server that is closing refuses these, and is dealt with once it has closed.
             if (running.info().isAlive()) {
                 throw e;
             }
+        }
+    }
+
+    /** A former member gets no more entries, so it would never reach the point. It keeps its last, and the seats. */
+    private void trimOneStep(Replica running) throws IOException {
+        long applied = running.info().getLastAppliedIndex();
+        long through = Math.min(trimAsked.get(), guard.foundUnseated() ? applied - 1 : Long.MAX_VALUE);
+        long trimmed = running.log().getSnapshotIndex();
+        if (through > trimmed && through <= applied) {
+            long stepEnd = Segment.endAfter(context.folder(), trimmed, TRIM_STEP_BYTES);
+            running.rpc().inbox().trim(Math.min(through, stepEnd));
         }
     }
 

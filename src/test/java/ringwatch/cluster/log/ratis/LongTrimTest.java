@@ -6,6 +6,7 @@ import static ringwatch.cluster.log.ratis.Members.FIVE;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import ringwatch.cluster.log.ReplicatedLog;
 
@@ -32,5 +33,29 @@ class LongTrimTest extends OnMembers {
                     .anyMatch(name -> name.matches("trimmed-\\d+-\\d+") && !name.endsWith("-" + point));
         }
         assertThat(members.log(b).read(point, 1)).isInstanceOf(ReplicatedLog.Entries.class);
+    }
+
+    /** A seat that was lent while a site was away goes back before the log is trimmed. */
+    @Test
+    void aFormerMemberGivesBackTheRoomOfItsLogAndCanBeSeatedAgain() throws IOException {
+        members.fill(FIVE);
+        members.fill(FIVE);
+        var oldest = members.segments(e).getFirst();
+        var seats = List.of(a, b, c, d, Members.SPARE);
+        members.start(Members.SPARE);
+        members.moveSeats(seats);
+        members.await("e has no seat", () -> !members.log(e).state().seated());
+        members.commit("trimmed", seats);
+        long point = members.tip(a);
+
+        members.log(Members.SPARE).trim(point);
+        FIVE.forEach(node -> members.log(node).trim(point));
+
+        members.await("e has trimmed", () -> Files.notExists(oldest));
+        members.stop(e);
+        members.start(e);
+        members.moveSeats(FIVE);
+        members.stop(List.of(a, b));
+        assertLogHolds(List.of(c, d, e));
     }
 }
