@@ -14,7 +14,7 @@ import ringwatch.store.Ref;
 import ringwatch.store.edges.ShardEdit;
 
 /**
- * The respelt transfers that touch one shard under either spelling. All but the last few wait in files, so that one pass over
+ * The respelt or lost transfers that touch one shard under either spelling. All but the last few wait in files, so that one pass over
  * the {@link Findings} serves every shard in little heap. After a crash, {@link Respelling#prepare} deletes those files.
  */
 final class EdgeChanges {
@@ -66,8 +66,11 @@ final class EdgeChanges {
         }
         edit.remove(positions::contains);
         forEach(change -> {
-            addEdge(edit, change, change.payer, Direction.OUT, change.payee);
-            addEdge(edit, change, change.payee, Direction.IN, change.payer);
+            // A transfer may be both respelt and lost.
+            if (positions.remove(Ref.position(change.ref))) {
+                addEdge(edit, change, change.payer, Direction.OUT, change.payee);
+                addEdge(edit, change, change.payee, Direction.IN, change.payer);
+            }
         });
         edit.finish();
         IntStream.range(0, files).mapToObj(this::nameOf).forEach(disk::delete);

@@ -181,6 +181,23 @@ class RespellingTest {
     }
 
     @Test
+    void aLostLegThatAlsoHasAnOldNameIsEnteredOnce() {
+        var events = events(5);
+        var node = Stored.of(events);
+        var findings = new Findings(CONFIG.id(), node.disk);
+        findings.addLostLegs(IntStream.range(1, events.size())
+                .mapToObj(position -> new Saved(position, events.get(position - 1)))
+                .filter(saved -> saved.event() instanceof Event.Payment)
+                .toList());
+        findings.reach(Findings.Stage.LISTED);
+
+        node.upgrade(Long.MAX_VALUE);
+
+        assertThat(node.contents())
+                .isEqualTo(Stored.of(events.stream().map(OldNames::respell).toList()).contents());
+    }
+
+    @Test
     void theFilesThatGoAtAStartIncludeNoParcel() {
         var disk = new MemoryDisk();
         disk.replace("parcel-1-a-1", new byte[1]);
