@@ -226,6 +226,7 @@ final class Lane extends VerticleBase {
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private final long startNanos;
         private long attemptNanos;
+        private long unsavedNanos;
         private int node;
         private int refusals;
         private int retries;
@@ -247,6 +248,7 @@ final class Lane extends VerticleBase {
                 var link = again ? links.get(turn) : call.isChunk() && retries == 0 ? pickLeastBusy() : pick();
                 node = turn;
                 attemptNanos = System.nanoTime();
+                unsavedNanos = maybeSaved ? unsavedNanos : attemptNanos - startNanos;
                 link.send(call, this);
             }
         }
@@ -302,8 +304,13 @@ final class Lane extends VerticleBase {
                 endInDoubt(link, "The last answer was " + status);
             } else {
                 var told = maybeSaved && status == 200 ? AnswerLines.allInDoubt(body) : body;
-                reply.complete(new Reply(status, told, link.url(), refusals, retries));
+                completeTransfers(link, status, told);
             }
+        }
+
+        private void completeTransfers(Link link, int status, byte[] body) {
+            reply.complete(new Reply(
+                    status, body, link.url(), refusals, retries, OptionalLong.empty(), List.of(unsavedNanos)));
         }
 
         /** Negative if the header states no time. */
@@ -419,7 +426,7 @@ final class Lane extends VerticleBase {
         /** A change gets no 504, by which a node promises that it cannot land later. A proxy may still deliver it. */
         private void endInDoubt(Link link, String lastAttempt) {
             if (call.isTransfers()) {
-                reply.complete(new Reply(UNKNOWN, AnswerLines.unknown(lastAttempt), link.url(), refusals, retries));
+                completeTransfers(link, UNKNOWN, AnswerLines.unknown(lastAttempt));
             } else {
                 fail(link.url() + ": " + lastAttempt + ", but the change may or may not be saved");
             }

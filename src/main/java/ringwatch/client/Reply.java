@@ -14,8 +14,15 @@ import tools.jackson.databind.json.JsonMapper;
  * @param refusals how many times the call was answered 429 on the way
  * @param retries how many times it was sent again, for that or any other cause
  * @param position its {@link Call#POSITION_HEADER}, which the answer to a transfer does not have
+ * @param unsavedNanos for transfers, how long after the call's start the first attempt that may have saved them was sent: one value for
+ *     each line of {@link RingwatchClient#submitLines}, and else one for all
  */
-public record Reply(int status, byte[] body, URI node, int refusals, int retries, OptionalLong position) {
+public record Reply(
+        int status, byte[] body, URI node, int refusals, int retries, OptionalLong position, List<Long> unsavedNanos) {
+    public Reply(int status, byte[] body, URI node, int refusals, int retries, OptionalLong position) {
+        this(status, body, node, refusals, retries, position, List.of());
+    }
+
     public Reply(int status, byte[] body, URI node, int refusals, int retries) {
         this(status, body, node, refusals, retries, OptionalLong.empty());
     }

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -173,6 +174,7 @@ public final class RingwatchClient implements AutoCloseable {
         private final CompletableFuture<Reply> result = new CompletableFuture<>();
         private final List<byte[]> transfers;
         private final List<String> answers;
+        private final List<Long> unsavedNanos;
         private final List<Integer> open;
         private final long startNanos = System.nanoTime();
 
@@ -185,6 +187,7 @@ public final class RingwatchClient implements AutoCloseable {
         Rounds(List<byte[]> transfers) {
             this.transfers = List.copyOf(transfers);
             answers = new ArrayList<>(Collections.nCopies(transfers.size(), ""));
+            unsavedNanos = new ArrayList<>(Collections.nCopies(transfers.size(), 0L));
             open = new ArrayList<>(IntStream.range(0, transfers.size()).boxed().toList());
         }
 
@@ -235,7 +238,12 @@ public final class RingwatchClient implements AutoCloseable {
             }
             node = reply.node();
             for (int i = 0; i < lines.size(); i++) {
-                answers.set(open.get(i), AnswerLines.after(answers.get(open.get(i)), lines.get(i)));
+                int line = open.get(i);
+                var earlier = answers.get(line);
+                if (earlier.isEmpty() || AnswerLines.isRefused(earlier)) {
+                    unsavedNanos.set(line, reply.unsavedNanos().getFirst());
+                }
+                answers.set(line, AnswerLines.after(earlier, lines.get(i)));
             }
             open.removeIf(i -> !AnswerLines.isUnsettled(answers.get(i)));
             boolean isRefused = lines.stream().anyMatch(AnswerLines::isRefused);
@@ -252,8 +260,8 @@ public final class RingwatchClient implements AutoCloseable {
 
         private void end(URI lastNode, boolean mayHaveSavedMore) {
             var body = (String.join("\n", answers) + "\n").getBytes(UTF_8);
-            result.complete(new Reply(
-                    200, mayHaveSavedMore ? AnswerLines.allInDoubt(body) : body, lastNode, refusals, retries));
+            var told = mayHaveSavedMore ? AnswerLines.allInDoubt(body) : body;
+            result.complete(new Reply(200, told, lastNode, refusals, retries, OptionalLong.empty(), unsavedNanos));
         }
     }
 }

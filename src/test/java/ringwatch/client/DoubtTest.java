@@ -173,6 +173,36 @@ class DoubtTest {
         }
     }
 
+    @Test
+    void aLineCountsAsUnsavedOnlyUntilAnAttemptMayHaveSavedIt() {
+        var rounds = List.of(lines(504, 429), lines(429, 429), lines(200, 200)).iterator();
+        try (var node = new FakeNode(call -> rounds.next().handle(call));
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            var nanos = client.submitLines(List.of("a".getBytes(UTF_8), "b".getBytes(UTF_8)))
+                    .join()
+                    .unsavedNanos();
+
+            assertThat(Duration.ofNanos(nanos.getLast() - nanos.getFirst())).isGreaterThan(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void aRefusalAfterAnUnknownFateAddsNoUnsavedTime() {
+        var statuses = List.of(429, 504, 429, 200).iterator();
+        try (var node = new FakeNode(call -> {
+                    call.request().response().putHeader("retry-after", "1");
+                    call.answer(statuses.next(), "{}");
+                });
+                var client = new RingwatchClient(FakeNode.settings(node))) {
+            long startNanos = System.nanoTime();
+            long unsavedNanos =
+                    client.submit("{}".getBytes(UTF_8)).join().unsavedNanos().getFirst();
+
+            long second = Duration.ofSeconds(1).toNanos();
+            assertThat(unsavedNanos).isBetween(second, System.nanoTime() - startNanos - second);
+        }
+    }
+
     private static int statusAfter(Handler<FakeNode.Seen> first, Handler<FakeNode.Seen> later) {
         return statusOf(Call.transfers(Call.JSON, "{}".getBytes(UTF_8)), first, later);
     }

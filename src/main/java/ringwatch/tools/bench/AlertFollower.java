@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Follows the feed of alerts during a run, on a thread of its own. An alert's delay runs from when its transfer was due
  * to be sent until it was read here, which is a little more than the promise counts. A transfer that was refused is not
- * saved yet, so its delay runs from its acknowledgement.
+ * saved yet, so its delay runs from the first attempt that may have saved it.
  */
 final class AlertFollower {
     /** Each has a sample of its own, since strong alerts and those of plants would be lost among the accidents. */

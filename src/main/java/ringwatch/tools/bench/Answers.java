@@ -40,7 +40,7 @@ final class Answers {
     }
 
     /**
-     * How long after it was due a transfer that had been refused got its answer, or 0 if it never was refused. It is negative until
+     * For how long a transfer whose request was refused had certainly not been saved, and else 0. It is negative until
      * the calling thread can see that its request has ended.
      */
     int refusedMillis(int turn) {

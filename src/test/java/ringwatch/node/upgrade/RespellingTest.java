@@ -194,7 +194,8 @@ class RespellingTest {
         node.upgrade(Long.MAX_VALUE);
 
         assertThat(node.contents())
-                .isEqualTo(Stored.of(events.stream().map(OldNames::respell).toList()).contents());
+                .isEqualTo(Stored.of(events.stream().map(OldNames::respell).toList())
+                        .contents());
     }
 
     @Test
