@@ -48,3 +48,9 @@ The figures before are the review's estimates. Those after count the files, apar
 
 So a check is no cheaper. Only 6 of its files run or record it. Eleven word it for the API and analysts, which strength has added to, and 9 test it independently. We left those apart on purpose:
 an oracle that is driven by the check's own table would share its mistakes.
+
+## The stored cluster of format 4
+
+It has strong and weak alerts, a report, outcomes before and after the last checkpoint, payments that are found by their `TxId`, and the feed of changes.
+It has no parcels, of which only the layouts are pinned. They need 4 MiB of chunks within 2 s. We tried 80,000 copies of one long row, to keep the archive small, and then two rows in turns.
+But a chunk stores each name once, so the first try came to about 2 MB. Neither made a parcel, and the archive grew from 280 kB to 936 and 704.

@@ -32,7 +32,18 @@ Three things were not obvious:
 ## Results
 
 `LostEdgesTest` cuts holes into simulated nodes' stores: on one node, on all five, on a late node under a retention, and at random with kills during the upgrade.
-In 100 seeds every node ended with exactly its edges, and no sound node entered any.
+In 100 seeds every node ended with exactly its edges, and no sound node entered any. With the mending switched off, five of its six cases fail. The sixth has no hurt node.
+
+We also caused the real bug, with `842b30a7` and a sleep of 8 s put into its start. Five nodes held `meridian` at scale 0.0005. One was emptied, stopped while it fetched, and started with the stall.
+The closing legs of planted rings were then sent to that node. This ran once, on a busy machine.
+
+| Cluster | Edges on all nodes | Rings found of 100 | Nodes that found a gap |
+| --- | ---: | ---: | --- |
+| Under `842b30a7` | 4,387,172 | 17 | |
+| Upgraded | 4,506,000 | 100 | That node, in 32 shards |
+| Restored from the hurt cluster's backup | 4,506,000 | 100 | All five, in 8 shards |
+
+So the backup did carry the gap, and no comparison of copies would have found it. Sound clusters and backups of the real earlier builds raised no alarm.
 
 ## What it does not cover
 

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Currency;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
 import ringwatch.base.config.Blueprint;
 import ringwatch.client.Call;
@@ -37,6 +39,10 @@ final class StoredCluster {
             "/v1/alerts",
             "/v1/cases",
             "/v1/resolutions",
+            "/v1/outcomes",
+            "/v1/changes?limit=20",
+            "/v1/transfers/F1/file",
+            "/v1/transfers/W3/alerts",
             "/v1/totals",
             "/v1/rules",
             "/v1/retention",
@@ -141,10 +147,14 @@ final class StoredCluster {
         setUpTheHub();
         catchFraud();
         sendWhatMayComeAgain("P1", "N1", "a");
+        closeWeakRing();
+        tellOutcomes("1");
+        post("/v1/transfers/F1/report", "{'why':'A scam'}");
         cluster.run("down").succeeded();
         cluster.restart();
         post("/v1/accounts", "{'account':'LATE','customer':'late'}");
         importLateRows();
+        tellOutcomes("2");
         submit(cluster, folder, "O3,OC,OD,900,2026-06-03T09:00:00\nN3,ANN,MULE,7,\n");
         sendWhatMayComeAgain("P2", "N3", "b");
         cluster.run("backup", folder.resolve("backup")).succeeded();
@@ -172,10 +182,42 @@ final class StoredCluster {
         cluster.run("import", data).succeeded();
     }
 
+    /** Its money rests for two days in a busy account. */
+    private void closeWeakRing() throws IOException, InterruptedException {
+        submit(
+                cluster,
+                folder,
+                IntStream.range(0, 7)
+                        .mapToObj(n -> "BUSY" + n + ",X,WB,100,2026-06-02T09:00:00\n")
+                        .collect(Collectors.joining()));
+        submit(cluster, folder, "W1,WA,WB,100,2026-06-01T09:00:00\nW2,WB,WC,95,2026-06-03T09:00:00\n");
+        submit(cluster, folder, "W3,WC,WA,90,2026-06-04T09:00:00\n");
+    }
+
+    /** Of a payment that is saved under its UETR, and found by its {@code TxId}. */
+    private void tellOutcomes(String digit) {
+        var uetr = digit + "a562c67-ca16-48ba-b074-65581be6f011";
+        var payment = Messages.transaction("U" + digit, "8.00").replace("</TxId>", "</TxId><UETR>" + uetr + "</UETR>");
+        send(
+                "/v1/transfers",
+                "application/xml",
+                Messages.document(
+                        "MU" + digit, payment.replace("NOTPROVIDED", "INVOICE").replace("EUR", "CHF")));
+        send(
+                "/v1/outcomes",
+                "application/xml",
+                "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlEndToEndId>INVOICE</OrgnlEndToEndId><OrgnlTxId>U" + digit
+                        + "</OrgnlTxId><TxSts>ACSC</TxSts></TxInfAndSts></FIToFIPmtStsRpt>");
+        send(
+                "/v1/transfers/" + uetr + "/outcome",
+                "application/json",
+                "{\"outcome\":\"returned\",\"id\":\"R\",\"amount\":3}");
+    }
+
     private void setUpTheHub() {
         post("/v1/flags", "{'subject':'FREED','flag':'mule','remove':true}");
         post("/v1/rules", "{'ring_window':'P30D'}");
-        post("/v1/retention", "{'records':'P400D'}");
+        post("/v1/retention", "{'records':'P400D','shortest_edges':'P300D'}");
         tokens.set("bank", post("/v1/tokens", "{'role':'bank','name':'north'}"));
         tokens.set("analyst", post("/v1/tokens", "{'role':'analyst','name':'ada'}"));
         tokens.set("revoked", post("/v1/tokens", "{'role':'admin','name':'gone'}"));

@@ -6,6 +6,8 @@ import static ringwatch.tools.cli.StoredCluster.get;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What was stored in each format must keep opening. A failure here asks for a migration, not for a new archive. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7"})
+@ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7", "0.2.0"})
 class StoredClusterIT {
     private static final int POSITION_OF_THE_IMPORTED_FLAG = 7;
     private static final Set<String> WITH_NARROWER_SEEN = Set.of("0.1.0", "packs-v1", "fd837d6");
@@ -69,7 +71,7 @@ class StoredClusterIT {
         var answers = read("answers.json");
         assertThat(answers.required("/v1/alerts").required("items"))
                 .map(alert -> alert.required("id").asString())
-                .containsExactlyInAnyOrder("R3/ring", "N1/mule", "N2/near_mule", "F2/high_risk_flow", "N3/mule");
+                .containsExactlyInAnyOrderElementsOf(storedAlerts());
         answers.forEachEntry((path, then) -> {
             var now = get(cluster, path);
             // An account's `seen` has come to cover the flags that no action set.
@@ -77,11 +79,19 @@ class StoredClusterIT {
                 ((ObjectNode) then).put("seen", POSITION_OF_THE_IMPORTED_FLAG);
             }
             // An account's transfers to itself have become a further group.
-            if (path.startsWith("/v1/neighbours?kind=account")) {
+            if (!format.equals("0.2.0") && path.startsWith("/v1/neighbours?kind=account")) {
                 then.withArrayProperty("groups").addObject().put("count", 0);
             }
             assertHasAllOf(then, now, path);
         });
+    }
+
+    private List<String> storedAlerts() {
+        var alerts = new ArrayList<>(List.of("R3/ring", "N1/mule", "N2/near_mule", "F2/high_risk_flow", "N3/mule"));
+        if (format.equals("0.2.0")) {
+            alerts.addAll(List.of("W3/ring", "F1/report"));
+        }
+        return alerts;
     }
 
     private void assertGoesOn(LocalCluster cluster) throws Exception {
@@ -103,7 +113,7 @@ class StoredClusterIT {
                 .allMatch(line -> line.contains(" 0 rows saved"));
         StoredCluster.submit(
                 cluster, folder, "R3,RC,RA,90,\nO4,OD,OA,850,2026-06-04T09:00:00\nN4,CY,KIN,5,\nN5,DI,FREED,5,\n");
-        assertThat(cluster.feed("alerts").stream().skip(5))
+        assertThat(cluster.feed("alerts").stream().skip(storedAlerts().size()))
                 .map(alert -> alert.required("id").asString() + " " + alert.required("transfers"))
                 .containsExactlyInAnyOrder("O4/ring [\"H1\",\"O2\",\"O3\",\"O4\"]", "N4/near_mule []");
         cluster.run("audit").succeeded();
