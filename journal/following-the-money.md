@@ -84,6 +84,8 @@ Five members on one machine share one disk, so when others' work slows it, no ma
 
 Two of four runs on six cores also had one second of about 85 timeouts beside wide traces, while the copies shared them. The two runs before that change had none, and the probe showed nothing.
 We looked into one: the whole second was slow, and four nodes collected garbage in it while five query threads were busy. So "reads: share a wide query only among nodes with cores to spare" takes the sharing back there.
+**We could not show that this helps.** Both runs after it met a machine at a load of 150 to 210, where the first had decisions of 120 ms before any trace. Their traces at the bound took 2.0 and 1.8 s, and 6.9 and 1.4% timed out.
+The three runs before it had medians of 1,032, 1,069 and 865 ms, and the first of those is in the manual.
 The run on 18 cores had one such second too, with no long pause. **Its cause is not known.**
 
 ## A bank's alerts

@@ -88,12 +88,13 @@ Urgency was meant for single payments, and gave them nothing clear: medians of 1
 
 ## Files, feeds and the console
 
-`bench/commands` times these at any size. Reading its figures and the code behind them gave four gaps.
+`bench/commands` times these at any size. Reading its figures and the code behind them gave four gaps. Each figure is from one run on six crowded cores, and those of calls are medians of seven.
+The large run, of 3 million rows and 200,000 live transfers, got only as far as `submit`: 54 s to import, 72 to import again and 101 to submit.
 
 | Gap | Cause | Cure |
 | --- | --- | --- |
-| `submit` took 6 to 10 s for 100 lines, and 19 s for 20,000 | Its small requests doubled only after an answer in under 45 ms. On a crowded machine, or across sites, none is | It doubles what an answer took beyond the quickest, and grows while the sum is under 90 ms |
-| A page of 10,000 decisions took 66 ms, and with their transfers 211. Exports to PostgreSQL read the latter | Each transfer unpacked its block anew | One scan of each shard. It gives up after four transfers for each wanted one, since an import may lie between |
+| `submit` took 6 to 10 s for 100 lines, and 19 s for 20,000 | Its small requests doubled only after an answer in under 45 ms. On a crowded machine, or across sites, none is | It doubles what an answer took beyond the quickest, and grows while the sum is under 90 ms. 5.8 s became 4.8, of which any command takes nearly 3 there |
+| A page of 10,000 decisions took 66 ms, and with their transfers 211. Exports to PostgreSQL read the latter | Each transfer unpacked its block anew | One scan of each shard. It gives up after four transfers for each wanted one, since an import may lie between. What the transfers add fell from 107 ms to 67 |
 | A repeated import kept the front loop busy | After each reply, a courier went through all the batches that wait for room, which is quadratic | They wait in a line for each group, and only heads are tried: from 13% of that loop to 7%, and 107 s of the nodes' time to 102, in one run each |
 | `import` of a file that is already saved takes longer than the first: 24 s against 17 for a million rows | It looks up the last two million ids, one by one, to name those that were taken | **Not mended.** It has that bound, and a cure needs a new question or a record of what the first run was told |
 
