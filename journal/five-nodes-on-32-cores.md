@@ -63,6 +63,13 @@ The first table's method again, with and without the changes in turns, and 66,00
 
 That is 6 to 12% fewer cores, or 8 to 15% at an equal size of the graph, for about 14 ms. **These runs do not show a higher peak:** the one pass was without the changes, on the smallest graph. No answer was wrong.
 
+## One long run, which missed
+
+`5f4dfbd7` got 55,000 a second at scale 0.05 from seed 52709, straight after loading and a ramp of 45 s. The host was busier: the cores waited 666 s for it, and loading took 238 s with the start, where 170 is usual.
+So our time limit ended the run in its ninth minute, before any answer was checked. Our summary also read the wrong columns, and kept only each second's median.
+
+That reached 1.3 s in the ramp. Its mean in each minute was then 65, 89, 105, 103, 99, 97, 107 and 87 ms, and 44 in the last half minute. None of the runs above passed with a median over 50, so we count this one as a miss.
+
 ## What did not pay
 
 Each was tried once, and only the first in a run at saturation.
