@@ -139,6 +139,8 @@ We stopped it part of the way through scale 0.1, and scale 0.2 did not run.
 
 ## What is left to try
 
+[Fewer cold reads](fewer-cold-reads.md) tries the first two, and explains the first minute. It also finds that the counts of reads above are about a third too high.
+
 - Each shard's three copies cache the same blocks. Within one site, asking a fixed copy for each account would make the cache three times as large.
 - The largest lists need no summary, and would be better off whole.
 - A stored summary, and a stored list of the cached blocks, would make a start short and warm.
