@@ -56,6 +56,7 @@ final class Limiter {
     private final LatencyTarget target = new LatencyTarget();
     private final ConcurrencyLimit limit = new ConcurrencyLimit(FIRST_LIMIT);
     private final ProvenRate provenRate = new ProvenRate();
+    private final OwnTimeouts ownTimeouts = new OwnTimeouts();
     private final Aftermath aftermath = new Aftermath();
     private final Throughput throughput = new Throughput(FLOOR_MEMORY_NANOS);
 
@@ -78,7 +79,9 @@ final class Limiter {
     }
 
     int limit() {
-        return limit.size();
+        return isFlooded && overload.isShedding()
+                ? Math.max(LEAST_LIMIT, (int) (limit.size() * ownTimeouts.partOfLimit()))
+                : limit.size();
     }
 
     int inFlight() {
@@ -195,6 +198,7 @@ final class Limiter {
         isFlooded = isFarTooMuch || (aftermath.isOn() && overload.isShedding());
         if (cluster.hasAnswers()) {
             latencyNanos = cluster.latencyNanos();
+            ownTimeouts.endPeriod(own.count(), own.late(), cluster.lateShare());
             target.endPeriod(cluster, overload.isShedding() || hasBulk, isFlooded && provenRate.isNearlyMet());
             provenRate.endPeriod(cluster, overload.isShedding(), isFlooded);
             limit.steer(latencyNanos, target.nanos(), cluster.lateShare());

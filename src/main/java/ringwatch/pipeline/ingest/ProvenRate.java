@@ -25,7 +25,7 @@ final class ProvenRate {
     private static final double MORE_LATE_IN_FLOOD = 0.003;
 
     /** Fewer timeouts are not worth more than the rest of the proven rate, as a mean of so many periods. */
-    private static final double LEAST_KEPT = 0.8;
+    private static final double LEAST_KEPT = 0.95;
 
     private static final int LATELY_PERIODS = 10;
     private static final double TRUST_STEP = 0.025;

@@ -128,7 +128,7 @@ final class TransferRoutes {
             last = new Refusal(cause, Problem.refused(cause).reply());
             lastRefusal = last;
         }
-        return last.reply;
+        return weighted(last.reply);
     }
 
     private static Reply inJson(RequestRows<Transfer> batch, List<Outcome> outcomes, String idPrefix) {
