@@ -66,6 +66,7 @@ class FakeService implements Service, Intake, Results, Imports {
     volatile List<HardChecks> hardChecks = List.of();
     volatile long peerAnnouncedThrough = Long.MAX_VALUE;
     volatile boolean inTouch = true;
+    volatile double weight = 1;
     volatile List<Member> members = List.of();
     volatile Name askedFor;
     volatile Optional<String> fullness = Optional.empty();
@@ -125,6 +126,11 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public @Nullable String refusal(String sender, int fingerprint) {
         return refusal;
+    }
+
+    @Override
+    public double weight() {
+        return weight;
     }
 
     @Override

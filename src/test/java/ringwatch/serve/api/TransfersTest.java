@@ -57,6 +57,19 @@ class TransfersTest {
     }
 
     @Test
+    void aStrainedNodeStatesItsWeightInRefusalsToo() {
+        outcomesFollowIds();
+        node.weight = 0.25;
+
+        assertThat(admin.submit(transfer("held")).header("Ringwatch-Weight")).isEqualTo("25");
+        assertThat(admin.submit(transfer("refused")).header("Ringwatch-Weight")).isEqualTo("25");
+        node.refusal = "overload";
+        var unread = admin.submit(transfer("held"));
+        assertThat(unread.header("Ringwatch-Weight")).isEqualTo("25");
+        assertThat(unread.header("Retry-After")).isEqualTo("1");
+    }
+
+    @Test
     void oneBadLineSpoilsNoOther() {
         outcomesFollowIds();
         var got = admin.submitLines(
