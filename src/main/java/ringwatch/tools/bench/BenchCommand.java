@@ -22,8 +22,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import ringwatch.client.CallFailed;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
+import ringwatch.tools.audit.Feed;
 import ringwatch.tools.audit.Records;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
@@ -221,10 +223,27 @@ public final class BenchCommand implements Callable<Integer> {
         long block = Math.max(
                 2 * Math.ceilDiv(records.totals().liveTransfers(), Meridian.BLOCK),
                 reports.isEmpty() ? 0 : reports.getLast().schedule().endBlock());
+        block = Math.max(block, pastLastDecided(records));
         while (isUsed(records, block)) {
             block += 1 + block / 8;
         }
         return block;
+    }
+
+    /** A flood saves so few of its transfers that neither their count nor a lookup shows how far it came. */
+    private long pastLastDecided(Records records) {
+        var meridian = workload.meridian();
+        var feed = new Feed(records.client(), "decisions").skip(Math.max(0, records.totals().decisions() - Feed.PAGE));
+        try {
+            long last = feed.next().stream()
+                    .flatMapToLong(row -> meridian.liveIndexOf(Banks.idAsSent(row.required("id").asString())).stream())
+                    .max()
+                    .orElse(0);
+            return Math.ceilDiv(last + last / 8, Meridian.BLOCK);
+        } catch (CallFailed forgotten) {
+            // A retention may have taken those rows, and their ids with them.
+            return 0;
+        }
     }
 
     private boolean isUsed(Records records, long firstBlock) {

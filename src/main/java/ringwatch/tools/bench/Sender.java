@@ -180,6 +180,11 @@ final class Sender {
     private synchronized @Nullable Void onFailure(int firstTurn, Throwable failure) {
         errors.add(String.valueOf(failure.getMessage()));
         figuresOf(firstTurn).forEach(figures -> figures.onUndecided(schedule.lines()));
+        // A later turn may resend one of these, and raise its alerts.
+        long waitedMillis = (System.nanoTime() - startNanos - schedule.dueNanos(firstTurn)) / 1_000_000;
+        for (int i = 0; i < schedule.lines(); i++) {
+            answers.onEnded(firstTurn + i, waitedMillis);
+        }
         onEnded();
         return null;
     }

@@ -29,6 +29,7 @@ final class BenchCommandTest {
     private final AtomicInteger received = new AtomicInteger();
     private final CompletableFuture<Void> allReceived = new CompletableFuture<>();
     private final AtomicInteger toRefuse = new AtomicInteger();
+    private String earlierRows = "";
     private boolean holdAnswers;
     private boolean failReadsAtTheEnd;
 
@@ -77,6 +78,13 @@ final class BenchCommandTest {
                 .skip(1)
                 .mapToLong(row -> Long.parseLong(row.get(column)))
                 .toArray();
+    }
+
+    @Test
+    void itBeginsPastTheFewTransfersThatAFloodGotSaved() throws IOException {
+        earlierRows = "{\"id\":\"" + MERIDIAN.live(800L * Meridian.BLOCK).id() + "\"}";
+
+        assertThat(bench("--scale", "0.00001").text()).contains("from live block 900");
     }
 
     @Test
@@ -161,6 +169,7 @@ final class BenchCommandTest {
             case "/v1/rules" -> response.end("{\"flow_min_legs\":2,\"ring_skips_exempt\":false}");
             case "/v1/retention" -> response.end(NO_RETENTION);
             case "/v1/alerts" -> response.end("{\"items\":[],\"next\":\"0\"}");
+            case "/v1/decisions" -> response.end("{\"items\":[" + earlierRows + "],\"next\":\"0\"}");
             case "/v1/transfers" -> approve(request);
             default ->
                 response.setStatusCode(request.path().equals(lastOfHistory) ? 200 : 404)
