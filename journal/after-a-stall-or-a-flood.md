@@ -17,7 +17,7 @@ Three nodes with all copies of their shards froze for 2 s, at 30,000 a second. T
 
 Two rules could each begin that shedding. The stall counted towards the queue's age, so its first growth afterwards made it stand. And 50 refusals in a period at one node passed for the crowd after an outage, though at that rate they are the plain load.
 
-`bench` made it look worse. It counted a refusal when its call ended, seconds later. The alert of 5.9 s had spent up to 5.8 s as a refused transfer, which owes none.
+`bench` made it look worse. It counted a refusal when its call ended, seconds later. The alert of 5.9 s had probably spent most of that as a refused transfer, which owes none.
 
 ## What each step gained
 
@@ -47,7 +47,7 @@ At 65 percent on hosts that pause, the late shedding refuses a lump, whose resen
 | That, with 0.55 s in place of 0.3 | 4. But at full size refusals would last 0.9 s of the one allowed |
 
 We found no way to tell half the capacity from two thirds at the moment of opening: full size then decides 9,000 a second, and looks worst of all. So a cluster that already timed out over 0.5 percent keeps the old rule.
-That passes on all four, with a margin of 8 percent or more on the three whose figures we kept. We chose this sign with that story in view, and have not seen it on real hosts.
+That passes on all four, with a margin of 7 percent or more on the three whose figures we kept. We chose this sign with that story in view, and have not seen it on real hosts.
 
 ## Why a flood's resends timed out
 
@@ -69,3 +69,19 @@ So a twentieth more was decided, for five times the timeouts. Now the flood's ru
 | The flood's rules until shedding ends | The same, after any flood |
 
 The simulator's banks do not pace their resends, so only a unit test holds this rule.
+
+## On 38 machines
+
+A quarter of the data was loaded, and the hosts stole 0.44 of a core. 60,000 a second passed with 0.09 percent timeouts. Each run was made once.
+
+**The stall met its target.** Refusals ended within 1 s, all was normal in 3 s, and the slowest alert took 4.2 s. It cost 44,800 timeouts and 33,800 refusals, against 38,000 and 61,000 at full size before.
+
+**The flood missed by more than before.** Offered 180,000 a second, the cluster decided 49,000, of which 40,000 were in time, and timed out 1.5 percent. The resends afterwards timed out about 1.1. The loss came in the flood itself, from three older faults:
+
+| Fault | Evidence | Cure |
+| --- | --- | --- |
+| A 429 had no `Ringwatch-Weight`, which clients read as a whole share | A node that asked for a fortieth was sent 4,800 a second, and healthy ones 7,000 | A refusal states the weight too |
+| A flood fills a starved node's limit | Six nodes made 10 percent of the decisions, and 57 percent of the timeouts | `OwnTimeouts` |
+| Timeouts cut the cluster to 80 percent of the proven rate, which is under the target's 85 | It stood at 51,000 of 64,000, with limits of 50 | 95 percent |
+
+These three cures have passed only the simulator's stories and unit tests, so we cannot say what each gains. The other 27 nodes timed out 0.9 percent, so the target stays narrow on such hosts.

@@ -73,7 +73,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A transfer's alerts waited for its slowest check](checks/alerts-waited-for-the-slowest-check.md)
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](checks/an-older-sketch-replaced-a-newer.md)
 - [On a small heap, payments to a hub ended every copy of its shard](checks/caches-outgrew-a-small-heap.md)
-- [On two cores, hard searches made another bank's alert late (open)](checks/hard-searches-on-two-cores.md)
+- [On two cores, hard searches made another bank's alert late](checks/hard-searches-on-two-cores.md)
 - [Flagging many busy accounts ended nodes, and again at each start](checks/many-busy-mules-ended-every-node.md)
 - [Searches of middling size are charged to nobody (open)](checks/middling-searches-are-charged-to-nobody.md)
 - [One bank's costly mule checks got all banks refused](checks/mule-checks-counted-against-nobody.md)
