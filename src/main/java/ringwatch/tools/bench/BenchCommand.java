@@ -233,10 +233,13 @@ public final class BenchCommand implements Callable<Integer> {
     /** A flood saves so few of its transfers that neither their count nor a lookup shows how far it came. */
     private long pastLastDecided(Records records) {
         var meridian = workload.meridian();
-        var feed = new Feed(records.client(), "decisions").skip(Math.max(0, records.totals().decisions() - Feed.PAGE));
+        var feed = new Feed(records.client(), "decisions")
+                .skip(Math.max(0, records.totals().decisions() - Feed.PAGE));
         try {
             long last = feed.next().stream()
-                    .flatMapToLong(row -> meridian.liveIndexOf(Banks.idAsSent(row.required("id").asString())).stream())
+                    .flatMapToLong(row -> meridian
+                            .liveIndexOf(Banks.idAsSent(row.required("id").asString()))
+                            .stream())
                     .max()
                     .orElse(0);
             return Math.ceilDiv(last + last / 8, Meridian.BLOCK);
