@@ -41,16 +41,18 @@ record Showcase(Records records, Meridian meridian, PrintWriter out) {
         });
     }
 
-    /** The strong ring with the most live legs, which is a planted one. */
+    /** The strong ring with the most live legs, which is a planted one. One whose legs came in order is easier to follow. */
     void ring() {
         var rings = new ArrayList<ShownAlert>();
         new Feed(records.client(), "alerts").read(ITEMS_TO_CHOOSE_FROM, item -> rings.add(ShownAlert.of(item)));
         rings.stream()
-                .filter(alert -> alert.kind() == Reason.RING
-                        && !alert.weak()
-                        && alert.transfers().getLast().equals(alert.transfer()))
-                .max(Comparator.comparingLong(this::liveLegs))
+                .filter(alert -> alert.kind() == Reason.RING && !alert.weak())
+                .max(Comparator.comparing(Showcase::isClosedByLastLeg).thenComparingLong(this::liveLegs))
                 .ifPresentOrElse(this::print, () -> out.println("  There is none."));
+    }
+
+    private static boolean isClosedByLastLeg(ShownAlert ring) {
+        return ring.transfers().getLast().equals(ring.transfer());
     }
 
     private void print(ShownAlert ring) {
