@@ -18,6 +18,8 @@ Three nodes with all copies of their shards froze for 2 s, at 30,000 a second. T
 Two rules could each begin that shedding. The stall counted towards the queue's age, so its first growth afterwards made it stand. And 50 refusals in a period at one node passed for the crowd after an outage, though at that rate they are the plain load.
 
 `bench` made it look worse. It counted a refusal when its call ended, seconds later. The alert of 5.9 s had probably spent most of that as a refused transfer, which owes none.
+We first counted such an alert from its transfer's answer. That was too lenient: after a stall the answer comes up to 4.5 s after the saving, and one refused line excused its whole request.
+It now counts from the first attempt that may have saved the line. Alerts' delays that were measured in between, in runs with refusals, may be too low.
 
 ## What each step gained
 

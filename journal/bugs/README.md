@@ -119,6 +119,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A graph node that returned after a loan was ready with no shards](cluster/returned-node-held-nothing.md)
 - [An old cluster's `nodes.json` locked a restored node out](cluster/roster-of-another-cluster.md)
 - [A node that could not be seated held up every replacement](cluster/seat-offered-to-a-node-out-of-reach.md)
+- [A node that gave up its seat kept its whole log for good](cluster/a-former-member-kept-its-log.md)
 - [The simulator missed long rebuilds, and two planted bugs](cluster/simulator-missed-rebuilds.md)
 - [Five small mismatches with libraries and standards](cluster/small-mismatches-with-standards.md)
 - [After three nodes were killed, the log came back before the shards](cluster/the-log-came-back-before-the-shards.md)
