@@ -90,3 +90,80 @@ We built no answering in place, because a loop already answers its own node's qu
 
 The profile is flat. Of the check loops, listing edges takes a quarter, the ring search's own steps a fifth, the strong search at the shards a tenth, and reading transfers and reference data about 6% each.
 In most runs that shed, the cluster first decided a fifth less than just before, for two or three seconds. Whatever causes that dip turns a short queue into refusals, and we did not trace it.
+
+## The final code
+
+**It sustained 50,000 a second. For single requests it is no quicker than `842b30a7`, and takes about as many cores.** No tuning had used these seeds, and no run was repeated or left out.
+Each turn made a new cluster without TLS, with the build's own client and default rules. No checked answer was wrong, and every plant came out right, also in the misses. Only the ten minutes searched approvals again.
+*Waited* is how long the cores waited for the host in the whole turn, summed.
+
+```sh
+export RINGWATCH_JAVA_OPTS='-XX:+UseTransparentHugePages -XX:MaxGCPauseMillis=20 -XX:CICompilerCount=4'
+data="--dir hub --seed $SEED --scale $SCALE"
+./ringwatch up --dir hub && ./ringwatch generate $data
+```
+
+### Ten minutes
+
+`13c31973` loaded scale 0.05 from seed 81647 in 141 s. Then `bench $data --banks --rate 50000 --warm-up 45 --seconds 600 --approvals 10 --costs` ran once, and passed. The host was quiet: the cores waited 11 s.
+
+The p50 was 35.4 ms, the p99 68.2, the p99.9 131 and the slowest 1,221. Of 30 million, 23,073 timed out, or 0.077 percent. Nothing was refused, and the slowest alert took 1,465 ms. The nodes took 15.97 cores and the client 1.69.
+It checked 119,448 plants, the evidence of 3,500 alerts and 10 approvals, 9 of them exhaustively. Of the innocent transfers, 0.018 percent were held, and 0.086 held or sent to review.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| The mean second's p50 ms | 34 | 35 | 34 | 34 | 35 | 35 | 36 | 38 | 37 | 37 |
+| The mean second's p99 | 64 | 65 | 62 | 60 | 62 | 64 | 66 | 97 | 71 | 69 |
+| The worst second's p99 | 84 | 95 | 86 | 70 | 72 | 76 | 92 | **928** | 116 | 89 |
+| Timeouts | 28 | 47 | 43 | 39 | 48 | 49 | 70 | **22,532** | 137 | 78 |
+
+The eighth minute used three quarters of the timeouts that the run may have, so a second one like it would have made a miss. It looks like one stall of about a second. We kept neither the nodes' logs nor the single seconds, and do not know its cause.
+
+### Against `842b30a7`
+
+Seed 68213, scale 0.003. Each cluster got these three runs, in this order.
+
+```sh
+./ringwatch bench $data --approvals 0 --costs --banks --rate 45000 --warm-up 38 --seconds 15
+./ringwatch bench $data --approvals 0 --costs --lines 100 --rate 30000 --warm-up 8 --seconds 10
+./ringwatch bench $data --approvals 0 --costs --banks --rate 60000 --warm-up 16 --seconds 12
+```
+
+Cells give the p50 and p99 in ms, and the cores of the nodes and the client. A run passed with 0.000 percent timeouts, unless it is marked.
+
+| Build | Waited, s | Load, s | 45,000 a second | 30,000 as NDJSON | 60,000 |
+| --- | ---: | ---: | --- | --- | --- |
+| `842b30a7` | 20.8 | 19 | 26.2, 63.5; 15.14 + 2.14 | 50.1, 103.6; 10.13 + 1.01 | **gave up:** 3,918, 14,590; 15.94 + 7.98; 2.4% timeouts, 993,730 refusals |
+| `e5b5547d` | 2.5 | 12 | 33.0, 59.3; 13.68 + 1.54 | 38.3, 58.8; 8.95 + 0.65 | 37.8, 74.1; 17.27 + 2.08 |
+| `842b30a7` | 2.1 | 15 | 24.9, 52.1; 13.72 + 1.99 | 48.1, 68.6; 9.83 + 0.75 | 29.2, 63.3; 18.87 + 2.73 |
+| `e5b5547d` | 1.5 | 11 | 32.6, 57.4; 13.05 + 1.50 | 38.2, 60.4; 8.90 + 0.65 | 40.2, 88.2; 18.09 + 2.20; 0.015% timeouts |
+| `842b30a7` | 1.5 | 14 | 24.6, 51.6; 13.19 + 1.96 | 46.9, 68.1; 8.76 + 0.62 | 29.3, 64.2; 18.80 + 2.73 |
+| `e5b5547d` | 2.9 | 12 | 32.3, 56.5; 13.18 + 1.49 | 38.7, 61.2; 8.66 + 0.70 | 41.5, 82.3; 19.08 + 2.30; 0.001% timeouts |
+
+- Single requests take 7 to 12 ms longer at the median. The ranges of the nodes' cores overlap at every rate, so we claim no gain there.
+- NDJSON is 8 to 12 ms quicker, and loading takes a fifth less time.
+- The one miss had the busiest host, and the old build passed 60,000 on a quiet one. So it does not show a higher peak.
+
+Before the rush, `81ae938e` and `842b30a7` each ran `bench/one-machine 33871 0.003 --banks --rate 45000 --warm-up 25 --seconds 15 --approvals 0 --costs` three times, in turns:
+
+| Build | p50 ms | p99 ms | The nodes' cores |
+| --- | --- | --- | --- |
+| `81ae938e` | 24, 24, 24 | 51, 50, 52 | 17.7, 17.2, 17.8 |
+| `842b30a7` | 32, 28, 27 | 94, 60, 56 | 16.0, 16.3, 15.7 |
+
+So we have since won back that tenth of the processor time, and paid for it in latency. The same old build took 16.0 cores then and 13.7 now, with another warm-up and seed on another virtual machine. Only figures that were taken in turns compare.
+
+### Against `396b2e0`
+
+Seed 74519, scale 0.001, and `bench $data --approvals 0 --rate 20000 --warm-up 40 --seconds 15`. The first version has neither `--banks` nor `--costs`, so both used the admin's token, and we read the nodes' cores from `/proc` for 10 s.
+
+| Build | Waited, s | Load, s | p50 ms | p99 ms | Timeouts | Refusals | The nodes' cores | Held | Result |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| `396b2e0` | 46.3 | 20 | 3,500 | 10,641 | 0.31% | 283,254 | 17.8 | 15.3% | **gave up** |
+| `13c31973` | 2.6 | 7 | 19.0 | 38.8 | 0 | 0 | 8.1 | 0.17% | pass |
+| `396b2e0` | 5.1 | 13 | 31.4 | 56.4 | 0 | 0 | 19.7 | 16.1% | pass |
+| `13c31973` | 0.7 | 7 | 19.0 | 39.2 | 0 | 0 | 8.4 | 0.17% | pass |
+| `396b2e0` | 41.6 | 15 | 1,096 | 13,132 | 2.2% | 655,761 | 19.3 | 15.4% | **miss** |
+| `13c31973` | 1.0 | 8 | 19.3 | 39.3 | 0 | 0 | 8.4 | 0.17% | pass |
+
+The host favoured the new build. The second pair is the fairest: 8.4 cores against 19.7, and a p50 of 19 ms against 31.
