@@ -29,6 +29,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [a-site-returns](a-site-returns.md) | Why a site's return did more harm than its loss | Current |
 | [round-trips-between-sites](round-trips-between-sites.md) | From six round trips to three or five | Current |
 | [starved-machines](starved-machines.md) | Moving work by strain, and a budget for urgent packets | Current |
+| [what-slows-the-log](what-slows-the-log.md) | Steal, far more than the feed. Moving the lead by it, compressing, and trimming in steps | Current |
+| [a-fourth-seat](a-fourth-seat.md) | A site that is away lends one of its seats | Current |
 | [mirrors](mirrors.md) | Further zones on the same data | Current |
 | [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
 | [certificates](certificates.md) | New certificates without a restart | Current |
@@ -67,6 +69,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [grow-only-stores](grow-only-stores.md) | One mechanism for all recovery | Current |
 | [formats-that-grow](formats-that-grow.md) | Format tags against numbered fields, and what a new rule or check touches | Current |
 | [one-account-of-the-heap](one-account-of-the-heap.md) | Bounds that cannot add up to more than the heap | Current |
+| [fewer-cold-reads](fewer-cold-reads.md) | Joined reads, pooled caches, and why the first minute was bad | Current |
+| [mending-lost-edges](mending-lost-edges.md) | The upgrade counts each copy's edges against the transfers | Current |
 | [edge-storage](edge-storage.md) | Sorted runs under a recent part | Current |
 | [edges-beyond-memory](edges-beyond-memory.md) | A summary and a cache of blocks, over unchanged files | Current |
 | [fact-storage](fact-storage.md) | RocksDB's settings | Current for ids and reference data |
@@ -94,6 +98,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [admission](admission.md) | How much to let in | Replaced by one-queue |
 | [rationing](rationing.md) | When refusals begin and end, and whom they meet | Replaced by the next |
 | [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current, as changed by the next |
+| [after-a-stall-or-a-flood](after-a-stall-or-a-flood.md) | Why a stall's queue was shed, and starved nodes in a flood | Current |
 | [shedding-that-ends](shedding-that-ends.md) | Why shedding fed itself on busy hosts | Current |
 | [http-layer](http-layer.md) | Which thread runs a request | Current, but for the number of loops |
 | [the-way-in](the-way-in.md) | What HTTP, the front loop and the writer cost, and the JVM flags that did not pay | Current |
@@ -139,6 +144,9 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 | Entry | Measures | Code |
 | --- | --- | --- |
+| [the-targets-at-full-size](the-targets-at-full-size.md) | Busy hosts, sites, cold edges, a backup and a restore at full size | 0.2.0 |
+| [five-nodes-on-32-cores](five-nodes-on-32-cores.md) | What limits one machine, and the last release beside this one | 0.2.0 |
+| [older-figures](older-figures.md) | Figures that the manual gave for earlier builds | Up to 0.2.0 |
 | [sixty-thousand](sixty-thousand.md) | Full size under the default rules, from 38,000 a second to 60,000, and 66 nodes | 0.2.0 |
 | [figures-at-thirty-thousand](figures-at-thirty-thousand.md) | Full size, smaller clusters and floods under `strict` | Up to `842b30a7` |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The main job before and after the fixes up to that commit | `9def077` |

@@ -87,3 +87,4 @@ A quarter of the data was loaded, and the hosts stole 0.44 of a core. 60,000 a s
 | Timeouts cut the cluster to 80 percent of the proven rate, which is under the target's 85 | It stood at 51,000 of 64,000, with limits of 50 | 95 percent |
 
 These three cures have passed only the simulator's stories and unit tests, so we cannot say what each gains. The other 27 nodes timed out 0.9 percent, so the target stays narrow on such hosts.
+[At full size on busier ones](the-targets-at-full-size.md#faults), both the stall and the flood missed.

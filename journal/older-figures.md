@@ -169,3 +169,116 @@ Decision rows and alerts come on top of these bytes.
 
 Run again on 0.2.0, at the lowest priority of an overloaded machine, the facts took 62 bytes and the live facts 144. RocksDB's compactions had hardly run by the end (0.04 µs a transfer), which we take for the cause of the difference but did not check.
 `MuleBenchmark` still gave 0.64 questions a check and a filter of 5.6 MB.
+
+## Three sites, on quieter hosts
+
+[The full-size cluster that sustained 60,000](sixty-thousand.md#the-fifth-question) got 30,000 a second, with round trips of 7 ms between its three sites and an [archive](../docs/archive.md) running. A site with two seats, but not the leader, was cut off for 45 s. Nothing was refused, and the slowest alert took 2.0 s.
+
+| When | Seconds | The mean second's p50; p99 ms | Timeouts |
+| --- | ---: | --- | ---: |
+| Before | 61 | 67; 105 | 0.055% |
+| The loss | 4 | 71; 381 | 530 |
+| While it was away | 41 | 82; 129 | **0.77%**, nearly all in ten seconds in which their hosts starved two of the three members |
+| After its return | 60 | 66; 105 | 0.034% |
+
+## Overload on that cluster
+
+| What happened | What banks saw |
+| --- | --- |
+| 200,000 a second were offered for 20 s | About 88,000 a second were decided, with 0.5% timeouts. Then 2 to 3% timed out for 30 s of resends, and some transfers were still refused when their senders gave up |
+| Three nodes with all copies of their shards froze for 2 s, at 30,000 a second | 38,000 timeouts and 61,000 refusals. All was normal within 6 s of the thaw. Counted from the first try, the slowest alert took 5.9 s |
+
+## One node in trouble
+
+Eleven graph nodes and five for the log, on virtual machines of 4 cores, held scale 0.02 and got 22,000 transfers a second, about 70 percent of what they passed in short runs.
+There were two runs, of `bb73769` on seed 7 and `a4812ef` on seed 8. Nothing was refused, and the slowest alert took 1.5 s.
+
+```sh
+ringwatch bench --dir hub --seed 7 --scale 0.02 --banks --rate 22000 --start-at $B --csv run.csv
+bench/faults.py strike --dir hub --id 3 --start 'systemctl start ringwatch' --at $T freeze:leader kill:11   # for each node
+bench/faults.py table --csv run.csv --bench-at $B --at $T freeze:leader kill:11
+```
+
+| Fault | Timeouts | Seconds that missed a limit |
+| --- | --- | --- |
+| The leader is frozen for 5 s, or killed | 1,900 to 3,800, or 0.15 to 0.3% of a minute | One or two |
+| The leader runs for 10 ms of every 30 | 200 and 1,100 | Until the second or third |
+| The leader's network is 10 ms slower, once | 90 | The third |
+| The leader is restarted | Twice as in a calm, and once 114 | None or one |
+| A graph node is frozen or killed | 50 to 90 | The first |
+| A graph node or follower is starved, a graph node is 10 ms further away, a follower is frozen or killed, or a writer is held for 2 s | As in a calm | None |
+
+Single seconds with 30 to 120 timeouts also came long after a fault, or with none. Once a leader that had been elected 13 s before turned slow, which cost 770.
+[The journal](one-node-in-trouble.md) has earlier and worse runs.
+
+Five nodes and the client on one machine of eight cores got 1,750 a second at scale 0.001, 70 percent of what passed there, once. Nothing was refused, and all was normal after a second, or three with a starved leader.
+The leader cost 227 timeouts when frozen, 19 when killed, 11 when starved and 6 when restarted. A starved follower and a held writer cost none.
+
+## One machine
+
+Five nodes and the client shared a virtual machine with 32 AMD EPYC cores and 125 GiB, without TLS.
+
+`bench/one-machine 33871 0.003 --banks --rate 45000 --warm-up 25 --seconds 15 --approvals 0 --costs` ran three times on each build, in turns. Each had its own client and default rules, and all six runs passed.
+
+| At 45,000 a second | `81ae938e`, graded | `842b30a7`, strict |
+| --- | --- | --- |
+| p50 ms | 24, 24, 24 | 32, 28, 27 |
+| p99 ms | 51, 50, 52 | 94, 60, 56 |
+| The nodes' cores | 17.7, 17.2, 17.8 | 16.0, 16.3, 15.7 |
+
+The older build's first run had the busiest host, and timed out 0.07 percent. The others timed out under 0.001.
+
+| `bench/costs 9307 0.01`, three runs of each in turns | `d054080` | 0.1.0 |
+| --- | --- | --- |
+| Fixed cores | 2.76, 3.05, 3.12 | 6.36, 6.75, 5.85 |
+| Milliseconds of processor for each added transfer | 0.356, 0.246, 0.247 | 0.390, 0.425, 0.477 |
+| p50; p99 ms at 3,000 a second | 18; 41 | 20; 32 |
+
+`bench/one-machine 9311 0.05 --banks --rate 40000` ran once on `d054080`. In ten minutes 0.003 percent timed out, nothing was refused, and no second's p99 was over 143 ms.
+It was stopped before it had checked the answers and alerts, so **that rate is not shown to be sustained**. [The journal](ten-minutes-on-one-machine.md) has a whole run of seven minutes, and a miss at 50,000.
+
+### Beside earlier versions and PostgreSQL
+
+Each held scale 0.005 from seed 9311 on that machine, in turns, twice, with the admin's token. A rate ran for 12 s, or 8 s for PostgreSQL. Cells give the p99 in ms of each round.
+
+```sh
+NODES_FROM=OLD/ringwatch bench/one-machine 9311 0.005 --rate R --warm-up 5 --seconds 12
+bench/postgres/run --seed 9311 --scale 0.005 --rate 8000 --warm-up 3 --seconds 8 --sample 20 --timeout-percent 1
+```
+
+| | 8,000 a second | 20,000 | 40,000 | 60,000 |
+| --- | --- | --- | --- | --- |
+| `396b2e0`, whose answers were not checked | 42; 40 | 55; 51 | Collapsed | |
+| 0.1.0 | 36; 34 | 50; 47 | 0.53% timeouts; 77 | Collapsed |
+| `17c29f2` | 35; 33 | 39; 38 | 41; 42 | 47; 49 |
+| PostgreSQL, with one copy and only the ring check | 41; 41 | Its limit was 14,000 and 13,000, with 0.4% of checks cut off | | |
+
+## Just started, on eight cores
+
+`bench/cold-start 0-7 8-15 7401 --rate 3000 --seconds 10` starts five nodes on eight cores of that machine, loads scale 0.001 and sends from the first second. Three runs of three passed, on seeds 7401 to 7403 and `d054080`,
+with a p99 of 62 to 69 ms and at most 0.003 percent timeouts. `up` took 10 to 12 s.
+
+## Cold edges on one disk
+
+Five nodes shared 18 cores and one disk of a busy machine, at scale 0.02.
+Each rate ran once, for 15 s, on a build that did not pool, and both missed at 6,000:
+
+| Memory for each copy of a transfer | Highest rate that passed |
+| --- | --- |
+| No limit | 20,000 a second, the highest that was measured |
+| 16 bytes, in a control group that counts the page cache | 8,000 |
+
+```sh
+CGROUP=GROUP RATES="4000 6000 8000 10000" WARM_RATE=2000 WARM_SECONDS=40 bench/memory DIR 40417 0.02 16 --seconds 15 --warm-up 8 --costs
+```
+
+With pooled caches, one run at 9,000 a second read the disk 2.1 to 3.0 times for each transfer, and [missed in four stalls](fewer-cold-reads.md#pooling). Its highest rate has not been measured.
+
+## Restoring small backups
+
+Measured on four cores of a shared AMD EPYC virtual machine, with the files in the page cache. Each figure is the worst of three runs, but for the replay on five hosts, which ran once.
+
+| One host of | 5 | 15 | 30 or 33 | 66 |
+| --- | ---: | ---: | ---: | ---: |
+| `restore` of a backup with 5.5 million transfers, of which 2 s are the start | 7.8 s | 5.7 s | 4.4 s | |
+| Live transfers replayed a second, by `ReplayBenchmark FOLDER 6113 12 5 15 33 66` | 290,000 | 660,000 | 1,070,000 | 2,030,000 |

@@ -79,13 +79,13 @@ what is short, a node has three times as many links to spread over, and [it gain
 
 ## Five nodes on one machine
 
-On a quiet machine of eight cores that also ran the client, 2,500 a second passed, and six faults at 1,750 [cost 263 timeouts in all](../docs/performance.md#one-node-in-trouble).
+On a quiet machine of eight cores that also ran the client, 2,500 a second passed, and six faults at 1,750 [cost 263 timeouts in all](older-figures.md#one-node-in-trouble).
 An earlier run at 2,100 was far worse, on a machine that we later saw lose 1 to 4 cores to steal, and with admission switched off. A starved leader cost 2,500 timeouts in its first 3 s there, and a killed
 follower 6,200, nearly all while it started again and just after. A starting node replays and rehearses at full speed, whatever its neighbours need. We did not try to slow it.
 
 ## What is left
 
-A last run, of `a4812ef` on a new seed, is in [the manual](../docs/performance.md#one-node-in-trouble).
+A last run, of `a4812ef` on a new seed, is in [the manual](older-figures.md#one-node-in-trouble).
 
 - **A hand-over is not free.** Six planned restarts cost from nothing that stood out to 370 timeouts, the most on a cluster that was barely warm. The successor could take offers while it is still
   a candidate, which we reckon would save 6 to 8 ms of the 40.

@@ -118,6 +118,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Removing all five members of the log never ended](cluster/removing-all-members-never-ended.md)
 - [A graph node that returned after a loan was ready with no shards](cluster/returned-node-held-nothing.md)
 - [An old cluster's `nodes.json` locked a restored node out](cluster/roster-of-another-cluster.md)
+- [`status` called a sound cluster down](cluster/status-called-a-sound-cluster-down.md)
 - [A node that could not be seated held up every replacement](cluster/seat-offered-to-a-node-out-of-reach.md)
 - [A node that gave up its seat kept its whole log for good](cluster/a-former-member-kept-its-log.md)
 - [The simulator missed long rebuilds, and two planted bugs](cluster/simulator-missed-rebuilds.md)
