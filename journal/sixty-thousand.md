@@ -144,7 +144,7 @@ Do 66 graph nodes carry half as much again as 33? The model says so, but it has 
 
 ## On one machine again
 
-At a rate that both carry, the new code [answers sooner than `842b30a7`, and takes a tenth more processor](older-figures.md#one-machine), in all three pairs. It also grades its findings, which the old does not.
+At a rate that both carry, the new code [answers sooner than `842b30a7`, and takes a tenth more processor](five-nodes-on-32-cores.md#against-842b30a7), in all three pairs. It also grades its findings, which the old does not.
 So five nodes have gained no capacity, and 80,000 a second on 32 cores is still out of reach.
 
 ## Next

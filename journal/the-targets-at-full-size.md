@@ -38,6 +38,23 @@ So the newer code is not the cause. It is no clean gain either: each ran once, a
 - The compilers still took over three cores after three minutes, against 0.6 over the whole of the run that passed. With warm code, 60,000 timed out 2%.
 - Clients had left the starved machines, which got 30 to 260 transfers a second for the others' 2,000. But questions still need their shards' copies.
 
+## The mule filter gave way
+
+The last run was meant to be easy: ten minutes at 30,000. It timed out 0.038% for six minutes. At second 379 all nodes began to shed, and they still did when the run ended four minutes later, deciding 21,000 to 34,000 a second.
+The cluster had taken about 105 million live transfers by then. No earlier run had come so far.
+
+| On one node | Before | After |
+| --- | ---: | ---: |
+| Cores of the `disk` threads | 0.03 | 0.41 |
+| Messages a second that needed the disk | 290 | 1,750 |
+
+- No edge was cold, no disk was full, and the steal had not changed.
+- A later profile put those threads in `LoadServer.relatives`, which serves the mule filter's reads. They stopped whenever the load did.
+- The stored filter and table took 574 MiB, and nearly stopped growing at that second. A filter may take 436 MiB of this heap.
+
+So we think that the filter became full. We did not establish why that makes it read more, and not less: a second filter that is built in the background would look alike. We had no time left to mend it.
+We had known that a year of transfers would outgrow this heap, and had not worked out that an hour of peak does.
+
 ## Faults
 
 | The leader's site is cut off for 45 s | Before | First 3 s | While away | The minute after its return |
@@ -80,6 +97,7 @@ At a quarter of the size, 33 nodes took 309 s and 16 took 345, so on such hosts 
 
 ## Next
 
-1. Keep the lead off a borrowed seat, and find what the first three seconds of a site's loss wait for.
-2. Let a node that has just started begin with a low limit, or compile ahead from a stored profile.
-3. On busy hosts the tail is the rounds of long searches. [Leaving out the edges that no leg continues](the-whole-checks-tail.md) is the largest idea left.
+1. Reproduce the mule filter's failure on a small heap, make it slow down gradually, and give its size a metric and an alert.
+2. Keep the lead off a borrowed seat, and find what the first three seconds of a site's loss wait for.
+3. Let a node that has just started begin with a low limit, or compile ahead from a stored profile.
+4. On busy hosts the tail is the rounds of long searches. [Leaving out the edges that no leg continues](the-whole-checks-tail.md) is the largest idea left.
