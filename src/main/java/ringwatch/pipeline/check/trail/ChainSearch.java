@@ -75,6 +75,11 @@ final class ChainSearch implements Search {
     }
 
     @Override
+    public boolean isExhausted() {
+        return traced.isEmpty() && descent.isExhausted();
+    }
+
+    @Override
     public Optional<List<Leg>> witness() {
         return Optional.ofNullable(found).map(Trail::path);
     }

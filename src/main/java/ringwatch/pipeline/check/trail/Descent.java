@@ -44,6 +44,10 @@ final class Descent {
                 .sum();
     }
 
+    boolean isExhausted() {
+        return byLegs.stream().allMatch(ArrayDeque::isEmpty);
+    }
+
     /** Trails stay until they close, or {@code worthwhile} turns them down. */
     List<Probe> nextRound(int mostWork, Predicate<Trail> worthwhile) {
         var round = new ArrayList<Probe>();

@@ -9,7 +9,7 @@ import ringwatch.store.Edges;
 interface Graph {
     long number(Name account);
 
-    /** Whether a probe of this trail would probably take no round trip. Only speed depends on it. */
+    /** Whether a probe of this trail would probably take no round trip. The answer may change from one call to the next, so only speed may depend on it. */
     default boolean isCached(Trail trail) {
         return false;
     }

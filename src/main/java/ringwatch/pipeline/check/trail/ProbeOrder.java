@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.trail;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import ringwatch.base.model.Rules;
@@ -116,16 +117,21 @@ final class ProbeOrder {
      * which they give are asked about in the same one as the rest. Returns whether this is that time.
      */
     private boolean grantsOnlyCached(Predicate<Trail> isCached) {
-        int cached = 0;
+        // Other threads change what is cached, so each trail is asked about once.
+        var cached = new ArrayList<Grant>(0);
         for (var grant : granted) {
-            cached += isCached.test(grant.trail) ? 1 : 0;
+            if (isCached.test(grant.trail)) {
+                cached.add(grant);
+            }
         }
-        hasReadCache = cached > 0 && !hasReadCache;
+        hasReadCache = !cached.isEmpty() && !hasReadCache;
         if (hasReadCache) {
-            granted.removeIf(grant -> !isCached.test(grant.trail));
-        } else if (cached > 0 && cached < granted.size()) {
+            granted.clear();
+            granted.addAll(cached);
+        } else if (!cached.isEmpty() && cached.size() < granted.size()) {
             // The next plan's first time reads on in them just as soon, and within better bounds.
-            granted.removeIf(grant -> grant.trail.isProbed() && isCached.test(grant.trail));
+            cached.removeIf(grant -> !grant.trail.isProbed());
+            granted.removeAll(new HashSet<>(cached));
         }
         return hasReadCache;
     }

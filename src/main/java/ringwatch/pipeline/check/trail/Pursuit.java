@@ -154,7 +154,13 @@ final class Pursuit {
             hard.close(claim);
             claim = null;
         }
-        search.witness().ifPresentOrElse(found -> confirmUnlessVoid(found, graph), () -> done.accept(Optional.empty()));
+        search.witness().ifPresentOrElse(found -> confirmUnlessVoid(found, graph), () -> endWithNothing(search));
+    }
+
+    /** Without the proof the check fails, so its transfer times out and the check stays owed. */
+    private void endWithNothing(Search search) {
+        Invariant.checkWork(search.isExhausted(), "a search that finds nothing has no open trail", reader.judged());
+        done.accept(Optional.empty());
     }
 
     /** Void legs cannot hide anything, so they matter only when they are part of what was found. */

@@ -24,6 +24,9 @@ final class RingSearch implements Search {
     /** A search offers no more legs to remember once so many were turned down. */
     private static final int MOST_REFUSALS = 128;
 
+    /** For one round. A plan only orders the work, so one that gives no probe proves nothing, and is made again. */
+    private static final int MOST_PLANS = 4;
+
     private final Scope scope;
     private final KnownLegs known;
     private final NearestLegs nearest;
@@ -85,6 +88,11 @@ final class RingSearch implements Search {
     }
 
     @Override
+    public boolean isExhausted() {
+        return overflow != null ? overflow.descent.isExhausted() : forward.open.isEmpty() || backward.open.isEmpty();
+    }
+
+    @Override
     public Optional<List<Leg>> witness() {
         return join.map(Join::legs);
     }
@@ -109,14 +117,14 @@ final class RingSearch implements Search {
             return overflow.descent.nextRound(mostWork, overflow.standing::narrow);
         }
         var round = schedule.nextRound(mostWork);
-        if (!round.isEmpty() || !narrowSides()) {
-            return round;
+        for (int tries = 0; tries < MOST_PLANS && round.isEmpty() && join.isEmpty() && narrowSides(); tries++) {
+            if (schedule.plan(forward, backward, known, isCached)) {
+                shortcuts = shortcuts == null ? new Shortcuts(known, scope, forward, backward) : shortcuts;
+                join = shortcuts.hunt(schedule.budget());
+            }
+            round = schedule.nextRound(mostWork);
         }
-        if (schedule.plan(forward, backward, known, isCached)) {
-            shortcuts = shortcuts == null ? new Shortcuts(known, scope, forward, backward) : shortcuts;
-            join = shortcuts.hunt(schedule.budget());
-        }
-        return schedule.nextRound(mostWork);
+        return round;
     }
 
     /** Returns whether both sides still have open trails. The larger side is narrowed first, by the finer bounds. */

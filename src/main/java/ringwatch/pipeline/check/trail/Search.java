@@ -10,7 +10,7 @@ interface Search {
     record Answer(Trail trail, Edges.Slice slice) {}
 
     /**
-     * The probes of the next round, of about this much likely work at most, or none once the search has ended.
+     * The probes of the next round, of about this much likely work at most, or none if it cannot go on. That alone proves nothing.
      *
      * @param isCached as {@link Graph#isCached}
      */
@@ -26,6 +26,9 @@ interface Search {
 
     /** The likely work of the legs that it knows it must still list, if it is to find nothing. Those may lead to more. */
     long workLeft();
+
+    /** Whether no open trail is left that could lead to a finding. Only this shows that a search without a witness has nothing to find. */
+    boolean isExhausted();
 
     /**
      * What an ended search has found: the other legs, in an order that makes a path when the judged transfer
