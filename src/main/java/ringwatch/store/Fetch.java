@@ -3,7 +3,10 @@ package ringwatch.store;
 import java.util.Arrays;
 import java.util.List;
 
-/** A read from the disk into memory. Those that are made together take little longer than one. */
+/**
+ * A read from the disk into memory. Those that are made together take little longer than one. Any thread may make it at any later time, so it
+ * changes nothing that its reader keeps.
+ */
 public interface Fetch {
     /** Begins the read. The result, which the same thread must run, waits for it. */
     Runnable begin();

@@ -154,7 +154,10 @@ final class ColdPart extends SortedEdges {
         int first = account.firstToRead(firstNeeded);
         int last = account.lastToRead(lastNeeded);
         var fetches = new ArrayList<Fetch>();
-        fetches.add(entries.fromDisk(first, last, ahead <= MOST_CACHED, blocks -> hold(blocks, first, last)));
+        // If the wait is refused, another thread makes the fetches while this part is read on. So they must not touch
+        // it.
+        var blocks = new Window[1];
+        fetches.add(entries.fromDisk(first, last, ahead <= MOST_CACHED, fetched -> blocks[0] = fetched));
         var fellows = account.parts();
         int own = fellows.indexOf(this);
         for (int step = 1; step < fellows.size() && step <= MOST_FELLOWS; step++) {
@@ -164,6 +167,7 @@ final class ColdPart extends SortedEdges {
             }
         }
         DiskWaits.await(fetches);
+        hold(blocks[0], first, last);
         ahead = Math.min(GROWTH * ahead, MOST_AHEAD);
     }
 

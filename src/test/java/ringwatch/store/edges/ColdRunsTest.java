@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,29 @@ class ColdRunsTest {
         }
 
         assertThat(seen).doesNotHaveDuplicates().hasSameSizeAs(models.get(HUB).edges());
+    }
+
+    /** Several nodes drive one pass over a flagged hub, so one's fetches are made on a disk loop while another reads on. */
+    @Test
+    void aPassGivesEveryEdgeWhileAnotherThreadFetchesWhatItWasRefused() {
+        add(EDGES);
+        long sum = models.get(HUB).edges().stream().mapToLong(Edge::other).sum();
+
+        for (int round = 0; round < 40; round++) {
+            reopenWith(store.runBytes() / 20);
+            var pass = store.open(HUB, position);
+            var refused = refusal(() -> pass.advance(EDGES, (_, _, _, _) -> true));
+            var reading = CompletableFuture.supplyAsync(() -> {
+                var others = new ArrayList<Long>();
+                pass.advance(EDGES, (other, _, _, _) -> others.add(other));
+                return others.stream().mapToLong(Long::longValue).sum();
+            });
+            while (!reading.isDone()) {
+                Fetch.all(refused.fetches());
+            }
+
+            assertThat(reading.join()).isEqualTo(sum);
+        }
     }
 
     @Test
