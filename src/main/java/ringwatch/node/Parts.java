@@ -228,7 +228,15 @@ final class Parts {
         takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
         clock = new ClusterClock(machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
-                front, mesh, machine.log(), ledger, clock, presence, pace.entryGapNanos(nodes), pace.entriesUnderWay());
+                front,
+                mesh,
+                machine.log(),
+                ledger,
+                clock,
+                presence,
+                config.firstFormat(),
+                pace.entryGapNanos(nodes),
+                pace.entriesUnderWay());
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var serveLoop = machine.loop("serve");

@@ -42,6 +42,9 @@ public record ClusterConfig(
         @Nullable Integer createdInFormat) {
     public static final int LOG_SEATS = 5;
 
+    /** Came with the latest change to the rules for names. */
+    public static final int FORMAT_OF_NAMES = 4;
+
     public ClusterConfig {
         lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
         if (restoredFrom != null && lineage.equals(Lineage.NONE)) {
@@ -96,9 +99,8 @@ public record ClusterConfig(
         return Objects.requireNonNullElse(createdInFormat, 1);
     }
 
-    /** Format 4 came with the latest change to the rules for names. */
     public boolean mayHaveOldNames() {
-        return !Boolean.TRUE.equals(currentNamesOnly) || firstFormat() < 4;
+        return !Boolean.TRUE.equals(currentNamesOnly) || firstFormat() < FORMAT_OF_NAMES;
     }
 
     /** Whether an earlier release created the cluster. */

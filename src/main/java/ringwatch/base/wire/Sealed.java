@@ -25,7 +25,12 @@ public final class Sealed<T> {
     }
 
     public byte[] seal(T value) {
-        var body = codec.encode(value);
+        return seal(value, Formats.NEWEST);
+    }
+
+    /** Leaves out the components of the formats after the given one. */
+    public byte[] seal(T value, int format) {
+        var body = codec.upTo(format).encode(value);
         var bytes = ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .putInt(0)
                 .putInt(version)

@@ -23,6 +23,11 @@ public final class FormatHistory {
         return Math.max(FIRST, FIRST - 1 + state.savedBeforeFormats().length);
     }
 
+    /** The newest format in which this state may be stored, so that a node can still go back to its last release. */
+    public static int inForce(LedgerState state) {
+        return new FormatHistory(state).inForce();
+    }
+
     /** Whether a release of format 1 or 2 made the last entry in the state. */
     public static boolean isBeforeFormat3(LedgerState state) {
         return new FormatHistory(state).reached() < FIRST;

@@ -10,10 +10,13 @@ import ringwatch.cluster.mesh.Releases;
 final class EntryFormat {
     private final Ledger ledger;
     private final Presence presence;
+    private final int first;
     private int wanted;
     private int sealed;
 
-    EntryFormat(Ledger ledger, Presence presence) {
+    /** {@code first} is the format that the cluster was made in. A restored ledger is in its backup's until the first entry. */
+    EntryFormat(Ledger ledger, Presence presence, int first) {
+        this.first = first;
         this.ledger = ledger;
         this.presence = presence;
     }
@@ -35,7 +38,7 @@ final class EntryFormat {
             sealed = Math.max(sealed, wanted);
         }
         wanted = 0;
-        return Math.max(sealed, ledger.format());
+        return Math.max(Math.max(first, sealed), ledger.format());
     }
 
     /** Whether every node can read it. In the log, any other would stop those that cannot for good. */

@@ -65,6 +65,7 @@ public final class Sequencer {
             Ledger ledger,
             ClusterClock clock,
             Presence presence,
+            int firstFormat,
             long gapNanos,
             int maxUnderWay) {
         this.underWay = new EntriesUnderWay(maxUnderWay, gapNanos);
@@ -73,7 +74,7 @@ public final class Sequencer {
         this.ledger = ledger;
         this.self = mesh.self();
         this.dating = new Dating(clock);
-        this.format = new EntryFormat(ledger, presence);
+        this.format = new EntryFormat(ledger, presence, firstFormat);
         this.stopwatch = new Stopwatch(ledger, presence, loop.nowNanos());
         this.announcer = new Announcer(ledger.placement().copies().size());
         this.gapNanos = gapNanos;

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Sealed;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
@@ -66,7 +67,7 @@ public record CheckpointFile(Disk disk) {
     /** A crash at any line leaves facts that go with the file. */
     void write(Checkpoint checkpoint, FactStore facts) {
         var last = disk.read(Checkpoint.FILE);
-        var bytes = LABELLED.seal(checkpoint);
+        var bytes = LABELLED.seal(checkpoint, FormatHistory.inForce(checkpoint.ledger()));
         long next = fingerprint(Optional.of(bytes));
         label(facts, fingerprint(last), next);
         facts.flush();

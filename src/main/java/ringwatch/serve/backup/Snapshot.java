@@ -5,7 +5,6 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Since;
-import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.LedgerState;
@@ -53,7 +52,7 @@ public record Snapshot(
 
     /** If so, a restored cluster need not read all its data for names to respell. */
     boolean hasOnlyTodaysNames() {
-        return currentNamesOnly && FormatHistory.formatOf(ledger) == Formats.NEWEST;
+        return currentNamesOnly && FormatHistory.formatOf(ledger) >= ClusterConfig.FORMAT_OF_NAMES;
     }
 
     /** The token of the cluster's folder, as a restored cluster knows it. */

@@ -24,7 +24,7 @@ class EntryFormatTest {
     private final Ledger ledger = Ledgers.ofNodes(7);
     private final Wires wires = new Wires(loop);
     private final Presence presence = new Presence(loop, wires.meshOf(0), ledger, new Leadership(0));
-    private final EntryFormat format = new EntryFormat(ledger, presence);
+    private final EntryFormat format = new EntryFormat(ledger, presence, OLD);
 
     EntryFormatTest() {
         wires.lose(_ -> true);
@@ -39,6 +39,11 @@ class EntryFormatTest {
 
         assertThat(format.next()).isEqualTo(NEXT);
         assertThat(format.next()).isEqualTo(NEXT);
+    }
+
+    @Test
+    void aClusterThatWasRestoredFromAnOlderBackupBeginsInItsOwnFormat() {
+        assertThat(new EntryFormat(ledger, presence, NEXT).next()).isEqualTo(NEXT);
     }
 
     @Test
