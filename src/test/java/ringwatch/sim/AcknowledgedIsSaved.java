@@ -103,11 +103,12 @@ final class AcknowledgedIsSaved implements Checker {
                                 .equals(events),
                         "Acknowledged rows are saved at the positions given",
                         receipted);
-            case Receipt.Loaded(var conflicts) ->
+            case Receipt.Loaded(var conflicts, var absent, boolean _) ->
                 IntStream.range(0, events.size())
                         .forEach(i -> checkLoaded(
                                 events.get(i),
-                                conflicts.contains(i),
+                                conflicts.contains(i) && !absent.contains(i),
+                                absent.contains(i),
                                 Objects.requireNonNull(firstSentNanos.get(receipted.chunk()))));
             case Receipt.Requested(long _, var requests) ->
                 requests.forEach(request -> require(
@@ -123,7 +124,7 @@ final class AcknowledgedIsSaved implements Checker {
         }
     }
 
-    private void checkLoaded(Event event, boolean inConflict, long sentNanos) {
+    private void checkLoaded(Event event, boolean inConflict, boolean isAbsent, long sentNanos) {
         require(
                 witness.saved.reversed().stream()
                         .anyMatch(saved -> saved.event().equals(event)),
@@ -136,6 +137,10 @@ final class AcknowledgedIsSaved implements Checker {
                     !inConflict
                             || uses.stream().anyMatch(first -> !first.payment().equals(event)),
                     "A row in conflict is not the first with its id",
+                    event);
+            require(
+                    !isAbsent || uses.stream().anyMatch(use -> use.position() <= witness.cutoff.records()),
+                    "A row is absent only if its id was forgotten",
                     event);
             acknowledgedNanos.putIfAbsent(uses.getFirst().position(), scheduler.now());
         }

@@ -276,6 +276,12 @@ public final class Ledger {
         return repeats.chunksOf(fileDigest);
     }
 
+    /** True only if the retention has forgotten all that was saved of a file. */
+    public boolean hasForgotten(String fileDigest) {
+        return Math.max(repeats.savedThrough(fileDigest), savedBefore(5))
+                <= policy.cutoff().records();
+    }
+
     public Optional<ImportTrail> trailOf(String fileDigest) {
         return repeats.trails().of(fileDigest);
     }
@@ -454,6 +460,9 @@ public final class Ledger {
         repeats.trails().note(taken, batch.chunk(), lastPosition);
         lastPosition += events.size();
         aging.onSaved(taken, lastPosition);
+        if (format >= 5 && isNew && batch.chunk() != null) {
+            repeats.onSaved(batch.chunk().fileDigest(), lastPosition);
+        }
         events.forEachHandle((handle, last) -> parcels.onSaved(handle.parcel(), last));
         preconditions.note(writes.apply(taken), batch.chunk(), events, lastPosition);
         events.forEachPlain(saved -> takeEffect(saved, batch.id()));

@@ -85,8 +85,13 @@ public record LedgerState(
 
     public record FileTrail(String digest, ImportTrail trail) {}
 
-    /** The chunks are the bits of a {@link java.util.BitSet}. */
-    public record SeenFile(String digest, long[] chunks) {}
+    /** The chunks are the bits of a {@link java.util.BitSet}. Those of format 5 or later lie at or below {@code savedThrough}. */
+    public record SeenFile(
+            String digest, long[] chunks, @Since(5) long savedThrough) {
+        public SeenFile(String digest, long[] chunks) {
+            this(digest, chunks, 0);
+        }
+    }
 
     /** An earlier cluster's log may still be replayed from its start, so it begins as it always did. */
     public static LedgerState first(ClusterConfig config) {

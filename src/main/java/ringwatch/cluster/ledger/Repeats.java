@@ -19,6 +19,7 @@ final class Repeats {
 
     private final Long2LongOpenHashMap lastSequence = new Long2LongOpenHashMap();
     private final Map<String, BitSet> chunks = new TreeMap<>();
+    private final Map<String, Long> savedThrough = new TreeMap<>();
     private final ImportTrails trails;
     private long fileBytes;
 
@@ -28,6 +29,7 @@ final class Repeats {
         seen.files().stream()
                 .filter(file -> !MadeUpFile.isOne(file.digest()))
                 .forEach(file -> chunks.put(file.digest(), BitSet.valueOf(file.chunks())));
+        seen.files().forEach(file -> onSaved(file.digest(), file.savedThrough()));
         fileBytes = chunks.values().stream()
                 .mapToLong(saved -> bytesOfFile(saved.length()))
                 .sum();
@@ -58,6 +60,14 @@ final class Repeats {
         boolean isNew = !saved.get(chunk.number());
         saved.set(chunk.number());
         return isNew;
+    }
+
+    void onSaved(String fileDigest, long lastPosition) {
+        savedThrough.put(fileDigest, lastPosition);
+    }
+
+    long savedThrough(String fileDigest) {
+        return savedThrough.getOrDefault(fileDigest, 0L);
     }
 
     ImportTrails trails() {
@@ -99,7 +109,7 @@ final class Repeats {
                         .toList(),
                 chunks.entrySet().stream()
                         .map(file -> new LedgerState.SeenFile(
-                                file.getKey(), file.getValue().toLongArray()))
+                                file.getKey(), file.getValue().toLongArray(), savedThrough(file.getKey())))
                         .toList(),
                 trails.state());
     }

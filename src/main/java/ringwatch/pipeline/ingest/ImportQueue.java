@@ -66,6 +66,7 @@ final class ImportQueue {
         long firstPosition;
         boolean isSent;
         boolean isSaved;
+        boolean isNew;
 
         /** Null unless it is history, and has not been tried in a parcel in vain. */
         Events.@Nullable History history;
@@ -269,7 +270,8 @@ final class ImportQueue {
 
     private void onSaved(Load load, List<Saved> saved) {
         load.isSaved = true;
-        if (!saved.isEmpty()) {
+        load.isNew = !saved.isEmpty();
+        if (load.isNew) {
             load.firstPosition = SavedEvents.firstPositionOf(saved);
             sendMore();
             return;
@@ -281,23 +283,29 @@ final class ImportQueue {
         findConflicts(load);
     }
 
+    /** A doubtful row counts as saved only if it is found, or if it would be forgotten by now anyway. */
     private void findConflicts(Load load) {
         var conflicts = new TreeSet<Integer>();
+        var absent = new TreeSet<Integer>();
+        Runnable answer =
+                () -> finish(load, new Receipt.Loaded(List.copyOf(conflicts), List.copyOf(absent), load.isNew));
         int[] missing = {load.doubtful.size()};
         for (int row : load.doubtful) {
             var transfer = ((Event.Payment) load.events.get(row)).transfer();
             lookup.find(transfer.id(), Question.Lane.QUERY, load.job, first -> {
-                if (first.filter(stored -> !transfer.repeats(stored.payment().transfer()))
-                        .isPresent()) {
+                if (first.isPresent() && !transfer.repeats(first.get().payment().transfer())) {
                     conflicts.add(row);
+                } else if (first.isEmpty() && !ledger.hasForgotten(load.chunk.fileDigest())) {
+                    conflicts.add(row);
+                    absent.add(row);
                 }
                 if (--missing[0] == 0) {
-                    finish(load, new Receipt.Loaded(List.copyOf(conflicts)));
+                    answer.run();
                 }
             });
         }
         if (load.doubtful.isEmpty()) {
-            finish(load, new Receipt.Loaded(List.of()));
+            answer.run();
         }
     }
 

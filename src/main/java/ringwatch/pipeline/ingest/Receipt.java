@@ -14,8 +14,14 @@ public sealed interface Receipt {
     /** Not saved, and sending it again will not help until the cause is gone. */
     record Objected(String cause) implements Receipt {}
 
-    /** A chunk is saved, now or earlier, but for the rows at these indexes, whose ids other transfers have. */
-    record Loaded(List<Integer> conflicts) implements Receipt {}
+    /**
+     * A chunk of this number is saved, now or earlier.
+     *
+     * @param conflicts the indexes of the transfers that are not stored
+     * @param absent those of them whose ids are free. Other transfers have the ids of the rest
+     * @param isNew this request saved it. An earlier one may have had fewer rows
+     */
+    record Loaded(List<Integer> conflicts, List<Integer> absent, boolean isNew) implements Receipt {}
 
     /** Certainly not saved by this request. */
     record Refused(String cause) implements Receipt {}

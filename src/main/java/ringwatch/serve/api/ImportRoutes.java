@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,9 @@ final class ImportRoutes {
         routes.add("POST", "/v1/imports", Access.ADMIN, this::notInForce);
         routes.add("GET", "/v1/imports/{digest}", Access.ADMIN, this::savedChunks);
         routes.add("POST", "/v1/imports/{digest}/begin", Access.ADMIN, this::begin);
-        routes.add("POST", "/v1/imports/{digest}/compare", Access.ADMIN, this::compare);
+        routes.add("POST", "/v1/imports/{digest}/compare", Access.ADMIN, call -> compare(call, imports()::staleAmong));
+        routes.add(
+                "POST", "/v1/imports/{digest}/changed", Access.ADMIN, call -> compare(call, imports()::changedAmong));
         routes.add("PUT", "/v1/imports/{digest}/{chunk}", Access.ADMIN, this::load);
         routes.add("POST", "/v1/imports/{digest}/end", Access.ADMIN, this::end);
     }
@@ -127,12 +130,13 @@ final class ImportRoutes {
                 stored -> call.read(imports().notInForceAmong(stored), rows -> numbers("rows", rows)));
     }
 
-    private CompletionStage<Reply> compare(Call call) {
+    private CompletionStage<Reply> compare(
+            Call call, BiFunction<String, List<Event>, CompletableFuture<Read<List<Integer>>>> among) {
         return names.ofEvents(
                 call,
                 eventsOf(call),
                 stored -> call.read(
-                        imports().staleAmong(digest(call), stored),
+                        among.apply(digest(call), stored),
                         () -> new Problem(404, "digest: no import of this file was begun"),
                         rows -> numbers("rows", rows)));
     }
@@ -190,10 +194,12 @@ final class ImportRoutes {
 
     private CompletionStage<Reply> save(Call call, Chunk chunk, Amendment rows, List<Integer> overtaken) {
         return call.after(service.intake().load(chunk, rows), receipt -> {
-            if (receipt instanceof Receipt.Loaded(List<Integer> conflicts)) {
+            if (receipt instanceof Receipt.Loaded(var conflicts, var absent, boolean isNew)) {
                 return Reply.ok(json -> {
                             write(json, "conflicts", conflicts);
+                            write(json, "absent", absent);
                             write(json, "overtaken", overtaken);
+                            json.writeBooleanProperty("new", isNew);
                         })
                         .with(lags(service.status(), service.peers()) ? REST : Map.of());
             } else if (receipt instanceof Receipt.Outdated) {

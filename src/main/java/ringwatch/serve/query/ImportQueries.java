@@ -110,6 +110,11 @@ public final class ImportQueries implements Imports {
     }
 
     @Override
+    public CompletableFuture<Read<List<Integer>>> changedAmong(String digest, List<Event> events) {
+        return ofFile(digest, events, (trail, rows, done) -> rows.filter(trail, Test.ChangedByOthers::new, done));
+    }
+
+    @Override
     public CompletableFuture<Read<List<Integer>>> notInForceAmong(List<Event> events) {
         return inquiries.ofShards((moment, reads, done) -> {
             var rows = new Rows(events, moment.lastPosition(), reads);

@@ -39,6 +39,9 @@ public interface Imports {
      */
     CompletableFuture<Read<List<Integer>>> staleAmong(String digest, List<Event> rows);
 
+    /** The indexes of the rows about things that others have changed since the import began. It is missing if that was never begun. */
+    CompletableFuture<Read<List<Integer>>> changedAmong(String digest, List<Event> rows);
+
     /** The indexes of the rows that are not in force. */
     CompletableFuture<Read<List<Integer>>> notInForceAmong(List<Event> rows);
 }

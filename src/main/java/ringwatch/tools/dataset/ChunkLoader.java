@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -36,7 +37,7 @@ public final class ChunkLoader {
     private static final int MAX_PREPARING = 16;
 
     /** How far the newest chunk may be ahead of the oldest unanswered one, so that one slow answer holds up no others. */
-    static final int MAX_AHEAD = 2 * ChunkWindow.WIDEST;
+    private static final int MAX_AHEAD = 2 * ChunkWindow.WIDEST;
 
     /** A chunk's rows take up to this much of the heap until it is answered. */
     private static final int CHUNK_HEAP_BYTES = 1 << 20;
@@ -49,14 +50,28 @@ public final class ChunkLoader {
     /**
      * A chunk that the cluster has.
      *
-     * @param earlier an earlier run saved it
-     * @param conflicts the indexes of events that were left out, because other transfers have their ids
+     * @param earlier a run before this one saved it
+     * @param isNew this very request saved it. Any other may have left some of its reference data out
+     * @param conflicts the indexes of the transfers that are not stored
+     * @param absent those of them whose ids are free. Other transfers have the ids of the rest
      * @param overtaken those that were left out, because others have changed their things since the import began
      */
-    public record Loaded(boolean earlier, List<Integer> conflicts, List<Integer> overtaken) {}
+    public record Loaded(
+            boolean earlier, boolean isNew, List<Integer> conflicts, Set<Integer> absent, List<Integer> overtaken) {
+        static Loaded notSent(boolean earlier) {
+            return new Loaded(earlier, false, List.of(), Set.of(), List.of());
+        }
 
-    private record LeftOut(List<Integer> conflicts, List<Integer> overtaken) {
-        static final LeftOut NONE = new LeftOut(List.of(), List.of());
+        /** A node of release 0.2.0 gives neither {@code new} nor {@code absent}. */
+        static Loaded of(Reply reply, boolean earlier) {
+            var json = reply.orThrow().json();
+            return new Loaded(
+                    earlier,
+                    json.path("new").asBoolean(false),
+                    numbers(reply, "conflicts"),
+                    json.has("absent") ? Set.copyOf(numbers(reply, "absent")) : Set.of(),
+                    numbers(reply, "overtaken"));
+        }
     }
 
     /** A chunk's events, and who hears once they are saved. */
@@ -67,7 +82,7 @@ public final class ChunkLoader {
     /** It has let go of the events, which the collector would copy again and again while the chunk is under way. */
     private record Prepared(int number, Consumer<Loaded> whenLoaded, byte[] body, long[] keys) {}
 
-    private record UnderWay(Prepared chunk, CompletableFuture<LeftOut> leftOut) {}
+    private record UnderWay(Prepared chunk, CompletableFuture<Loaded> loaded) {}
 
     private final RingwatchClient client;
     private final Deque<CompletableFuture<Prepared>> preparing = new ArrayDeque<>();
@@ -129,6 +144,11 @@ public final class ChunkLoader {
         return new StaleRows(client, saved.path() + "/compare");
     }
 
+    /** Likewise, what others have changed since then. */
+    StaleRows changedRows() {
+        return new StaleRows(client, saved.path() + "/changed");
+    }
+
     private Reply post(String step, Map<String, String> body) {
         var call = Call.post(saved.path() + step, Call.JSON, JsonMapper.shared().writeValueAsBytes(body));
         return client.call(call.asRepeatable()).join().orThrow();
@@ -144,7 +164,8 @@ public final class ChunkLoader {
 
     /**
      * Returns when so many chunks are saved. Each is made on any thread, unless an earlier run saved it and heard of it: then
-     * it counts as having no events. The listener hears of each chunk in order, on the calling thread.
+     * it counts as having no events. The listener hears of each chunk in order, on the calling thread. It must end the run at
+     * the first conflict, since only then does a much later chunk prove that this one had none.
      */
     public void load(int chunks, IntFunction<List<Event>> chunk, Consumer<Loaded> listener) {
         IntStream.range(0, chunks)
@@ -159,7 +180,7 @@ public final class ChunkLoader {
         end();
     }
 
-    /** Takes the next chunk, which is made on another thread. Waits while too many are unfinished. */
+    /** Takes the next chunk, which is made on another thread, and sent even if it was saved before. Waits while too many are unfinished. */
     void add(Supplier<Part> part) {
         int number = nextNumber++;
         preparing.add(CompletableFuture.supplyAsync(() -> prepare(number, part.get())));
@@ -179,11 +200,11 @@ public final class ChunkLoader {
     }
 
     private boolean isSettled(int number) {
-        return saved.numbers().contains(number) && !saved.isAmongLast(number);
+        return saved.numbers().contains(number) && number < saved.numbers().last() - MAX_AHEAD;
     }
 
     private Prepared prepare(int number, Part part) {
-        if (isSettled(number) || part.events().isEmpty()) {
+        if (part.events().isEmpty()) {
             return new Prepared(number, part.whenLoaded(), new byte[0], new long[0]);
         }
         var keys = new LongOpenHashSet(part.events().size());
@@ -194,7 +215,7 @@ public final class ChunkLoader {
 
     private void send(Prepared chunk) {
         while (underWay.size() >= AHEAD
-                || (!underWay.isEmpty() && underWay.getFirst().leftOut().isDone())) {
+                || (!underWay.isEmpty() && underWay.getFirst().loaded().isDone())) {
             settleOldest();
         }
         for (long key : chunk.keys()) {
@@ -202,25 +223,27 @@ public final class ChunkLoader {
                 settleOldest();
             }
         }
-        underWay.add(new UnderWay(
-                chunk, chunk.body().length == 0 ? CompletableFuture.completedFuture(LeftOut.NONE) : put(chunk)));
+        underWay.add(new UnderWay(chunk, put(chunk)));
     }
 
-    private CompletableFuture<LeftOut> put(Prepared chunk) {
+    private CompletableFuture<Loaded> put(Prepared chunk) {
+        boolean earlier = saved.numbers().contains(chunk.number());
+        if (chunk.body().length == 0) {
+            return CompletableFuture.completedFuture(Loaded.notSent(earlier));
+        }
         window.take();
         long sentNanos = System.nanoTime();
         return client.call(put(saved, numberInFile.applyAsInt(chunk.number()), query, chunk.body()))
                 .whenComplete((_, _) -> window.onAnswered(System.nanoTime() - sentNanos))
-                .thenApply(reply -> new LeftOut(numbers(reply, "conflicts"), numbers(reply, "overtaken")));
+                .thenApply(reply -> Loaded.of(reply, earlier));
     }
 
     private void settleOldest() {
         var oldest = underWay.removeFirst();
-        var leftOut = oldest.leftOut().join();
+        var loaded = oldest.loaded().join();
         var chunk = oldest.chunk();
         Arrays.stream(chunk.keys()).forEach(keysUnderWay::remove);
-        chunk.whenLoaded()
-                .accept(new Loaded(saved.numbers().contains(chunk.number()), leftOut.conflicts, leftOut.overtaken));
+        chunk.whenLoaded().accept(loaded);
     }
 
     /** Equal for events whose order matters. A chance collision only costs a wait. */

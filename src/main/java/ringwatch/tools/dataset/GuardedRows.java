@@ -1,19 +1,17 @@
 package ringwatch.tools.dataset;
 
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Gatherers;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import ringwatch.base.model.Event;
 import ringwatch.client.RingwatchClient;
 
-/** Keeps out of an import the rows that need a second approval, and finds those of them that would have changed something. */
+/** Keeps out of an import the rows that need a second approval. */
 final class GuardedRows {
     static final String CAUSE = "this needs a second approval, so it is not saved. Send it to /v1/flags";
 
     private final RingwatchClient client;
     private final boolean areGuarded;
-    private final NavigableMap<Long, Event> byLine = new ConcurrentSkipListMap<>();
+    private final Set<Long> lines = ConcurrentHashMap.newKeySet();
 
     GuardedRows(RingwatchClient client, FileKind kind) {
         this.client = client;
@@ -29,7 +27,7 @@ final class GuardedRows {
         var others = new Parsed(all.problems());
         for (int i = 0; i < all.events().size(); i++) {
             if (all.events().get(i) instanceof Event.Flagged flagged && flagged.loosens()) {
-                byLine.put(all.lines().get(i), flagged);
+                lines.add(all.lines().get(i));
             } else {
                 others.add(all.events().get(i), all.lines().get(i));
             }
@@ -38,17 +36,6 @@ final class GuardedRows {
     }
 
     boolean has(long line) {
-        return byLine.containsKey(line);
-    }
-
-    /** Once the others are saved. A file that only repeats the exemptions in force has none. */
-    List<Long> linesNotInForce() {
-        var finder = StaleRows.notInForce(client);
-        return byLine.keySet().stream()
-                .gather(Gatherers.windowFixed(TableImport.ROWS_AGAIN))
-                .flatMap(lines -> finder.among(lines.stream().map(byLine::get).toList()).join().stream()
-                        .sorted()
-                        .map(lines::get))
-                .toList();
+        return lines.contains(line);
     }
 }

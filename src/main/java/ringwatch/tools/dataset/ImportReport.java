@@ -1,22 +1,27 @@
 package ringwatch.tools.dataset;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import ringwatch.tools.dataset.Importer.Tally;
 
 /** Counts one file's rows, and names those that are not saved. Owned by the thread that runs the import. */
 final class ImportReport {
     static final String ID_TAKEN = "id: another transfer already has this id";
+    static final String ABSENT = "this is not stored: the retention has forgotten it, or the transfer that had its id"
+            + " when it was sent. If it is still wanted, import it in a new file";
     static final String STALE = "this has been changed or removed since the cluster had this row, or since the"
             + " import of this file began. Take it out of the file, or give --overwrite to save it";
 
     private final Importer.Listener listener;
     private final Table table;
-    private final Set<Long> named = new HashSet<>();
-    private boolean remembersLines;
+
+    /** Only for reference data. */
+    private final LongSet named = new LongOpenHashSet();
+
+    private boolean hasUnprovenRows;
     private Tally tally = new Tally(0, 0, 0);
     private long skipped;
 
@@ -31,23 +36,34 @@ final class ImportReport {
         table.notes().forEach(listener::problem);
     }
 
-    /** For {@link #onRefusedAfterAll}. */
-    void rememberLines() {
-        remembersLines = true;
+    static void nameConflicts(Parsed chunk, ChunkLoader.Loaded loaded) {
+        for (int index : loaded.conflicts()) {
+            chunk.problems().put(chunk.lines().get(index), loaded.absent().contains(index) ? ABSENT : ID_TAKEN);
+        }
+    }
+
+    /** Whether it has counted rows as saved that no request of this run has saved. */
+    boolean hasUnprovenRows() {
+        return hasUnprovenRows;
+    }
+
+    boolean hasNamed(long line) {
+        return named.contains(line);
     }
 
     /** An overtaken row is named, unless it is {@code savedLater}. Those of a chunk that was saved earlier are among the stale. */
     void onLoaded(Parsed chunk, ChunkLoader.Loaded loaded, boolean savedLater, long readBytes) {
         var problems = chunk.problems();
         var overtaken = loaded.earlier() ? List.<Integer>of() : loaded.overtaken();
-        loaded.conflicts().forEach(index -> problems.put(chunk.lines().get(index), ID_TAKEN));
+        nameConflicts(chunk, loaded);
+        hasUnprovenRows |= !loaded.isNew() && !chunk.events().isEmpty();
         if (savedLater) {
             count(0, overtaken.size(), 0);
         } else {
             overtaken.forEach(index -> problems.put(chunk.lines().get(index), STALE));
         }
         problems.forEach((line, problem) -> listener.problem(table.file().at(line) + problem));
-        if (remembersLines) {
+        if (table.kind() != FileKind.HISTORY) {
             named.addAll(problems.keySet());
         }
         int good = chunk.events().size() - loaded.conflicts().size() - overtaken.size();
@@ -57,20 +73,22 @@ final class ImportReport {
 
     void onNotSent(int savedEarlier, int leftOut) {
         count(0, savedEarlier, 0);
+        hasUnprovenRows |= savedEarlier > 0;
         skipped += leftOut;
     }
 
     /** For a row that has been counted, as saved {@code earlier} or now, unless it was named. */
     void onRefusedAfterAll(long line, String cause, boolean earlier) {
-        if (!named.contains(line)) {
+        if (named.add(line)) {
             listener.problem(table.file().at(line) + cause);
-            count(earlier ? 0 : -1, earlier ? -1 : 0, 1);
+            takeBack(1, earlier);
+            count(0, 0, 1);
         }
     }
 
     /** They will be counted anew. */
     void onSavingAgain(int rows) {
-        count(0, -Math.min(rows, tally.earlier()), 0);
+        takeBack(rows, true);
     }
 
     /** Tells whether no row was refused. */
@@ -80,6 +98,12 @@ final class ImportReport {
         }
         listener.finished(table.file().path(), tally);
         return tally.bad() == 0;
+    }
+
+    /** What a run beside this one saved first has been counted as saved now. */
+    private void takeBack(long rows, boolean earlier) {
+        long ofEarlier = earlier ? Math.min(rows, tally.earlier()) : 0;
+        count(ofEarlier - rows, -ofEarlier, 0);
     }
 
     private void count(long saved, long earlier, long bad) {

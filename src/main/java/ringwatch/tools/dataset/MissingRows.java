@@ -57,7 +57,16 @@ final class MissingRows implements Closeable {
                         Collectors.mapping(TableRow::line, Collectors.toSet())));
         var missing = new HashSet<>(lines.getOrDefault(Fate.NOT_SENT, Set.of()));
         missing.addAll(lookUp(all.only(lines.getOrDefault(Fate.IN_DOUBT, Set.of()))));
-        nameTakenIds(chunk.number(), all.only(lines.getOrDefault(Fate.SENT, Set.of())));
+        var sent = lines.getOrDefault(Fate.SENT, Set.of());
+        for (int i = 0; i < others.size(); i++) {
+            var fate = fates.get(i);
+            var itsOwn = all.only(chunk.rows().stream()
+                    .filter(row -> sent.contains(row.line()) && fate.apply(row) == Fate.SENT)
+                    .map(TableRow::line)
+                    .collect(Collectors.toSet()));
+            ImportReport.nameConflicts(
+                    itsOwn, stored.confirm(itsOwn.events(), others.get(i).saved()));
+        }
         return all.only(missing);
     }
 
@@ -79,14 +88,5 @@ final class MissingRows implements Closeable {
             }
         }
         return missing;
-    }
-
-    private void nameTakenIds(int chunk, Parsed sent) {
-        others.stream()
-                .map(OtherReading::saved)
-                .filter(saved -> saved.isAmongLast(chunk))
-                .limit(1)
-                .flatMap(saved -> stored.takenIdsAmong(sent.events(), saved).stream())
-                .forEach(index -> sent.problems().put(sent.lines().get(index), ImportReport.ID_TAKEN));
     }
 }

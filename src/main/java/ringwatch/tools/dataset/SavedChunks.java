@@ -38,11 +38,6 @@ public record SavedChunks(String digest, NavigableSet<Integer> numbers, Optional
         return new SavedChunks(digest, some, began, dialect);
     }
 
-    /** A run that was cut short may not have heard the conflicts of its last chunks. Sending them again tells. */
-    boolean isAmongLast(int number) {
-        return !numbers.isEmpty() && number >= numbers.last() - ChunkLoader.MAX_AHEAD;
-    }
-
     String path() {
         return pathOf(digest);
     }

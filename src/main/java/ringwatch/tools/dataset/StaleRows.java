@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.wire.Codec;
@@ -69,6 +71,15 @@ final class StaleRows {
     CompletableFuture<Set<Integer>> among(List<Event> rows) {
         var call = Call.post(path, "application/octet-stream", CODEC.encode(new ImportChunk(rows)));
         return client.call(call.asRepeatable()).thenApply(reply -> Set.copyOf(ChunkLoader.numbers(reply, "rows")));
+    }
+
+    /** Those that the cluster picks out of any number. */
+    Set<LastRow> pick(List<LastRow> rows) {
+        return rows.stream()
+                .gather(Gatherers.windowFixed(TableImport.ROWS_AGAIN))
+                .flatMap(some -> among(some.stream().map(LastRow::event).toList()).join().stream()
+                        .map(some::get))
+                .collect(Collectors.toSet());
     }
 
     private CompletableFuture<Compared> compare(Parsed rows) {

@@ -40,14 +40,14 @@ final class StoredRows {
         this.client = client;
     }
 
-    /** The indexes of the transfers whose ids others have. They go as a chunk that is saved already, so none is saved. */
-    synchronized List<Integer> takenIdsAmong(List<Event> events, SavedChunks saved) {
+    /** Looks up the transfers that were sent under a digest. They go as a chunk that is saved already, so none is saved. */
+    synchronized ChunkLoader.Loaded confirm(List<Event> events, SavedChunks saved) {
         if (events.isEmpty() || !(events.getFirst() instanceof Event.History)) {
-            return List.of();
+            return ChunkLoader.Loaded.notSent(true);
         }
         var call = ChunkLoader.put(
                 saved, saved.numbers().last(), Codec.of(ImportChunk.class).encode(new ImportChunk(events)));
-        return ChunkLoader.numbers(client.call(call).join(), "conflicts");
+        return ChunkLoader.Loaded.of(client.call(call).join(), true);
     }
 
     /** Threads take turns, so that the look-ups crowd out no reader. */

@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
@@ -97,23 +98,48 @@ final class TableImport {
     /** Once it is begun. Tells whether every row is saved. */
     boolean run() throws IOException {
         report.start();
-        if (isRemainder) {
-            report.rememberLines();
-        }
         if (hasVersions && (!run.overwrites || savesAgain)) {
             stale = find(loader.staleRows(), _ -> true);
         }
         var stopped = load();
-        if (savesAgain && stopped.isEmpty()) {
-            saveAgain(find(StaleRows.notInForce(run.client), _ -> true).values().stream()
-                    .filter(row -> !guarded.has(row.line()))
-                    .toList());
-        } else if (isRemainder && stopped.isEmpty()) {
-            nameRemainingRowsNotInForce();
+        if (hasVersions && stopped.isEmpty() && confirm()) {
+            loader.end();
         }
-        guarded.linesNotInForce().forEach(line -> report.onRefusedAfterAll(line, GuardedRows.CAUSE, true));
         stopped.ifPresent(run.listener::problem);
         return report.finish() && stopped.isEmpty();
+    }
+
+    /**
+     * A chunk that the cluster remembers may have been saved without some of its rows. So unless this run has saved every row
+     * itself, each thing's last row must be in force, or have been saved and then changed by others. Any other is saved now, or
+     * named. Tells whether none is left for a later run, which would have to tell this import's changes from others.
+     */
+    private boolean confirm() throws IOException {
+        if (isRemainder && !savesAgain) {
+            nameRemainingRowsNotInForce();
+        }
+        if (!savesAgain && !report.hasUnprovenRows()) {
+            return true;
+        }
+        long position = savesAgain ? run.position : ChunkLoader.position(run.client);
+        var missing = find(StaleRows.notInForce(run.client), _ -> true).values().stream()
+                .filter(row -> !report.hasNamed(row.line()))
+                .collect(Collectors.partitioningBy(row -> guarded.has(row.line())));
+        var waiting = missing.getOrDefault(true, List.of());
+        var others = missing.getOrDefault(false, List.of());
+        waiting.forEach(row -> report.onRefusedAfterAll(row.line(), GuardedRows.CAUSE, true));
+        saveAgain(savesAgain ? others : unchangedAmong(others), position);
+        return waiting.isEmpty();
+    }
+
+    /** Of the rest, it names those that were never saved. */
+    private List<StaleRows.LastRow> unchangedAmong(List<StaleRows.LastRow> rows) {
+        var changed = loader.changedRows().pick(rows);
+        var stale = loader.staleRows().pick(List.copyOf(changed));
+        rows.stream()
+                .filter(stale::contains)
+                .forEach(row -> report.onRefusedAfterAll(row.line(), ImportReport.STALE, true));
+        return rows.stream().filter(row -> !changed.contains(row)).toList();
     }
 
     private String fileName() {
@@ -138,9 +164,6 @@ final class TableImport {
                 loader.add(() -> prepare(rows, onlyMissing));
             }
             loader.finish();
-            if (hasVersions && chunks.stopped().isEmpty()) {
-                loader.end();
-            }
             return chunks.stopped();
         }
     }
@@ -209,15 +232,15 @@ final class TableImport {
         }
     }
 
-    /** Under a name that no run has used, since the same rows may have been brought back before. */
-    private void saveAgain(List<StaleRows.LastRow> rows) {
+    /** Under a name that no run has used, since the same rows may have been brought back before. They undo nothing above the position. */
+    private void saveAgain(List<StaleRows.LastRow> rows, long position) {
         if (rows.isEmpty()) {
             return;
         }
         table.file().requireUnchanged();
         report.onSavingAgain(rows.size());
         var again = new ChunkLoader(run.client, "again-" + UUID.randomUUID()).named(fileName());
-        var _ = again.begin(run.position, "");
+        var _ = again.begin(position, "");
         rows.stream().gather(Gatherers.windowFixed(ROWS_AGAIN)).forEach(some -> {
             var chunk = new Parsed();
             some.forEach(row -> chunk.add(row.event(), row.line()));

@@ -161,7 +161,7 @@ class CallsTest {
 
     @Test
     void aChunkMayHoldOnlyWellFormedHistoryAndReferenceData() {
-        node.receipt = () -> new Receipt.Loaded(List.of(3));
+        node.receipt = () -> new Receipt.Loaded(List.of(3), List.of(3), false);
         put(new byte[] {5, 100, 1}).isProblem(400, "not a chunk");
         put(new byte[ImportChunk.MAX_BYTES + 1]).isProblem(413, "2 MiB");
         admin.send("PUT", "/v1/imports/abc/0", new byte[5 << 20], request -> request.header("Content-Type", Reply.XML))
@@ -173,7 +173,7 @@ class CallsTest {
         assertThat(node.saved).isEmpty();
 
         assertThat(put(chunk(new Event.HighRisk("IR", false))).ok())
-                .isEqualTo(tree("{'conflicts':[3],'overtaken':[]}"));
+                .isEqualTo(tree("{'conflicts':[3],'absent':[3],'overtaken':[],'new':false}"));
         assertThat(admin.get("/v1/imports/abc").ok()).isEqualTo(tree("{'chunks':[0,2],'began':5}"));
         assertThat(admin.send(
                                 "POST",
@@ -186,14 +186,14 @@ class CallsTest {
 
     @Test
     void aChunkLosesTheRowsThatWouldUndoAChange() {
-        node.receipt = () -> new Receipt.Loaded(List.of());
+        node.receipt = () -> new Receipt.Loaded(List.of(), List.of(), true);
         var rows = List.<Event>of(new Event.HighRisk("IR", false), new Event.HighRisk("KP", false));
 
         assertThat(admin.get("/v1/imports").ok()).isEqualTo(tree("{'position':7,'settling':0}"));
         assertThat(admin.post("/v1/imports/abc/begin?position=7", "").ok()).isEqualTo(tree("{'began':5}"));
         assertThat(put(Codec.of(ImportChunk.class).encode(new ImportChunk(rows)))
                         .ok())
-                .isEqualTo(tree("{'conflicts':[],'overtaken':[1]}"));
+                .isEqualTo(tree("{'conflicts':[],'absent':[],'overtaken':[1],'new':true}"));
         admin.post("/v1/imports/abc/end", "").ok();
 
         assertThat(node.saved).containsExactly(rows.getFirst());

@@ -324,6 +324,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public CompletableFuture<Read<List<Integer>>> changedAmong(String digest, List<Event> rows) {
+        return found(List.of());
+    }
+
+    @Override
     public CompletableFuture<Read<List<Integer>>> notInForceAmong(List<Event> rows) {
         return found(List.of());
     }

@@ -217,6 +217,7 @@ abstract class ImportStory {
                 yield "{" + beginningOf(digest) + "}";
             }
             case "compare" -> "{\"rows\":" + among(call, row -> isStale(digest, row)) + "}";
+            case "changed" -> "{\"rows\":" + among(call, row -> wasChangedByOthers(digest, row)) + "}";
             case "end" -> "{}";
             default -> saveChunk(call, digest, Integer.parseInt(step));
         };
@@ -228,6 +229,7 @@ abstract class ImportStory {
 
     String saveChunk(FakeNode.Seen call, String digest, int number) {
         var overtaken = among(call, row -> wasChangedByOthers(digest, row) && !wasSavedSince(digest, row));
+        boolean isNew = !chunksOf(digest).contains(number);
         if (number <= lastChunkKept && !isLost.test(digest) && chunksOf(digest).add(number)) {
             var rows = rowsOf(call).stream()
                     .filter(row -> !wasChangedByOthers(digest, row))
@@ -236,7 +238,7 @@ abstract class ImportStory {
             saved.addAll(rows);
             afterChunk.run();
         }
-        return "{\"conflicts\":[],\"overtaken\":" + overtaken + "}";
+        return "{\"conflicts\":[],\"new\":" + isNew + ",\"overtaken\":" + overtaken + "}";
     }
 
     static List<Integer> among(FakeNode.Seen call, Predicate<Event> test) {
