@@ -12,6 +12,7 @@ import ringwatch.base.model.Conflict;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Guarded;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.SenderView;
 import ringwatch.cluster.ledger.Approvals;
@@ -77,7 +78,7 @@ public record ApprovalAnswer(
                         .map(flag -> judgeFlag(request, flag, triesLeft))
                         .orElseGet(() -> judgeRelease(request, action, triesLeft));
             case Event.Flagged flag -> judgeFlag(request, flag, triesLeft);
-            case Event.RulesChanged _, Event.ProviderChanged _ ->
+            case Event.RulesChanged _, Event.ProviderChanged _, Guarded.Data _ ->
                 judgeChange(request, List.of(request.change().event()), List.of(), triesLeft);
             case Event.TokenGranted _, Event.TokenEnabled _ -> offer(request, Precondition.NONE, triesLeft);
         };

@@ -102,9 +102,22 @@ public final class ChangeRequest {
         if (free.isEmpty()) {
             return saveFrom(to);
         }
-        var amendment = new Amendment(free.stream().map(events::get).toList(), author, preconditionAt(through), true);
-        return service.intake()
-                .save(amendment)
+        var rows = free.stream().map(events::get).toList();
+        var read = preconditionAt(through);
+        return service.results()
+                .imports()
+                .unlinkedBy(rows, through)
+                .thenComposeAsync(
+                        unlinked -> unlinked instanceof Read.Found<List<Precondition.Thing>>(var things)
+                                ? service.intake()
+                                        .save(new Amendment(
+                                                rows,
+                                                author,
+                                                Precondition.allOf(List.of(read, new Precondition(through, things))),
+                                                true))
+                                : CompletableFuture.<Receipt>completedFuture(
+                                        new Receipt.Refused("The accounts' rows cannot be read")),
+                        executor)
                 .thenComposeAsync(
                         receipt -> switch (receipt) {
                             case Receipt.Stored(long first) -> onSaved(free, first, List.of(), to);

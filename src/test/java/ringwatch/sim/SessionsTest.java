@@ -45,6 +45,29 @@ class SessionsTest {
     }
 
     @Test
+    void aSessionsRequestEndsWithItsProvider() {
+        var request = new Event.ProviderChanged(PROVIDER);
+        askForSecondNames();
+        ask(signIn("s1", "ana"));
+
+        approve(ada, ((Receipt.Requested) staff.save(null, request)).requests().getFirst());
+
+        assertThat(staff.waiting()).isEmpty();
+    }
+
+    @Test
+    void aSessionsRequestEndsWithARestore() {
+        askForSecondNames();
+        ask(signIn("s1", "ana"));
+        var backup = new SimulatedBackup(cluster);
+        backup.start();
+        cluster.runUntil("it is taken", backup::isDone);
+
+        assertThat(new Staff(SimulatedCluster.restoredFrom(backup, 2)).waiting())
+                .isEmpty();
+    }
+
+    @Test
     void onePersonCannotBeBothNames() {
         var herToken = staff.hire("ana-script", Grant.Role.ANALYST);
         var hisToken = staff.hire("ben", Grant.Role.ANALYST);

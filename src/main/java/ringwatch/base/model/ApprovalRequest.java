@@ -27,6 +27,15 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
         return !id.equals(idAt(position, signature));
     }
 
+    /** The hash of the token that it would put in force. */
+    public Optional<String> grantedHash() {
+        return switch (change) {
+            case Event.TokenGranted(var grant) -> Optional.of(grant.tokenHash());
+            case Event.TokenEnabled(var hash) -> Optional.of(hash);
+            default -> Optional.empty();
+        };
+    }
+
     /** The lowest that has the right to such a change. */
     public Grant.Role role() {
         return change instanceof Event.Acted

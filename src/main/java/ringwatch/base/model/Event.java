@@ -21,10 +21,16 @@ public sealed interface Event {
             Name account,
             @Nullable Name customer,
             @Nullable String bank,
-            @Nullable String country) implements Event {}
+            @Nullable String country) implements Event, Guarded.OfData {
+        /** Whether it takes away the customer or the country of the row that it replaces. */
+        public boolean unlinks(Account last) {
+            return (last.customer != null && !last.customer.equals(customer))
+                    || (last.country != null && !last.country.equals(country));
+        }
+    }
 
     /** Gives a customer an identifier, named {@code kind:value}, or takes it away. */
-    record Identifier(Name customer, Name identifier, boolean remove) implements Event {}
+    record Identifier(Name customer, Name identifier, boolean remove) implements Event, Guarded.OfData {}
 
     /** Sets or clears a flag on an account or an identifier. */
     record Flagged(Name subject, Flag flag, boolean remove) implements Event, Guarded {
@@ -34,7 +40,7 @@ public sealed interface Event {
         }
     }
 
-    record HighRisk(String country, boolean remove) implements Event {}
+    record HighRisk(String country, boolean remove) implements Event, Guarded.OfData {}
 
     /** Sets the given fields of the rules to those of {@code values}, and leaves the rest. */
     record RulesChanged(Rules values, List<Rules.Field> fields) implements Event, Guarded {}
@@ -45,7 +51,7 @@ public sealed interface Event {
 
     record Acted(Action action) implements Event, Guarded {}
 
-    record RetentionChanged(Retention retention) implements Event {}
+    record RetentionChanged(Retention retention) implements Event, Guarded.OfData {}
 
     /** The ledger itself saves this, whenever more has outlived the retention. */
     record Forgot(Cutoff cutoff) implements Event {}
@@ -71,7 +77,7 @@ public sealed interface Event {
 
     /** Says which of the accounts that could have a name does have it. */
     @Since(4)
-    record Numbered(Numbering numbering, Verb verb) implements Event {
+    record Numbered(Numbering numbering, Verb verb) implements Event, Guarded.OfData {
         /** The order is part of the stored format. */
         public enum Verb {
             /** By a transaction. It counts only if nothing before it contradicts it. */

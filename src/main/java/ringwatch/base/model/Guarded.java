@@ -7,7 +7,20 @@ public sealed interface Guarded
                 Event.TokenGranted,
                 Event.Acted,
                 Event.TokenEnabled,
-                Event.ProviderChanged {
+                Event.ProviderChanged,
+                Guarded.Data {
+    /** Kinds of event that are older than the format which guards them. */
+    sealed interface OfData
+            permits Event.Account, Event.Identifier, Event.HighRisk, Event.RetentionChanged, Event.Numbered {}
+
+    @Since(5)
+    record Data(OfData change) implements Guarded {
+        @Override
+        public Event event() {
+            return (Event) change;
+        }
+    }
+
     default Event event() {
         return (Event) this;
     }

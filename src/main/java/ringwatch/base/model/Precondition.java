@@ -41,6 +41,10 @@ public record Precondition(long readAt, List<Thing> reads) {
 
         /** The outcomes of the transfer at a position. */
         record Outcomes(long position) implements Thing {}
+
+        /** The account's row has a customer or a country that the batch takes away. Only the shards can tell. */
+        @Since(5)
+        record Unlinked(Name account) implements Thing {}
     }
 
     public static Precondition at(long readAt, Thing... reads) {

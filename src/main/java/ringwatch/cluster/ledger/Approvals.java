@@ -85,7 +85,8 @@ public final class Approvals {
     }
 
     /** Why a batch may not be saved at all. Its token must be in force. */
-    Optional<String> objectionTo(List<Event> events, boolean isChunk, @Nullable String tokenHash, Rules rules) {
+    Optional<String> objectionTo(List<Event> events, boolean isChunk, @Nullable String tokenHash, Guard guard) {
+        var rules = guard.rules();
         var unsound =
                 events.stream().flatMap(event -> flawOf(event, rules).stream()).findFirst();
         var answer = answerIn(events);
@@ -96,7 +97,7 @@ public final class Approvals {
         }
         var signature = grants.sign(tokenHash, 0);
         long asked = events.stream()
-                .filter(event -> isGuarded(event, signature, rules))
+                .filter(event -> guard.of(event, signature).isPresent())
                 .count();
         if (asked > 0 && isChunk) {
             return Optional.of("an import cannot save what needs a second approval");
@@ -112,16 +113,17 @@ public final class Approvals {
     }
 
     /** What a batch saves from a position on: a request in the place of each change that needs a second name. */
-    List<Event> holdBack(List<Event> events, Signature signature, Rules rules, long firstPosition, long alerts) {
+    List<Event> holdBack(List<Event> events, Signature signature, Guard guard, long firstPosition, long alerts) {
         if (events.size() == 1 && events.getFirst() instanceof Event.SignedIn signIn) {
             return List.of(grants.named(signIn));
-        } else if (!rules.hasSecondApprovals() || answerIn(events) != null) {
+        } else if (!guard.rules().hasSecondApprovals() || answerIn(events) != null) {
             return events;
         }
         var saved = new ArrayList<Event>(events.size());
         for (var each = events.iterator(); each.hasNext(); ) {
             var event = each.next();
-            if (event instanceof Guarded change && isGuarded(event, signature, rules)) {
+            var change = guard.of(event, signature).orElse(null);
+            if (change != null) {
                 saved.add(new Event.Requested(requestFor(change, signature, firstPosition + saved.size(), alerts)));
                 if (change instanceof Event.Acted(var action) && action.flag().isPresent() && each.hasNext()) {
                     each.next();
@@ -173,24 +175,33 @@ public final class Approvals {
                 .orElse(own);
     }
 
-    private boolean isGuarded(Event event, Signature sender, Rules rules) {
-        return rules.hasSecondApprovals()
-                && event instanceof Guarded change
-                && switch (change) {
-                    case Event.Flagged flagged -> flagged.loosens();
-                    case Event.RulesChanged _, Event.ProviderChanged _ -> true;
-                    case Event.Acted(var action) ->
-                        action.verb() == Action.Verb.RELEASE
-                                ? rules.needsApprovalToRelease(action.amountMinor())
-                                : action.flag().filter(Event.Flagged::loosens).isPresent();
-                    // These two exceptions see to it that nobody is locked out, not after a restore either.
-                    case Event.TokenGranted(var grant) ->
-                        grant.role() != Grant.Role.BANK && !(grant.role() == Grant.Role.ADMIN && sender.isOfFolder());
-                    case Event.TokenEnabled(var hash) ->
-                        !sender.isOfFolder()
-                                && Stream.ofNullable(grants.byHash().get(hash))
-                                        .anyMatch(grant -> grant.disabled() && grant.role() != Grant.Role.BANK);
-                };
+    /** Ends the requests whose authority has ended. From format 5 on. */
+    void endOrphans(long position) {
+        endAll(this::isOrphan, Status.REVOKED, "", position);
+    }
+
+    /** Ends the requests that would put a revoked token in force. From format 5 on. */
+    void onRevoked(String tokenHash, long position) {
+        endAll(request -> request.grantedHash().filter(tokenHash::equals).isPresent(), Status.REVOKED, "", position);
+    }
+
+    /** Whether the batch approves a request that format 4 has left waiting without its authority. */
+    boolean approvesOrphan(List<Event> batch) {
+        var answer = answerIn(batch);
+        return answer != null
+                && answer.approves()
+                && find(answer.requestId())
+                        .filter(entry -> isOrphan(entry.request))
+                        .isPresent();
+    }
+
+    /** A sign-in's request rests on the provider as it was set then. A restore switches that off. */
+    private boolean isOrphan(ApprovalRequest request) {
+        return request.signature().bySession()
+                && grants.signIns
+                        .setting()
+                        .filter(now -> now.provider().enabled() && now.position() < request.position())
+                        .isEmpty();
     }
 
     private Optional<String> flawOf(Event event, Rules rules) {
@@ -248,7 +259,11 @@ public final class Approvals {
         return switch (change) {
             case Event.Acted _ -> false;
             case Event.Flagged flagged -> flagged.flag() != Flag.EXEMPT_ACCOUNT;
-            case Event.RulesChanged _, Event.TokenGranted _, Event.TokenEnabled _, Event.ProviderChanged _ -> true;
+            case Event.RulesChanged _,
+                    Event.TokenGranted _,
+                    Event.TokenEnabled _,
+                    Event.ProviderChanged _,
+                    Guarded.Data _ -> true;
         };
     }
 

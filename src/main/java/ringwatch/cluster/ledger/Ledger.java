@@ -14,6 +14,7 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Guarded;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Policy;
@@ -112,8 +113,12 @@ public final class Ledger {
         Invariant.check(entry.index() > index, "entries come in order", entry.index());
         index = entry.index();
         var changes = new ArrayList<Change>();
+        boolean mayInheritOrphans = entry.format() > format || entry.term() > term;
         formats.reach(entry.format(), lastPosition);
         format = formats.inForce();
+        if (format >= 5 && mayInheritOrphans) {
+            approvals.endOrphans(lastPosition);
+        }
         archives.onEntry(entry, placement);
         if (!ending.isReached(lastPosition)) {
             age(entry, changes);
@@ -138,7 +143,7 @@ public final class Ledger {
                 case Proposal.Amended(var batch, var permit, var precondition)
                 when holds(permit)
                         && holds(precondition, batch.events(), batch.chunk())
-                        && objectionTo(batch.events(), batch.chunk(), permit.tokenHash())
+                        && objectionInLog(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
                                 .isEmpty() ->
                     amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
                 case Proposal.Amended amended -> lapse(amended.batch().id(), changes);
@@ -317,11 +322,50 @@ public final class Ledger {
         return through >= Math.max(parcels.lastFlagPosition(), savedBefore(4));
     }
 
-    /** Why no such batch is saved now. The token must be in force, or null for that of the cluster's folder. */
-    public Optional<String> objectionTo(Events events, @Nullable Chunk chunk, @Nullable String tokenHash) {
-        return events instanceof Events.Plain(var plain)
-                ? approvals.objectionTo(plain, chunk != null, tokenHash, policy.rules())
+    /**
+     * Why no such batch may be offered now. That includes what format 4 would wrongly save. The token must be in force, or null
+     * for that of the cluster's folder.
+     */
+    public Optional<String> objectionTo(
+            Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
+        return objectionInLog(events, chunk, tokenHash, precondition)
+                .or(() -> format < 5 ? objectionUntilFormat5(events, tokenHash, precondition) : Optional.empty());
+    }
+
+    private Optional<String> objectionInLog(
+            Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
+        return approvals.objectionTo(toJudge(events), chunk != null, tokenHash, guard(format, precondition));
+    }
+
+    private Optional<String> objectionUntilFormat5(
+            Events events, @Nullable String tokenHash, Precondition precondition) {
+        var batch = toJudge(events);
+        if (approvals.approvesOrphan(batch)) {
+            return Optional.of(
+                    "the sign-in that asked for it ended with a restore or a change of the provider. Decline it, and ask anew");
+        }
+        var later = guard(5, precondition);
+        var sender = grants.sign(tokenHash, 0);
+        boolean wouldWait = precondition.reads().stream().anyMatch(Precondition.Thing.Unlinked.class::isInstance)
+                || batch.stream()
+                        .flatMap(event -> later.of(event, sender).stream())
+                        .anyMatch(Guarded.Data.class::isInstance);
+        return wouldWait
+                ? Optional.of("this needs a second approval, which it can get only after `upgrade --finish`")
                 : Optional.empty();
+    }
+
+    /** Rows in columns are unpacked only if one may need a second name. */
+    private List<Event> toJudge(Events events) {
+        return events instanceof Events.Plain(var plain)
+                ? plain
+                : policy.rules().hasSecondApprovals() && !events.isHistory() && !(events instanceof Events.Parcelled)
+                        ? events.asList()
+                        : List.of();
+    }
+
+    private Guard guard(int ofFormat, Precondition precondition) {
+        return new Guard(ofFormat, policy.rules(), aging.retention(), grants, precondition);
     }
 
     private boolean holds(Permit permit) {
@@ -392,12 +436,14 @@ public final class Ledger {
     private void amend(Proposal.Batch batch, Precondition precondition, Signature signature, List<Change> changes) {
         preconditions.endConditions();
         var rules = policy.rules();
+        var provider = provider();
         var chunk = batch.chunk();
         boolean isOfNewFile = chunk != null && !repeats.hasChunkOf(chunk.fileDigest());
         var saved = save(
                 batch,
                 events -> events instanceof Events.Plain(var plain)
-                        ? new Events.Plain(approvals.holdBack(plain, signature, rules, lastPosition + 1, owed.alerts()))
+                        ? new Events.Plain(approvals.holdBack(
+                                plain, signature, guard(format, precondition), lastPosition + 1, owed.alerts()))
                         : events,
                 events -> WriteSet.of(events, precondition),
                 changes);
@@ -406,6 +452,9 @@ public final class Ledger {
             saved.forEach(each -> raiseIfReport(each.event(), signature.atMicros(), changes));
         } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
             saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
+        }
+        if (format >= 5 && !provider().equals(provider)) {
+            approvals.endOrphans(lastPosition);
         }
     }
 
@@ -499,6 +548,7 @@ public final class Ledger {
                         .toList();
             }
             case Event.Flagged flagged when flagged.flag() == Flag.MULE -> parcels.onFlagged(saved.position());
+            case Event.TokenRevoked(var hash) when format >= 5 -> approvals.onRevoked(hash, saved.position());
             case Event.RetentionChanged(var retention) -> aging.set(retention);
             case Event.ImportBegan(var digest, long position, var dialect) ->
                 repeats.begin(digest, Math.min(position, saved.position()), dialect);

@@ -182,7 +182,7 @@ public final class Amendments {
             } else if (!ledger.holds(precondition, Events.of(amendment.events()), chunk)) {
                 return Optional.of(new Receipt.Outdated());
             }
-            return ledger.objectionTo(Events.of(amendment.events()), chunk, loggedToken)
+            return ledger.objectionTo(Events.of(amendment.events()), chunk, loggedToken, precondition)
                     .map(Receipt.Objected::new);
         }
 

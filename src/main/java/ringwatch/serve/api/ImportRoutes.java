@@ -162,11 +162,14 @@ final class ImportRoutes {
                 .thenComposeAsync(
                         read -> switch (read) {
                             case Read.Found(Imports.Sifted(long position, var rows, var overtaken)) ->
-                                save(
-                                        call,
-                                        chunk,
-                                        new Amendment(packed(rows), call.author(), Precondition.at(position)),
-                                        overtaken);
+                                call.read(
+                                                imports().unlinkedBy(rows, position),
+                                                things -> new Precondition(position, things))
+                                        .thenCompose(premise -> save(
+                                                call,
+                                                chunk,
+                                                new Amendment(packed(rows), call.author(), premise),
+                                                overtaken));
                             case Read.Missing<?> _ ->
                                 throw new Problem(
                                         400, "digest: got reference data before the import of its file was begun");

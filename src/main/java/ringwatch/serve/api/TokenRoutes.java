@@ -22,6 +22,7 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.FormerBanks;
+import ringwatch.serve.query.Results;
 
 /** Creates, lists, enables and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 final class TokenRoutes {
@@ -98,8 +99,30 @@ final class TokenRoutes {
 
     private CompletionStage<Reply> revoke(Call call) {
         var id = call.parameter("id");
-        return call.read(service.results().grants(), grants -> find(id, grants))
-                .thenCompose(found -> found.isEmpty() ? notInForce(call, id) : revoke(call, found.get()));
+        // In this order, so that a token which is approved meanwhile is found in one or the other.
+        return call.read(service.results().waiting(), waiting -> waiting)
+                .thenCompose(waiting -> call.read(service.results().grants(), grants -> find(id, grants))
+                        .thenCompose(found ->
+                                found.isEmpty() ? revokeWaiting(call, id, waiting) : revoke(call, found.get())));
+    }
+
+    /** A token that is not in force may still wait for its approval, or be an ended session whose requests wait. */
+    private CompletionStage<Reply> revokeWaiting(Call call, String id, Results.Waiting waiting) {
+        for (var request : waiting.requests()) {
+            if (request.change() instanceof Event.TokenGranted(var grant)
+                    && grant.id().equals(id)) {
+                if (!waiting.endWithTheirGrant()) {
+                    throw new Problem(
+                            409,
+                            "id: this token still waits for its approval. Have the request " + request.id()
+                                    + " declined");
+                }
+                return revoke(call, grant);
+            } else if (id.equals(request.signature().tokenId())) {
+                return save(call, new Event.TokenRevoked(id)).thenCompose(_ -> notInForce(call, id));
+            }
+        }
+        return notInForce(call, id);
     }
 
     private CompletionStage<Reply> revoke(Call call, Grant grant) {

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.reads.Answers;
@@ -122,6 +123,17 @@ public final class ImportQueries implements Imports {
         });
     }
 
+    @Override
+    public CompletableFuture<Read<List<Precondition.Thing>>> unlinkedBy(List<Event> events, long position) {
+        if (events.stream().noneMatch(Event.Account.class::isInstance)) {
+            return CompletableFuture.completedFuture(new Read.Found<>(List.of()));
+        }
+        return inquiries.<Boolean, List<Precondition.Thing>>ofShards(
+                ledger -> ledger.policy().rules().hasSecondApprovals(),
+                isGuarded -> (_, reads, done) -> new Rows(isGuarded ? events : List.of(), position, reads)
+                        .unlinked(found -> done.accept(new Read.Found<>(found))));
+    }
+
     private <T> CompletableFuture<Read<T>> ofFile(String digest, List<Event> events, OfFile<T> query) {
         return inquiries.<Optional<ImportTrail>, T>ofShards(
                 ledger -> ledger.trailOf(digest),
@@ -147,6 +159,28 @@ public final class ImportQueries implements Imports {
 
         List<Integer> all() {
             return IntStream.range(0, events.size()).boxed().toList();
+        }
+
+        void unlinked(Consumer<List<Precondition.Thing>> then) {
+            var accounts = events.stream()
+                    .filter(Event.Account.class::isInstance)
+                    .map(Event.Account.class::cast)
+                    .toList();
+            var found = new ArrayList<Precondition.Thing>();
+            int[] missing = {accounts.size()};
+            for (var row : accounts) {
+                reads.ask(history.shardOf(row), new AccountLookup.StateOf(row.account(), position), state -> {
+                    if (!state.rows().isEmpty() && row.unlinks(state.rows().getFirst())) {
+                        found.add(new Precondition.Thing.Unlinked(row.account()));
+                    }
+                    if (--missing[0] == 0) {
+                        then.accept(found);
+                    }
+                });
+            }
+            if (accounts.isEmpty()) {
+                then.accept(found);
+            }
         }
 
         List<Event> without(Set<Integer> indexes) {

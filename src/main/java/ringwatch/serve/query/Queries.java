@@ -142,6 +142,11 @@ public final class Queries implements Results {
     }
 
     @Override
+    public CompletableFuture<Read<Waiting>> waiting() {
+        return inquiries.ofLedger(now -> new Waiting(now.approvals().waiting().toList(), now.format() >= 5));
+    }
+
+    @Override
     public CompletableFuture<Read<Long>> endOfLog() {
         return inquiries.ofLedger(Ledger::lastPosition);
     }

@@ -3,6 +3,7 @@ package ringwatch.serve.query;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
@@ -65,6 +66,11 @@ public interface Results {
 
     /** The tokens in force, oldest first, without the one that the cluster was created with. */
     CompletableFuture<Read<List<Grant>>> grants();
+
+    /** The requests that wait for a second approval, and whether revoking a token ends one that would grant it. */
+    record Waiting(List<ApprovalRequest> requests, boolean endWithTheirGrant) {}
+
+    CompletableFuture<Read<Waiting>> waiting();
 
     /** The last position that is saved. */
     CompletableFuture<Read<Long>> endOfLog();

@@ -66,6 +66,11 @@ final class RetentionCommand extends Printing implements Runnable {
                         .join()
                         .orThrow();
             }
+            if (shown.json().has("approval")) {
+                out().println("Nothing is changed yet: it waits for a second approval, as "
+                        + shown.json().required("id").asString());
+                return;
+            }
             print(shown.json(), "edges");
             print(shown.json(), "records");
             printFloor(shown.json());

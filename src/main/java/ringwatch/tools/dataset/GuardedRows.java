@@ -7,15 +7,13 @@ import ringwatch.client.RingwatchClient;
 
 /** Keeps out of an import the rows that need a second approval. */
 final class GuardedRows {
-    static final String CAUSE = "this needs a second approval, so it is not saved. Send it to /v1/flags";
+    static final String CAUSE = "this needs a second approval, so it is not saved. Send it to the API";
 
-    private final RingwatchClient client;
     private final boolean areGuarded;
     private final Set<Long> lines = ConcurrentHashMap.newKeySet();
 
     GuardedRows(RingwatchClient client, FileKind kind) {
-        this.client = client;
-        areGuarded = kind == FileKind.FLAGS
+        areGuarded = kind != FileKind.HISTORY
                 && client.get("/v1/rules").join().orThrow().json().hasNonNull("second_approval_from");
     }
 
@@ -26,7 +24,8 @@ final class GuardedRows {
         }
         var others = new Parsed(all.problems());
         for (int i = 0; i < all.events().size(); i++) {
-            if (all.events().get(i) instanceof Event.Flagged flagged && flagged.loosens()) {
+            var event = all.events().get(i);
+            if (event instanceof Event.Flagged flagged ? flagged.loosens() : event.isRemoval()) {
                 lines.add(all.lines().get(i));
             } else {
                 others.add(all.events().get(i), all.lines().get(i));

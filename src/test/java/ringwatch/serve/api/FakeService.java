@@ -23,6 +23,7 @@ import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Policy;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
@@ -330,6 +331,16 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public CompletableFuture<Read<List<Integer>>> notInForceAmong(List<Event> rows) {
+        return found(List.of());
+    }
+
+    @Override
+    public CompletableFuture<Read<Waiting>> waiting() {
+        return found(new Waiting(List.of(), true));
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Precondition.Thing>>> unlinkedBy(List<Event> rows, long position) {
         return found(List.of());
     }
 

@@ -149,7 +149,9 @@ class OversightIT extends ConsoleStory {
         admin.post("/v1/accounts", "{'account':'A1','customer':'c1'}").ok();
         admin.post("/v1/identifiers", "{'customer':'c1','kind':'email','value':'" + MARKUP + "@example.org'}");
         admin.post("/v1/high-risk", "{'country':'KP'}").ok();
-        admin.overwrite("/v1/retention", "{'records':'P400D'}").ok();
+        var shorter = admin.overwrite("/v1/retention", "{'records':'P400D'}").json();
+        ada.post("/v1/approvals/" + shorter.get("id").asString(), "{'approve':true}")
+                .ok();
         cluster.run("nodes site", 0, "east").succeeded();
 
         var feed = admin.get("/v1/changes").ok().get("items").valueStream().toList();

@@ -75,11 +75,12 @@ class ImporterTest extends ImportStory {
     @Test
     void setsNoFlagAgainThatMayHaveBeenRemovedButNamesIt() throws IOException {
         importedEarlier("flags.csv", "subject,flag,remove\nA,mule,\nB,mule,\\N\nC,mule,\\N\n", "FLAGS ,[0, 1, 2]  ");
+        saved.addAll(List.of(mule("A", false), mule("C", false)));
         readable.put("/v1/accounts/C", "{\"flags\":[\"mule\"]}");
 
         assertThat(load(ReadOptions.NONE)).isFalse();
 
-        assertThat(saved).isEmpty();
+        assertThat(saved).containsExactly(mule("A", false), mule("C", false));
         assertThat(problems).singleElement().asString().contains("flags.csv:3: ");
     }
 

@@ -119,11 +119,12 @@ class StoredDialectTest extends ImportStory {
         var text = "subject,flag,remove\n" + "X,mule,\n".repeat(ChunkLoader.CHUNK_EVENTS)
                 + "BEFORE,mule,true\nSINCE,mule,true\n";
         began.put(importedByThirdRelease("flags.csv", text, "FLAGS ,[0, 1, 2]  "), 1);
+        saved.add(mule("X", false));
         saved.add(mule("SINCE", false));
 
         assertThat(load(ReadOptions.NONE)).isFalse();
 
-        assertThat(saved).hasSize(3).endsWith(mule("BEFORE", true));
+        assertThat(saved).hasSize(4).endsWith(mule("BEFORE", true));
     }
 
     private String importedByThirdRelease(String name, String text, String reading) throws IOException {

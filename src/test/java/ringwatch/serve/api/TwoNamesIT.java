@@ -1,0 +1,69 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.KnownBug;
+
+class TwoNamesIT extends CaseworkStory {
+    private static Caller eve;
+
+    @BeforeAll
+    static void askForTwoNames() {
+        eve = admin.as("admin", "eve");
+        admin.post("/v1/rules", "{'second_approval_from':1000}").ok();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "/v1/high-risk|{'country':'KP'}|{'country':'KP','remove':true}",
+                "/v1/accounts|{'account':'A','customer':'c'}|{'account':'A'}",
+                "/v1/accounts|{'account':'B','country':'IR'}|{'account':'B','country':'DE'}",
+                "/v1/identifiers|{'customer':'c','kind':'device','value':'d71'}|{'customer':'c','kind':'device','value':'d71','remove':true}",
+                "/v1/retention|{'records':null}|{'records':'P400D'}"
+            })
+    void whatTakesFactsFromTheChecksWaits(String path, String harmless, String loosening) {
+        eve.overwrite(path, harmless).ok();
+
+        var asked = eve.overwrite(path, loosening);
+
+        assertThat(asked.status()).isEqualTo(202);
+        approve(asked).ok();
+        var change = admin.get("/v1/changes?newest_first=true").ok().at("/items/1");
+        assertThat(change.get("what")).isEqualTo(asked.json().get("what"));
+        assertThat(change.get("approved_by").asString()).isEqualTo("admin");
+    }
+
+    @Test
+    void aTokenThatIsRevokedWhileItWaitsNeverWorks() {
+        var asked = eve.post("/v1/tokens", "{'name':'leaked','role':'admin'}");
+
+        eve.delete("/v1/tokens/" + asked.json().at("/what/id").asString()).ok();
+
+        assertThat(approve(asked).status()).isEqualTo(409);
+        assertThat(eve.with(asked.json().get("token").asString()).get("/v1/me").status())
+                .isEqualTo(401);
+    }
+
+    @Test
+    @KnownBug("An outcome needs no second approval")
+    void oneAdminUndoesNoLargeLeg() throws InterruptedException {
+        cluster.await(
+                "its saving",
+                () -> eve.submit(Caller.transfer("leg", "P", "Q", "50000")).status() == 200);
+
+        assertThat(eve.post("/v1/transfers/leg/outcome", "{'outcome':'rejected'}")
+                        .status())
+                .isNotEqualTo(200);
+    }
+
+    private static Caller.Got approve(Caller.Got asked) {
+        return admin.post("/v1/approvals/" + asked.json().get("id").asString(), "{'approve':true}");
+    }
+}
