@@ -47,3 +47,5 @@ A leg is still clean while the check of the transfer that will close its ring is
 `ConsoleFaultsIT.theTimedOutLegsOfARingWaitForItsCaseAndAreResolvedWithIt` the story above on real nodes.
 
 A cluster of `842b30a7` was also stalled until it listed eight timeouts as clean, five of them legs of open cases. Started on the new build, *Release all clean* paid the other three alone.
+
+**Correction.** No commit has the hashes of cited transfers that this entry describes. An alert between the read and the save still does not stop a release.
