@@ -27,7 +27,7 @@ public final class OldNames {
                 new Event.Flagged(
                         flag == Flag.EXEMPT_IDENTIFIER ? identifier(subject) : account(subject), flag, remove);
             case Event.Acted(var action)
-            when action.target() == Action.Target.ACCOUNT -> new Event.Acted(respell(action));
+            when action.target() == Action.Target.ACCOUNT -> new Event.Acted(action.on(account(action.subject())));
             default -> event;
         };
     }
@@ -40,18 +40,6 @@ public final class OldNames {
         var text = old.toString();
         var spelt = Accounts.isSpelt(text) ? text : Accounts.spelling(text);
         return spelt.equals(text) ? old : Name.of(spelt);
-    }
-
-    private static Action respell(Action old) {
-        return new Action(
-                old.target(),
-                account(old.subject()),
-                old.verb(),
-                old.by(),
-                old.atMicros(),
-                old.why(),
-                old.seen(),
-                old.alertsThrough());
     }
 
     private static Name identifier(Name old) {

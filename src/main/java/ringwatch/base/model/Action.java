@@ -190,6 +190,23 @@ public record Action(
                 && transferPosition == saved.transferPosition;
     }
 
+    public Action on(Name otherSubject) {
+        return new Action(
+                target,
+                otherSubject,
+                verb,
+                by,
+                atMicros,
+                why,
+                seen,
+                alertsThrough,
+                opened,
+                transferPosition,
+                overruled,
+                amountMinor,
+                approvedBy);
+    }
+
     public Action forTransferAt(long position) {
         return new Action(
                 target,

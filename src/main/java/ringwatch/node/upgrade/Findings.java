@@ -190,7 +190,8 @@ final class Findings {
                             .filter(_ -> found.get().position() <= oldThrough)
                             .ifPresent(alias -> lastUnderUetr.put(alias, found.get()));
                 }
-                found.filter(saved -> !OldNames.respell(saved.event()).equals(saved.event())
+                found.filter(saved -> saved.position() <= oldThrough)
+                        .filter(saved -> !OldNames.respell(saved.event()).equals(saved.event())
                                 || Aliases.include(saved.event()))
                         .ifPresent(page::add);
                 if (page.size() + lastUnderUetr.size() >= PAGE_EVENTS) {
@@ -222,6 +223,13 @@ final class Findings {
                 .flatMap(listing -> IntStream.range(0, listing.pages).mapToObj(page -> nameOf(listing.shard, page)))
                 .<Supplier<List<Saved>>>map(name -> () -> eventsIn(name))
                 .toList();
+    }
+
+    /** For stores that were upgraded before they came here. This node tells others that there is nothing to respell. */
+    void findNothing(int shards) {
+        var none = new EdgeCounts(0, 0, new int[shards]);
+        IntStream.range(0, shards).forEach(shard -> add(new Listing(shard, 0, 0, false, none)));
+        reach(Stage.DONE);
     }
 
     /** From now on this node tells others that there is nothing to respell. */

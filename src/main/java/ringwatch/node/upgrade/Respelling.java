@@ -15,7 +15,9 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.log.RestoredLog;
 import ringwatch.node.upgrade.Findings.Stage;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.write.Checkpoint;
@@ -74,7 +76,9 @@ public final class Respelling {
     public static boolean prepare(ClusterConfig config, Disk disk) {
         requireNoneHalfDone(disk);
         var findings = new Findings(config.id(), disk);
-        if (findings.stage() != Stage.DONE) {
+        if (findings.stage() == Stage.SEARCHING && isBackupOfUpgraded(config, disk)) {
+            findings.findNothing(config.shards());
+        } else if (findings.stage() != Stage.DONE) {
             disk.list().stream()
                     .filter(name ->
                             !name.equals(Checkpoint.FILE) && !name.endsWith(".run") && !name.startsWith(Findings.FILE))
@@ -83,6 +87,19 @@ public final class Respelling {
             findings.reach(findings.stage());
         }
         return findings.stage() == Stage.LISTED;
+    }
+
+    /**
+     * Whether a restore has just filled the disk from a backup that needs no upgrade. Since format 4 only upgraded copies give
+     * pages for a backup. Its ledger, though, may have come from a node that was still searching.
+     */
+    private static boolean isBackupOfUpgraded(ClusterConfig config, Disk disk) {
+        var ledger = Checkpoint.readOrFirst(disk, config, 0).ledger();
+        var respelt = ledger.withEvents(OldNames::respell);
+        return ledger.index() == RestoredLog.BACKUP_INDEX
+                && FormatHistory.formatOf(ledger) >= 4
+                && respelt.kept().equals(ledger.kept())
+                && respelt.decisions().equals(ledger.decisions());
     }
 
     /** Stores that an earlier release left half rewritten would hide some old names from a new search. */

@@ -20,8 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.OldNames;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Grant;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
@@ -61,6 +63,11 @@ class RespellingTest {
     /** A node that holds every shard, stopped with its last event saved and not announced. */
     private record Stored(MemoryDisk disk, MemoryFacts facts) {
         static Stored of(List<Event> events) {
+            return of(events, events.size());
+        }
+
+        /** An earlier release saved the events through a position. */
+        static Stored of(List<Event> events, long oldThrough) {
             var stored = new Stored(new MemoryDisk(), new MemoryFacts());
             var edges = RunEdgeStore.open(stored.disk, KEYS, new byte[0]);
             int announced = events.size() - 1;
@@ -92,7 +99,7 @@ class RespellingTest {
                             new GraphWriter.Stores(KEYS, edges, stored.facts, new Cutoffs()),
                             shard,
                             announced,
-                            events.size(),
+                            oldThrough,
                             new StrayIds(List.of()))));
             findings.reach(Findings.Stage.LISTED);
             return stored;
@@ -317,6 +324,42 @@ class RespellingTest {
         assertThat(Respelling.prepare(CONFIG, disk)).isFalse();
 
         assertThat(new Findings(CONFIG.id(), disk).stage()).isEqualTo(Findings.Stage.SEARCHING);
+    }
+
+    @Test
+    void aRespeltActionKeepsEveryOtherField() {
+        var old = new Action(Action.Target.ACCOUNT, ACCOUNTS.getFirst(), Action.Verb.EXEMPT, "ana", 1, "why", 2, 3)
+                .despite("it is a mule")
+                .forTransferAt(4)
+                .ofAmount(5)
+                .withApproval("ben", 6);
+
+        var now = ((Event.Acted) OldNames.respell(new Event.Acted(old))).action();
+
+        assertThat(now.subject()).isEqualTo(ACCOUNTS.get(1));
+        assertThat(now).usingRecursiveComparison().ignoringFields("subject").isEqualTo(old);
+    }
+
+    @Test
+    void nothingThatWasSavedAfterTheUpgradeIsListed() {
+        var findings = new Findings(CONFIG.id(), Stored.of(events(1), 100).disk);
+
+        assertThat(findings.pages().stream().flatMap(page -> page.get().stream()))
+                .isNotEmpty()
+                .allMatch(saved -> saved.position() <= 100);
+    }
+
+    @Test
+    void theBackupOfAnUpgradedClusterIsNotUpgradedAgain() {
+        var disk = new MemoryDisk();
+        var restored = LedgerState.first(CONFIG).restoredInto(CONFIG, new Grant("", "admin", Grant.Role.ADMIN));
+        new Checkpoint(CONFIG.id().toString(), restored, new byte[0], new int[0]).writeTo(disk, new MemoryFacts());
+
+        assertThat(Respelling.prepare(CONFIG, disk)).isFalse();
+
+        var findings = new Findings(CONFIG.id(), disk);
+        assertThat(findings.stage()).isEqualTo(Findings.Stage.DONE);
+        assertThat(findings.edgeCounts()).as("what an empty node asks for").hasSize(CONFIG.shards());
     }
 
     private static List<Event> events(long seed) {

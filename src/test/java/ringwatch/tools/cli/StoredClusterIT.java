@@ -2,6 +2,7 @@ package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static ringwatch.tools.cli.StoredCluster.get;
 
 import java.nio.file.Files;
@@ -62,6 +63,24 @@ class StoredClusterIT {
         try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
             assertAnswersAsThen(cluster);
             assertThat(as("bank", cluster, "/v1/transfers/B1").status()).isEqualTo(401);
+            cluster.run("token enable", "--all").succeeded();
+            assertGoesOn(cluster);
+        }
+    }
+
+    @Test
+    void theBackupOfItsRestoredClusterRestoresWithNoSecondUpgrade() throws Exception {
+        assumeTrue(format.equals("842b30a7"), "One release with old names is enough");
+        var second = folder.resolve("second-backup");
+        try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
+            cluster.run("backup", second).succeeded();
+        }
+        try (var cluster = LocalCluster.up(folder.resolve("restored-again"), 5, "--restore", second)) {
+            for (int node = 0; node < 5; node++) {
+                assertThat(Files.readString(cluster.folder().dir().resolve("logs/node-" + node + ".log")))
+                        .doesNotContain("Looking for names");
+            }
+            assertAnswersAsThen(cluster);
             cluster.run("token enable", "--all").succeeded();
             assertGoesOn(cluster);
         }
