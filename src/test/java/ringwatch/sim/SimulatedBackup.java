@@ -4,6 +4,7 @@ import static ringwatch.sim.Checker.require;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import ringwatch.cluster.ledger.Parcel;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.Controls;
 import ringwatch.serve.archive.Shelf;
+import ringwatch.serve.backup.Backups;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.backup.Part;
@@ -58,6 +60,10 @@ final class SimulatedBackup {
 
     Snapshot snapshot() {
         return Objects.requireNonNull(snapshot);
+    }
+
+    void writeTo(Path folder) throws Exception {
+        var _ = Backups.write(snapshot(), shards, folder);
     }
 
     ClusterConfig pastConfig() {

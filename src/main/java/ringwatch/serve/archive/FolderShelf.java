@@ -10,8 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import ringwatch.base.files.Folders;
 
 /** An archive's real folder. It opens each file anew, so it notices when the folder is deleted or unmounted. */
@@ -23,7 +23,7 @@ public record FolderShelf(Path folder) implements Shelf {
     public Closeable lock() throws IOException {
         var names = Files.exists(folder) ? list() : List.<String>of();
         if (names.isEmpty()) {
-            Files.setPosixFilePermissions(Folders.create(folder), PosixFilePermissions.fromString("rwx------"));
+            Folders.createPrivate(folder);
         } else if (!names.contains(Label.FILE)) {
             throw new IOException(folder + " is neither empty nor an archive. Give each archive a folder of its own");
         }
@@ -84,7 +84,7 @@ public record FolderShelf(Path folder) implements Shelf {
         if (offset > 0 && (Files.notExists(path) || Files.size(path) < offset)) {
             throw new IOException(path + " is gone, or has lost its end");
         }
-        try (var file = FileChannel.open(path, CREATE, WRITE)) {
+        try (var file = FileChannel.open(path, Set.of(CREATE, WRITE), Folders.privateIn(folder))) {
             file.truncate(offset);
             for (var buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
                 file.write(buffer, offset + buffer.position());

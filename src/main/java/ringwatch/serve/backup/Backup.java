@@ -1,9 +1,9 @@
 package ringwatch.serve.backup;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import ringwatch.base.config.Lineage;
+import ringwatch.base.files.Folders;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Digests;
 import ringwatch.base.wire.Formats;
@@ -29,8 +30,8 @@ import ringwatch.client.RingwatchClient;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.serve.archive.Answer;
+import ringwatch.serve.archive.FolderShelf;
 import ringwatch.serve.archive.Request;
-import ringwatch.store.disk.FolderDisk;
 
 /** A finished backup in a folder. */
 public final class Backup {
@@ -63,9 +64,8 @@ public final class Backup {
     static Backup take(Snapshot snapshot, Lineage lineage, Function<Cursor, Part> parts, Path folder)
             throws IOException, InterruptedException, ExecutionException {
         Formats.requireKnown(FormatHistory.formatOf(snapshot.ledger()), "The cluster");
-        requireEmpty(folder);
-        var disk = new FolderDisk(folder);
-        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        var disk = new FolderShelf(folder);
+        claim(disk, snapshot.shards());
         var horizon = Horizon.of(snapshot.ledger());
         long needed = snapshot.ledger().erasable().since();
         var order = inTurns(snapshot.ledger().placement().copies());
@@ -85,7 +85,7 @@ public final class Backup {
         }
         var manifest = new Manifest(UUID.randomUUID().toString(), snapshot, digests);
         disk.replace(Manifest.FILE, Manifest.SEALED.seal(manifest));
-        return new Backup(folder, manifest);
+        return open(folder);
     }
 
     /** Reads only the manifest. */
@@ -212,12 +212,20 @@ public final class Backup {
         return part;
     }
 
-    private static void requireEmpty(Path folder) throws IOException {
-        if (Files.exists(folder)) {
-            var entries = folder.toFile().list();
-            if (entries == null || entries.length > 0) {
-                throw new IOException(folder + " is not an empty folder. Give each backup a new one");
+    /** Of two backups that find the folder empty, only one can create the first file. */
+    private static void claim(FolderShelf disk, int shards) throws IOException {
+        var folder = disk.folder();
+        var taken = folder + " is not an empty folder. Give each backup a new one";
+        if (Files.exists(folder) && !(Files.isDirectory(folder) && disk.list().isEmpty())) {
+            throw new IOException(taken);
+        }
+        Folders.createPrivate(folder);
+        try {
+            for (int shard = 0; shard < shards; shard++) {
+                new ShardFile(folder, shard).create();
             }
+        } catch (FileAlreadyExistsException e) {
+            throw new IOException(taken, e);
         }
     }
 

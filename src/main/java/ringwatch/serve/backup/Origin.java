@@ -3,6 +3,7 @@ package ringwatch.serve.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -32,7 +33,7 @@ public record Origin(Backup backup, @Nullable Path archive) {
     /** All nodes' edges together may be many times this machine's memory, so the runs stay on disk. */
     private static final long EDGE_MEMORY_BYTES = 0;
 
-    /** Lies in a node's graph folder while a restore fills it. Only then may another restore clear that folder. */
+    /** Lies in a node's graph folder while a restore fills it. The next restore may then clear that folder. */
     private static final String UNFINISHED = "restoring";
 
     /** Where the replay ends, so that every host restores the same. It has no end without an archive. */
@@ -73,14 +74,27 @@ public record Origin(Backup backup, @Nullable Path archive) {
         return Optional.ofNullable(survey);
     }
 
-    /** Whether a cluster was made from this. */
+    /** Whether a cluster was made from this, and got all that this would give it. It reads the archive as a restore does. */
     public boolean isThatOf(ClusterFolder folder, long untilPosition) throws IOException {
         var end = planIn(folder).map(Plan::end).orElse(null);
-        return backup.id().equals(folder.config().restoredFrom())
-                && (end == null ? archive == null : archive != null && end.untilPosition() == untilPosition);
+        if (!backup.id().equals(folder.config().restoredFrom())) {
+            return false;
+        } else if (end == null || archive == null) {
+            return end == null && archive == null;
+        } else if (end.untilPosition() != untilPosition) {
+            return false;
+        }
+        var survey = Replay.survey(backup.snapshot(), new FolderShelf(archive), untilPosition);
+        var restored = folder.config().lineage().forks().getLast();
+        var offered = survey.shared();
+        // The archive of an idle cluster grows too.
+        boolean addsNothing = offered.lastPosition() == restored.positions()
+                && offered.rows() == restored.rows()
+                && offered.alerts() == restored.alerts();
+        return survey.end().equals(end) || (survey.end().index() > end.index() && addsNothing);
     }
 
-    /** Writes one node's data, from its own shards' files. It begins again after a crash, and returns false if the node has its data. */
+    /** Writes one node's data, from its own shards' files. It begins again after a crash, and returns false if the node has all its shards. */
     public boolean restoreNode(ClusterFolder folder, int node, Path data)
             throws IOException, InterruptedException, ExecutionException {
         var config = folder.config();
@@ -100,16 +114,34 @@ public record Origin(Backup backup, @Nullable Path archive) {
         var graph = graphIn(data);
         var disk = new FolderDisk(graph.edges());
         var marker = graph.root().resolve(UNFINISHED);
-        boolean isDue = Checkpoint.readOrFirst(disk, config, node).ledger().index() == 0;
+        var found = Checkpoint.readOrFirst(disk, config, node);
+        found.requireOwnedBy(node);
+        boolean hasRun = found.ledger().index() > 0;
+        var lacking = lackingFrom(found, config, node);
+        if (!lacking.isEmpty()
+                && found.ledger().lastPosition()
+                        > config.lineage().forks().getLast().positions()) {
+            throw new IOException("Node " + node + " lacks the shards " + lacking
+                    + ", but it has run, and the cluster has saved more since."
+                    + " Start it, and it fetches them. If no other node has them, move " + graph.root()
+                    + " away, and run this again");
+        }
+        boolean isDue = !hasRun || !lacking.isEmpty();
         if (isDue) {
             backup.verify(Placement.first(config).shardsOf(node).stream().toArray());
-            clear(graph, Files.exists(marker));
-            Files.write(marker, new byte[0]);
-            Folders.force(graph.root());
+            clear(graph, hasRun || Files.exists(marker));
             layOut(config, end, node, graph, 1);
         }
         Files.deleteIfExists(marker);
         return isDue;
+    }
+
+    /** A node that was started before its restore has a checkpoint too, with whatever shards it could fetch. */
+    private static BitSet lackingFrom(Checkpoint checkpoint, ClusterConfig config, int node) {
+        var lacking = Placement.first(config).shardsOf(node);
+        lacking.and(checkpoint.ledger().placement().shardsOf(node));
+        lacking.andNot(checkpoint.whole());
+        return lacking;
     }
 
     private Checkpoint layOut(
@@ -145,12 +177,20 @@ public record Origin(Backup backup, @Nullable Path archive) {
         return new GraphFolder(data.resolve(GraphFolder.NAME));
     }
 
-    private static void clear(GraphFolder graph, boolean isUnfinished) throws IOException {
-        for (var store : List.of(graph.edges(), graph.facts())) {
-            var disk = new FolderDisk(store);
-            if (!isUnfinished && !disk.list().isEmpty()) {
+    /** The checkpoint goes first, so that no crash leaves one without its files. */
+    private static void clear(GraphFolder graph, boolean isOfThisCluster) throws IOException {
+        var stores = List.of(graph.edges(), graph.facts());
+        for (var store : stores) {
+            if (!isOfThisCluster && !new FolderDisk(store).list().isEmpty()) {
                 throw new IOException(store + " has files that no restore wrote. Move them away, and run this again");
             }
+        }
+        Files.write(graph.root().resolve(UNFINISHED), new byte[0]);
+        Folders.force(graph.root());
+        Files.deleteIfExists(graph.edges().resolve(Checkpoint.FILE));
+        Folders.force(graph.edges());
+        for (var store : stores) {
+            var disk = new FolderDisk(store);
             disk.list().forEach(disk::delete);
         }
     }

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import ringwatch.base.files.Folders;
 import ringwatch.base.model.Digests;
 
 /** One shard of a backup: its parts, each behind its length, under gzip. */
@@ -22,6 +23,11 @@ record ShardFile(Path folder, int shard) {
 
     Path path() {
         return folder.resolve("shard-" + shard + ".gz");
+    }
+
+    /** Fails if it exists. */
+    void create() throws IOException {
+        Files.createFile(path(), Folders.privateIn(folder));
     }
 
     /** Walks the shard and forces the file to disk. Gives the file's digest. */

@@ -80,23 +80,23 @@ final class CreationOptions {
             return folder.create(blueprint);
         }
         var backup = Backup.open(restore);
-        new Origin(backup, archive)
-                .restoreInto(folder, blueprint, requireNonNullElse(until, Replay.TO_THE_END), onHosts)
-                .ifPresent(survey -> err.printf(
-                        Locale.ROOT,
-                        "The backup ends at position %d. With the archive it reaches position %d, as of %s.%n",
-                        backup.snapshot().ledger().lastPosition(),
-                        survey.ledger().lastPosition(),
-                        Instant.EPOCH.plus(survey.atMicros(), ChronoUnit.MICROS)));
+        var replayed = new Origin(backup, archive)
+                .restoreInto(folder, blueprint, requireNonNullElse(until, Replay.TO_THE_END), onHosts);
+        var ledger =
+                replayed.map(Replay.Survey::ledger).orElse(backup.snapshot().ledger());
+        replayed.ifPresent(survey -> err.printf(
+                Locale.ROOT,
+                "The backup ends at position %d. With the archive it reaches position %d, as of %s.%n",
+                backup.snapshot().ledger().lastPosition(),
+                survey.ledger().lastPosition(),
+                Instant.EPOCH.plus(survey.atMicros(), ChronoUnit.MICROS)));
         err.println("These tokens of the backup are disabled, since they may have been revoked after it was taken."
                 + " Use `token enable` on those that are to work:");
-        Stream.concat(
-                        backup.snapshot().ledger().grants().stream(),
-                        Stream.of(backup.snapshot().adminGrant()))
+        Stream.concat(ledger.grants().stream(), Stream.of(backup.snapshot().adminGrant()))
                 .filter(grant -> !grant.isSession())
                 .forEach(grant -> err.printf(
                         "  %s  %-7s  %s%n", grant.id(), grant.role().name().toLowerCase(Locale.ROOT), grant.name()));
-        if (backup.snapshot().ledger().signIns() != null) {
+        if (ledger.signIns() != null) {
             err.println("Likewise, nobody can sign in through the provider until you run `provider on`.");
         }
         return folder.config();
