@@ -7,9 +7,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * none counts on bytes that another holds. The edges of hubs live in what is free, and give way. Any thread may call.
  */
 public final class HeapAccount {
-    /** A real node's. Simulated ones share a process, and have one each. */
-    public static final HeapAccount OF_PROCESS = new HeapAccount(HeapBudget.accountBytes(HeapBudget.HEAP_BYTES));
-
     /** Work that can wait leaves this part of the account to requests. */
     private static final int REQUESTS_DIVISOR = 8;
 
@@ -20,6 +17,11 @@ public final class HeapAccount {
     public HeapAccount(long bytes) {
         this.bytes = bytes;
         this.free = new AtomicLong(bytes);
+    }
+
+    /** For one start of a real node. The next start in the process gets another, so nothing need be given back at the end. */
+    public static HeapAccount ofWholeHeap() {
+        return new HeapAccount(HeapBudget.accountBytes(HeapBudget.HEAP_BYTES));
     }
 
     public long bytes() {

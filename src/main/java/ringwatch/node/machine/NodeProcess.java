@@ -196,7 +196,7 @@ public final class NodeProcess {
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());
             machine.measureSteal(settings);
-            try (var api = ApiServer.start(config, self, tls, node, node.metrics())) {
+            try (var api = ApiServer.start(config, self, tls, node, node.metrics(), machine.heap())) {
                 certificates.show(node.metrics());
                 settings.every(SETTINGS_NANOS, certificates::look);
                 node.introduce(added);

@@ -68,6 +68,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
+    private final HeapAccount heap = HeapAccount.ofWholeHeap();
     private final StealMeter steal = new StealMeter();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
@@ -100,7 +101,7 @@ public final class RealMachine implements Machine, AutoCloseable {
         disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
         facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
         disk.deduct(() -> Math.max(0, facts.nativeIndexBytes() - USUAL_FILTER_BYTES));
-        facts.drawOn(HeapAccount.OF_PROCESS);
+        facts.drawOn(heap);
         factsFolder = new GraphFolder(graph).facts();
         var ofFacts = Volume.of(factsFolder);
         edgesVolume = lessWhatIsOwed(Volume.of(new GraphFolder(graph).edges()), ofFacts, facts);
@@ -206,7 +207,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     @Override
     public HeapAccount heap() {
-        return HeapAccount.OF_PROCESS;
+        return heap;
     }
 
     @Override

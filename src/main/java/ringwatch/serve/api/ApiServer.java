@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.input.EventParser;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Member;
 import ringwatch.base.net.Doorway;
 import ringwatch.serve.Service;
@@ -61,8 +62,13 @@ public final class ApiServer implements AutoCloseable {
 
     /** Returns once it listens at {@code self}'s address, which must be loopback unless there are credentials for TLS. */
     public static ApiServer start(
-            ClusterConfig config, Member self, Optional<Credentials> tls, Service service, PrometheusRegistry metrics) {
-        return start(config, self, tls, service, metrics, Limits.DEFAULT);
+            ClusterConfig config,
+            Member self,
+            Optional<Credentials> tls,
+            Service service,
+            PrometheusRegistry metrics,
+            HeapAccount heap) {
+        return start(config, self, tls, service, metrics, heap, Limits.DEFAULT);
     }
 
     static ApiServer start(
@@ -71,10 +77,11 @@ public final class ApiServer implements AutoCloseable {
             Optional<Credentials> tls,
             Service service,
             PrometheusRegistry metrics,
+            HeapAccount heap,
             Limits limits) {
         var options = options(self, tls, limits);
         var routes = routes(config, service, metrics);
-        var budget = new Budget(limits.memoryBytes());
+        var budget = new Budget(limits.memoryBytes(), heap);
         var server = new ApiServer(tls, limits);
         var shared = new Listener.Shared(
                 routes,

@@ -26,10 +26,6 @@ final class Budget {
     private final AtomicLong freeBytes;
     private final HeapAccount heap;
 
-    Budget(long bytes) {
-        this(bytes, HeapAccount.OF_PROCESS);
-    }
-
     Budget(long bytes, HeapAccount heap) {
         this.freeBytes = new AtomicLong(bytes);
         this.heap = heap;

@@ -172,7 +172,7 @@ public final class Rehearsal {
             new Node(config, 1, second).start();
             var settings =
                     new ClientSettings(List.of(url), token, tls.map(Credentials::authority)).withRetryFor(PATIENCE);
-            try (var _ = ApiServer.start(config, self, tls, node, node.metrics());
+            try (var _ = ApiServer.start(config, self, tls, node, node.metrics(), first.heap());
                     var client = new RingwatchClient(settings);
                     var plainClient = new RingwatchClient(settings, HttpVersion.HTTP_1_1)) {
                 var author = new Author(config.adminTokenHash(), System.nanoTime(), () -> true);

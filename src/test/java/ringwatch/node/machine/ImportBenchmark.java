@@ -111,7 +111,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
         var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, () -> false, new RebuildPace(0));
         ledger = new Ledger(first.ledger());
-        mules = new MuleCheck(keys, stores.edges(), facts, () -> this, HeapAccount.OF_PROCESS);
+        mules = new MuleCheck(keys, stores.edges(), facts, () -> this, HeapAccount.ofWholeHeap());
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);
         checkpointer = new Checkpointer(
                 first,
@@ -120,7 +120,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
                 loops,
                 queue,
                 writer,
-                new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20, HeapAccount.OF_PROCESS));
+                new Checkpointer.Pace(Duration.ofSeconds(20), 96 << 20, HeapAccount.ofWholeHeap()));
         queue.add(() -> writer.begin(first.ledger(), first.whole()));
         queue.add(writer::open);
     }

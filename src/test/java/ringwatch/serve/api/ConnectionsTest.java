@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Grant;
@@ -159,7 +160,12 @@ class ConnectionsTest {
     void refusesToListenBeyondLoopbackWithoutTls() {
         var everywhere = new Member(0, "0.0.0.0", 0, true);
         assertThatThrownBy(() -> ApiServer.start(
-                        Served.CONFIG, everywhere, Optional.empty(), new FakeService(), new PrometheusRegistry()))
+                        Served.CONFIG,
+                        everywhere,
+                        Optional.empty(),
+                        new FakeService(),
+                        new PrometheusRegistry(),
+                        new HeapAccount(0)))
                 .hasMessageContaining("without TLS");
     }
 

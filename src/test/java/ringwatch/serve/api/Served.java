@@ -22,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 
@@ -49,7 +50,7 @@ final class Served implements AutoCloseable {
     private Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
         var self = new Member(0, "127.0.0.1", freePort(), true);
         this.node = node;
-        server = ApiServer.start(config, self, tls, node, metrics, limits);
+        server = ApiServer.start(config, self, tls, node, metrics, HeapAccount.ofWholeHeap(), limits);
         var url = URI.create((tls.isPresent() ? "https" : "http") + "://127.0.0.1:" + self.port());
         admin = new Caller(url, node.know("admin", Grant.Role.ADMIN));
     }
