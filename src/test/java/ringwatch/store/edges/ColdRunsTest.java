@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -158,16 +159,17 @@ class ColdRunsTest {
     /** Several nodes drive one pass over a flagged hub, so one's fetches are made on a disk loop while another reads on. */
     @Test
     void aPassGivesEveryEdgeWhileAnotherThreadFetchesWhatItWasRefused() {
-        add(EDGES);
+        IntStream.range(0, 2 * EDGES).forEach(_ -> addEdge(HUB, random.nextLong(LAST_TIME)));
+        add(1);
         long sum = models.get(HUB).edges().stream().mapToLong(Edge::other).sum();
 
         for (int round = 0; round < 40; round++) {
-            reopenWith(store.runBytes() / 20);
+            reopenWith(store.runBytes() / 3);
             var pass = store.open(HUB, position);
-            var refused = refusal(() -> pass.advance(EDGES, (_, _, _, _) -> true));
+            var refused = refusal(() -> pass.advance(Integer.MAX_VALUE, (_, _, _, _) -> true));
             var reading = CompletableFuture.supplyAsync(() -> {
                 var others = new ArrayList<Long>();
-                pass.advance(EDGES, (other, _, _, _) -> others.add(other));
+                pass.advance(Integer.MAX_VALUE, (other, _, _, _) -> others.add(other));
                 return others.stream().mapToLong(Long::longValue).sum();
             });
             while (!reading.isDone()) {
@@ -176,6 +178,14 @@ class ColdRunsTest {
 
             assertThat(reading.join()).isEqualTo(sum);
         }
+    }
+
+    @Test
+    void aFetchThatIsMadeLateDoesNotMoveThePassThatWasRefusedIt() {
+        IntStream.range(0, EDGES).forEach(_ -> addEdge(HUB, random.nextLong(LAST_TIME)));
+        add(1);
+
+        assertThat(readsOfAPass(Fetch::all)).isEqualTo(readsOfAPass(_ -> {}));
     }
 
     @Test
@@ -303,6 +313,19 @@ class ColdRunsTest {
         long before = store.memory().diskReads();
         reading.run();
         return store.memory().diskReads() - before;
+    }
+
+    private long readsOfAPass(Consumer<List<Fetch>> betweenSteps) {
+        reopenWith(store.runBytes() / 3);
+        var pass = store.open(HUB, position);
+        Runnable step = () -> pass.advance(100, (_, _, _, _) -> true);
+        var refused = refusal(step).fetches();
+        long reads = 0;
+        for (int i = 0; i < 200; i++) {
+            reads += readsFor(step);
+            betweenSteps.accept(refused);
+        }
+        return reads;
     }
 
     private Band bandOf(long account) {
