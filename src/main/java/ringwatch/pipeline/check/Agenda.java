@@ -68,6 +68,7 @@ public final class Agenda {
     private @Nullable Turns turns;
 
     private Consumer<Optional<Evidence>> done = _ -> {};
+    private @Nullable Runnable lastResort;
     private @Nullable Evidence found;
     private @Nullable Reads lastReads;
     private int firstAdded;
@@ -110,6 +111,11 @@ public final class Agenda {
     public void pause(Runnable move) {
         mustPause = true;
         defer(move);
+    }
+
+    /** Runs a move only if all others, deferred ones too, have ended and found nothing. It takes the place of an earlier such move. */
+    public void otherwise(Runnable move) {
+        lastResort = move;
     }
 
     /** For a move that took as long as this many more. */
@@ -160,7 +166,11 @@ public final class Agenda {
             move.run();
             moves++;
         }
-        if (found != null || (round.isEmpty() && stack.isEmpty() && deferred.isEmpty())) {
+        if (lastResort != null && isIdle()) {
+            defer(lastResort);
+            lastResort = null;
+        }
+        if (found != null || isIdle()) {
             end();
         } else if (!round.isEmpty()) {
             if (++rounds > UNHURRIED_ROUNDS) {
@@ -173,6 +183,10 @@ public final class Agenda {
         } else {
             awaitTurn(reads);
         }
+    }
+
+    private boolean isIdle() {
+        return round.isEmpty() && stack.isEmpty() && deferred.isEmpty();
     }
 
     private boolean hasRoom() {

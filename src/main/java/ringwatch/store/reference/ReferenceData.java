@@ -155,7 +155,7 @@ public final class ReferenceData {
         return page(keys.shard(identifier), new Owner.Identifier(identifier), Kind.HOLDER, from, span, limit);
     }
 
-    /** Every version of the shard's mule flags through a position, each account's newest first. */
+    /** Every change of the shard's mule flags through a position, each account's newest first. A page's last may be a repeat. */
     public EventPage muleFlags(int shard, byte[] from, long position, int limit) {
         return versions.page(shard, new Owner.Shard(), from, position, limit, (key, value) -> {
             var topic = Versions.topicOf(key);

@@ -107,7 +107,7 @@ final class Versions {
             }
             return true;
         });
-        return new EventPage(events, next[0]);
+        return new EventPage(EventPage.withoutRepeats(events), next[0]);
     }
 
     /** The position of the newest version of a fact's topic, through the fact's position, that matches. It is 0 for none. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 
 class HeapBudgetTest {
     private static final long MIB = 1 << 20;
@@ -38,6 +39,18 @@ class HeapBudgetTest {
     @Test
     void aFullSizeNodeHasRoomForTheFullSizeInTheTableOrInAFilterAlone() {
         assertThat(HeapBudget.muleBytes(4096 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
+    }
+
+    @Test
+    @KnownBug("A heap of 3 GiB has too little room for the mule filter at full size")
+    void threeGibibytesAreEnoughForFullSize() {
+        assertThat(HeapBudget.muleBytes(3072 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
+    }
+
+    @Test
+    @KnownBug("The mule filter gets its most only from a heap of 8 GiB")
+    void sixGibibytesGiveTheTableAndAFilterTheirMost() {
+        assertThat(HeapBudget.muleBytes(6144 * MIB)).isEqualTo(1024 * MIB);
     }
 
     @Test

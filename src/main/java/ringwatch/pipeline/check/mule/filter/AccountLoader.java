@@ -1,7 +1,10 @@
 package ringwatch.pipeline.check.mule.filter;
 
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Saved;
 import ringwatch.cluster.reads.Question;
 import ringwatch.store.Countries;
 import ringwatch.store.FactKey;
@@ -45,7 +48,10 @@ final class AccountLoader {
                 onMules.run();
             };
             unfinished = keys.shards() + 1;
-            notices.ask(Countries.SHARD, new LoadQuestions.CountryChanges(notices.through), page -> onPage(page, done));
+            notices.ask(
+                    Countries.SHARD,
+                    new LoadQuestions.CountryChanges(notices.through),
+                    page -> onPage(page.events(), done));
             loadAll(from -> new LoadQuestions.MuleFlags(from, notices.through), done);
         } else if (scans
                 && !(table.has(AccountTable.EXEMPTIONS)
@@ -63,25 +69,35 @@ final class AccountLoader {
 
     private void loadAll(Function<byte[], Question<EventPage>> question, Runnable done) {
         for (int shard = 0; shard < keys.shards(); shard++) {
-            load(shard, FactKey.NONE, question, done);
+            load(shard, FactKey.NONE, List.of(), question, done);
         }
     }
 
-    private void load(int shard, byte[] from, Function<byte[], Question<EventPage>> question, Runnable done) {
+    /** A page's last event is held back, since only the next page tells whether it is a repeat. */
+    private void load(
+            int shard,
+            byte[] from,
+            List<Saved> heldBack,
+            Function<byte[], Question<EventPage>> question,
+            Runnable done) {
         notices.ask(shard, question.apply(from), page -> {
+            var events = EventPage.withoutRepeats(
+                    Stream.concat(heldBack.stream(), page.events().stream()).toList());
+            int sure = events.size();
             if (page.next().length > 0 && !isStopped) {
+                sure = Math.max(0, sure - 1);
                 unfinished++;
-                load(shard, page.next(), question, done);
+                load(shard, page.next(), List.copyOf(events.subList(sure, events.size())), question, done);
             }
-            onPage(page, done);
+            onPage(events.subList(0, sure), done);
         });
     }
 
-    private void onPage(EventPage page, Runnable done) {
+    private void onPage(List<Saved> events, Runnable done) {
         if (isStopped) {
             return;
         }
-        page.events().forEach(table::add);
+        events.forEach(table::add);
         if (--unfinished == 0) {
             done.run();
             advance();

@@ -17,10 +17,10 @@ import ringwatch.base.model.Saved;
 import ringwatch.store.reference.FlagState;
 
 /**
- * Every version of every flag, by name, and the keys of the accounts that a row ever put in a country that was ever
+ * Every change of every flag, by name, and the keys of the accounts that a row ever put in a country that was ever
  * high-risk. It answers for positions that {@link Filters#hasFlags} covers.
  *
- * <p>A subject's versions enter newest first, or as events. So the table never holds one without all later ones that the
+ * <p>A subject's versions enter newest first, or as events. So the table never holds one without all later changes that the
  * node has followed, and the newest at or below a position is the one in force, even while loading goes on.
  */
 public final class AccountTable {
@@ -47,6 +47,7 @@ public final class AccountTable {
     private final IntArrayList muleEntries = new IntArrayList();
     private final Set<String> tracked = new TreeSet<>();
     private volatile Set<String> loaded = Set.of();
+    private volatile long lastMuleChange;
 
     AccountTable(Keys keys, Thresholds limits, EntryLog.Image image) {
         this.keys = keys;
@@ -133,6 +134,11 @@ public final class AccountTable {
         });
     }
 
+    /** From this position on, the same accounts are mules, as far as the table answers. */
+    long lastMuleChange() {
+        return lastMuleChange;
+    }
+
     boolean tracks(String country) {
         return tracked.contains(country);
     }
@@ -164,7 +170,7 @@ public final class AccountTable {
         int kind = flagged.flag().ordinal();
         int known = versionAt(flagged.flag(), subject, key, position);
         boolean isNeeded = hasRoom() || flagged.flag() == Flag.MULE || log.newest(kind, key, subject) != EntryLog.NONE;
-        if (isNeeded && (known == EntryLog.NONE || positionOf(known) < position)) {
+        if (isNeeded && (known == EntryLog.NONE || isSet(known) == flagged.remove())) {
             onEntry(log.add(kind, key, position << 1 | (flagged.remove() ? 0 : 1), subject));
         }
     }
@@ -187,6 +193,7 @@ public final class AccountTable {
         int kind = log.kind(entry);
         if (kind == Flag.MULE.ordinal()) {
             muleEntries.add(entry);
+            lastMuleChange = Math.max(lastMuleChange, positionOf(entry));
         } else if (kind == TRACKED) {
             tracked.add(log.name(entry, 0).toString());
         } else if (kind == LOADED) {

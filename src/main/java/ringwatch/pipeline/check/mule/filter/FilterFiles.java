@@ -23,7 +23,7 @@ public final class FilterFiles {
     public static final String HEAD = "mules";
 
     /** Rises with any change to the entries, to what they mean, or to the records here. */
-    static final int FORMAT = 5;
+    static final int FORMAT = 6;
 
     private static final String CHUNK_PREFIX = HEAD + "-";
     private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);

@@ -1,6 +1,7 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,8 @@ public final class MuleLegs {
         }
     }
 
+    private record Flagged(List<Hub> among, long asOf, List<Hub> mules) {}
+
     // The kinds of entry, after one for each level.
     /** Under an account: the mule and the transfer's id, with its position as the number. */
     private static final int LEG = 9;
@@ -90,6 +93,7 @@ public final class MuleLegs {
     private final Long2IntOpenHashMap followedLegs = new Long2IntOpenHashMap();
     private final Map<Name, Hub> hubsByName = new LinkedHashMap<>();
     private volatile List<Hub> hubs = List.of();
+    private volatile Flagged flagged = new Flagged(List.of(), 0, List.of());
     private long hubEdgeBytes;
     private long sketchBytes;
 
@@ -125,32 +129,31 @@ public final class MuleLegs {
         return null;
     }
 
-    /** The hubs that are mules at a position. */
-    public List<Hub> hubsAt(long position) {
+    /** The hubs that are mules at a position. Every check asks, and a full filter has thousands, so the last answer is kept. */
+    @SuppressWarnings("ReferenceEquality") // Each change of the hubs makes a new list.
+    List<Hub> hubsAt(long position) {
         var all = hubs;
-        return all.isEmpty()
-                ? all
-                : all.stream()
-                        .filter(hub -> context.table().isMule(hub.name, hub.key, position))
-                        .toList();
+        long asOf = Math.min(position, context.table().lastMuleChange());
+        var known = flagged;
+        if (known.among != all || known.asOf != asOf) {
+            var mules = all.stream().filter(hub -> context.table().isMule(hub.name, hub.key, asOf));
+            known = new Flagged(all, asOf, mules.toList());
+            flagged = known;
+        }
+        return known.mules;
     }
 
-    /** It may say yes wrongly, and need not say so for a transfer that {@link #toMule} has. */
-    public boolean mayTouch(Hub hub, long key) {
-        return (hub.sketch != null && hub.sketch.mayHave(key)) || hasFollowed(hub, key);
-    }
-
-    /** The same for any of many hubs, with one look at the entries and one hashing for them all. */
-    boolean mayTouchAny(List<Hub> some, long key) {
+    /** Those of some hubs that may have a transfer with a key. It may name one wrongly, and need not for a transfer that {@link #toMule} has. */
+    List<Hub> touching(List<Hub> some, long key) {
         boolean isFollowed = log.newest(HUB_EDGE, key) != EntryLog.NONE;
         var hashes = Sketch.Hashes.of(key);
-        for (int i = 0; i < some.size(); i++) {
-            var hub = some.get(i);
+        var touching = new ArrayList<Hub>(0);
+        for (var hub : some) {
             if ((hub.sketch != null && hub.sketch.mayHave(hashes)) || (isFollowed && hasFollowed(hub, key))) {
-                return true;
+                touching.add(hub);
             }
         }
-        return false;
+        return touching;
     }
 
     private boolean hasFollowed(Hub hub, long key) {

@@ -47,7 +47,7 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
     }
 
     public List<MuleLegs.Hub> hubsThatMayTouch(long key) {
-        return hubs.stream().filter(hub -> filter.legs.mayTouch(hub, key)).toList();
+        return hubs.isEmpty() ? hubs : filter.legs.touching(hubs, key);
     }
 
     @Override
@@ -73,7 +73,7 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
     }
 
     private boolean mayTouchHub(long key) {
-        return !hubs.isEmpty() && filter.legs.mayTouchAny(hubs, key);
+        return !hubsThatMayTouch(key).isEmpty();
     }
 
     private boolean leadsToMule(Level level, @Nullable Name name, long position) {

@@ -139,11 +139,24 @@ public final class MuleSearch extends PathSearch {
         }
     }
 
+    /** The payee's own transfer with a hub takes questions, so any other path would overtake it. */
     @Override
-    void addFirstSteps(Path path) {
+    void setOut(Path path) {
         tried.clear();
         spent.clear();
         masked.clear();
+        long key = keys.key(path.end());
+        var hubs = neighbours().hubsThatMayTouch(key);
+        if (hubs.isEmpty() || legToMule(path.end(), key) != null) {
+            super.setOut(path);
+        } else {
+            hubs.forEach(hub -> agenda.add(() -> probe(path, hub.key)));
+            agenda.otherwise(() -> super.setOut(path));
+        }
+    }
+
+    @Override
+    void addFirstSteps(Path path) {
         stepToMule(path);
         if (subject.transfer().isLeg()) {
             agenda.add(() -> step(path, Level.NEIGHBOUR, Leg.of(subject.transfer(), position)));
@@ -155,18 +168,15 @@ public final class MuleSearch extends PathSearch {
     /** A transfer with a mule itself is the best evidence, and needs no question. */
     @Override
     void stepToMule(Path path) {
-        var legs = neighbours().filter().legs;
         long key = keys.key(path.end());
-        var leg = legs.toMule(path.end(), key, subject.forgottenThrough(), position);
+        var leg = legToMule(path.end(), key);
         if (leg != null) {
             arrive(path.by(leg), Level.MULE, leg.payee());
             return;
         }
         followKnownLinks(path, Level.NEIGHBOUR);
-        for (var hub : neighbours().hubs()) {
-            if (legs.mayTouch(hub, key)) {
-                agenda.add(() -> confirm(path, sure -> probe(sure, hub.key)));
-            }
+        for (var hub : neighbours().hubsThatMayTouch(key)) {
+            agenda.add(() -> confirm(path, sure -> probe(sure, hub.key)));
         }
     }
 

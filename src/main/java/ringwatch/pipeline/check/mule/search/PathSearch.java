@@ -10,6 +10,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.mule.filter.Filters;
+import ringwatch.pipeline.check.mule.filter.Leg;
 import ringwatch.pipeline.check.mule.filter.Level;
 import ringwatch.pipeline.check.mule.filter.MuleNeighbours;
 
@@ -105,7 +106,12 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
             return;
         }
         neighbours = near;
-        boolean areLinksKnown = Links.areKnown(near, Level.LINKED, position);
+        setOut(path);
+    }
+
+    /** Adds all moves from the payee. It is called again if another filter takes over. */
+    void setOut(Path path) {
+        boolean areLinksKnown = Links.areKnown(neighbours(), Level.LINKED, position);
         addFirstSteps(path);
         if (!areLinksKnown && isWaitInVain()) {
             agenda.widen();
@@ -127,6 +133,19 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
 
     private boolean isWaitInVain() {
         return !neighbours().hubs().isEmpty() || neighbours().filter().graph.isLagging();
+    }
+
+    /** False only if the account has no transfer with a mule. */
+    boolean mayTouchMule(Name account) {
+        long key = keys.key(account);
+        return legToMule(account, key) != null
+                || !neighbours().hubsThatMayTouch(key).isEmpty();
+    }
+
+    /** From memory, so not with a hub. */
+    @Nullable
+    Leg legToMule(Name account, long key) {
+        return neighbours().filter().legs.toMule(account, key, subject.forgottenThrough(), position);
     }
 
     void unlessExempt(Path path, Consumer<Path> then) {

@@ -63,6 +63,15 @@ final class StrongPathSearch extends PathSearch {
         if (muleMoney != Rules.NO_AMOUNT) {
             stepByTransfers(payee, Kind.MULE_MONEY);
         }
+        if (mayTouchMule(payee.end())) {
+            // A shared customer takes a round less, and would overtake the better evidence.
+            agenda.otherwise(() -> stepByLinks(payee));
+        } else {
+            stepByLinks(payee);
+        }
+    }
+
+    private void stepByLinks(Path payee) {
         followKnownLinks(payee, Level.NEIGHBOUR);
         followKnownLinks(payee, Level.LINKED);
     }
@@ -71,11 +80,9 @@ final class StrongPathSearch extends PathSearch {
     @Override
     void stepToMule(Path path) {
         followKnownLinks(path, Level.NEIGHBOUR);
-        long key = keys.key(path.end());
-        if (neighbours().filter().legs.toMule(path.end(), key, subject.forgottenThrough(), position) != null
-                || !neighbours().hubsThatMayTouch(key).isEmpty()) {
+        if (mayTouchMule(path.end())) {
             list(
-                    key,
+                    keys.key(path.end()),
                     Kind.CLOSE_TIES,
                     activity ->
                             lastSteps(Kind.CLOSE_TIES, activity, Period.NO_STEP).forEach(last -> takeLast(path, last)));
