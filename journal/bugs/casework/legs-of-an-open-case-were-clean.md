@@ -27,23 +27,24 @@ Its key has the case before the alert's number. A step towards a mule is cited b
 ## A case that opens between the read and the save
 
 A precondition knew only of events, and an alert is none: it has a number, and no position.
+**This race is open.** This entry once called the last design chosen and gave its cost, but no commit has it, and no test put an alert between a read and a save.
 
 | Design | Verdict |
 | --- | --- |
 | Fail if any strong alert has come since the read | At 100 a second nothing would ever be released |
 | Treat an alert as a write at the last position | A second try reads at that same position, and fails for ever on an idle cluster |
 | A fixed table from an id's hash to its last alert | A batch of 1,000 releases would nearly always collide |
-| The ledger keeps hashes of what the last strong alerts cite, and of their cases | Chosen. It replaces "any case" and "any confirmation", so a confirmation elsewhere no longer makes a release start again |
+| The ledger keeps hashes of what the last strong alerts cite, and of their cases | The best of the four. Not built |
 
-An alert in a case that was read as open changes nothing, or a busy mule's case could keep its own steps from being rejected.
-Every node now unpacks each strong alert and works out its case, which only those that store it did before. Under `strict` that is an estimated 2 percent of one core at full rate.
+An alert in a case that was read as open must change nothing, or a busy mule's case could keep its own steps from being rejected.
+Every node would unpack each strong alert and work out its case, which only those that store it do now. Under `strict` that is an estimated 2 percent of one core at full rate.
 
 ## What is no objection
 
 A transfer's own open case is none, since releasing that transfer is how the case is worked, and programs do so. Nor is the case's being open an objection to its own *Release all*.
 A leg is still clean while the check of the transfer that will close its ring is running. Had the leg not timed out, it would have been approved.
 
-**Tests.** `StandingsTest` holds the queue to a plain model, and has the races. `ResolutionRulesTest` has the rules, `EarlierCitationsTest` the upgrade, and
+**Tests.** `StandingsTest` holds the queue to a plain model, and has the races with events. `ResolutionRulesTest` has the rules, `EarlierCitationsTest` the upgrade, and
 `ConsoleFaultsIT.theTimedOutLegsOfARingWaitForItsCaseAndAreResolvedWithIt` the story above on real nodes.
 
 A cluster of `842b30a7` was also stalled until it listed eight timeouts as clean, five of them legs of open cases. Started on the new build, *Release all clean* paid the other three alone.

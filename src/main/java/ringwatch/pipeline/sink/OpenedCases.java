@@ -52,6 +52,16 @@ public final class OpenedCases {
         return firstAbove(facts, shard, number - 1).filter(alert -> alert.number() == number);
     }
 
+    /** The position at which the case of the alert with this number was first opened, or 0. */
+    public static long openedAt(Facts facts, int shard, long number) {
+        long[] first = {0};
+        facts.scanNumbers(shard, Table.OPENED_ALERTS, FactKey.of(number), 0, Long.MAX_VALUE, (key, _) -> {
+            first[0] = FactKey.number(key);
+            return false;
+        });
+        return first[0];
+    }
+
     /** A shard's first alert above a number that has such a case, and is not forgotten. */
     public static Optional<Alert> firstAbove(Facts facts, int shard, long number) {
         var found = new ArrayList<Alert>(1);

@@ -16,6 +16,7 @@ import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TransferFile;
@@ -122,7 +123,11 @@ final class BulkResolution {
         var id = standing.file().transfer().id();
         var wish = new Action(Action.Target.TRANSFER, id, verb, call.caller().name(), service.nowMicros(), why, 0, 0);
         return switch (rule.apply(wish, standing)) {
-            case Ruling.Allowed(var action) -> Stream.of(new Actions.Attempt(action, preconditionOf(standing)));
+            case Ruling.Allowed(var action) ->
+                Stream.of(new Actions.Attempt(
+                        ResolutionRules.asRequested(
+                                action, standing, service.casework().rules()),
+                        preconditionOf(standing)));
             case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
             case Ruling.Objected(var objections) -> spare(objections.getFirst().ground());
             case Ruling.Spared(var cause) -> cause == Ruling.Cause.NOT_WAITING ? Stream.of() : spare(cause);

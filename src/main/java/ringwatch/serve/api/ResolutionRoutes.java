@@ -49,7 +49,7 @@ final class ResolutionRoutes {
      * An action on one transfer, and what its author knew.
      *
      * @param position the transfer's, or 0 for whichever has the id
-     * @param despite she overrules the objections through this position
+     * @param despite names the objections that she overrules
      */
     private record Request(Action action, long position, Viewpoint view, long despite) {
         Request pinnedTo(long transferPosition) {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.Ruling;
 
 /** Refuses an action whose author's view is from before a restore. Its positions have since gone to other events. */
 record SameHistory(Service service, UUID cluster) {
@@ -15,9 +16,9 @@ record SameHistory(Service service, UUID cluster) {
             if (named != null && !named.equals(cluster.toString())) {
                 throw refusal();
             }
-            long last = Stream.of("seen", "read_at", "despite", "checked_through")
+            long last = Stream.of("seen", "read_at", "checked_through")
                     .mapToLong(field -> CaseRoutes.number(field, row.get(field), 0))
-                    .reduce(call.view().through(), Math::max);
+                    .reduce(Math.max(call.view().through(), positionInDespite(row)), Math::max);
             if (last <= service.lastPosition()) {
                 return action.apply(call, row);
             }
@@ -30,6 +31,12 @@ record SameHistory(Service service, UUID cluster) {
                         return action.apply(call, row);
                     });
         };
+    }
+
+    /** Release 0.2.0 gave a position as {@code despite}. */
+    private static long positionInDespite(JsonRow row) {
+        long despite = CaseRoutes.number("despite", row.get("despite"), 0);
+        return despite < Ruling.Objected.FIRST_DIGEST ? despite : 0;
     }
 
     private static Problem refusal() {

@@ -6,11 +6,13 @@ import ringwatch.base.model.Name;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.sink.OpenedCases;
 
 /**
  * Whether a case is open, without the counts of a {@link CaseState}.
  *
- * @param openSince a position: that of its last reopening, or the one announced before its first open alert if that is later
+ * @param openSince a position: the latest of its last reopening, the one announced before its first open alert, and its
+ *     opening from a weak alert
  */
 public record CaseStatus(String id, History history, boolean isOpen, long openSince) {
     @WireId(719)
@@ -19,6 +21,11 @@ public record CaseStatus(String id, History history, boolean isOpen, long openSi
     /** Whether it was forgotten before anyone had judged it, or a restore went back to before it was opened. */
     boolean isGone() {
         return !isOpen && history.closings().isEmpty();
+    }
+
+    /** From a weak alert. That alert's number is old, so only the position tells a view that the case is new. */
+    boolean wasOpenedAfter(long position) {
+        return OpenedCases.isId(id) && openSince > Math.max(position, history.reopenedAt());
     }
 
     /** Nothing if it is open. */
@@ -34,7 +41,9 @@ public record CaseStatus(String id, History history, boolean isOpen, long openSi
             if (open.isEmpty()) {
                 return new CaseStatus(ask.caseId, history, false, 0);
             }
-            long raisedAt = archive.alert(shard, ask.caseId, open.getFirst()).announcedThrough();
+            long raisedAt = OpenedCases.isId(ask.caseId)
+                    ? OpenedCases.openedAt(archive.facts, shard, open.getFirst())
+                    : archive.alert(shard, ask.caseId, open.getFirst()).announcedThrough();
             return new CaseStatus(ask.caseId, history, true, Math.max(raisedAt, history.reopenedAt()));
         });
     }

@@ -173,6 +173,11 @@ public record History(List<Entry> entries) {
                 .orElse(0L);
     }
 
+    /** The position of a case's last closing, whether or not that stands, or 0. */
+    long closedAt() {
+        return last(action -> action.verb().closesCase()).map(Entry::position).orElse(0L);
+    }
+
     /** The closings that stand, oldest first. Each reopening undoes the last, however often that was repeated. */
     List<Entry> closings() {
         var closings = new ArrayList<Entry>();

@@ -17,7 +17,7 @@ public final class ResolutionRules {
     /**
      * For one transfer that is not resolved yet.
      *
-     * @param despite its author overrules the objections through this position
+     * @param despite the {@link Ruling.Objected#despite} that its author was given, or 0
      */
     public static Ruling forOne(Action wish, Viewpoint view, long despite, Standing standing) {
         if (!standing.file().wasStopped()) {
@@ -30,8 +30,8 @@ public final class ResolutionRules {
     }
 
     /**
-     * Why a release that was asked for may not be approved now. Any objection from before the request was overruled or did not apply
-     * there, and none since can be overruled by the second name alone.
+     * Why a release that was asked for may not be approved now. Only the objections that the request overruled by name may stand, and only
+     * if they have not arisen anew. The second name alone overrules none.
      *
      * @param seen what the approver has seen, if that is more than the request had
      */
@@ -42,7 +42,8 @@ public final class ResolutionRules {
             return Optional.of("the transfer waits no longer");
         }
         var since = standing.objections().stream()
-                .filter(objection -> objection.position() >= request.position())
+                .filter(objection -> objection.position() >= request.position()
+                        || !release.overruled().contains(objection.text()))
                 .toList();
         var view = new Viewpoint(
                 List.of(approver, release.by()),
@@ -122,9 +123,17 @@ public final class ResolutionRules {
                 .toList();
         var ruling = weigh(wish, standing, objections, 0);
         return view.missedChange(standing, wish.verb())
+                .or(() -> view.missedAlert(standing, other -> !other.equals(caseId)))
                 .filter(_ -> ruling instanceof Ruling.Allowed)
                 .<Ruling>map(Ruling.Refused::new)
                 .orElse(ruling);
+    }
+
+    /** A request names even the objection that needed no overruling, that its own case is open. So its approval can tell all others. */
+    public static Action asRequested(Action allowed, Standing standing, Rules rules) {
+        return allowed.verb() == Action.Verb.RELEASE && rules.needsApprovalToRelease(allowed.amountMinor())
+                ? allowed.despite(new Ruling.Objected(standing.objections()).text())
+                : allowed;
     }
 
     /** The confirmation that leaves nothing to release among a case's alerts through a number. */
@@ -149,7 +158,7 @@ public final class ResolutionRules {
             return allow(wish, standing);
         }
         var objected = new Ruling.Objected(objections);
-        return despite > 0 && objected.despite() <= despite ? allow(wish.despite(objected.text()), standing) : objected;
+        return objected.despite() == despite ? allow(wish.despite(objected.text()), standing) : objected;
     }
 
     private static Ruling allow(Action wish, Standing standing) {

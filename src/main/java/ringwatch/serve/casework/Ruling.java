@@ -1,8 +1,12 @@
 package ringwatch.serve.casework;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Digests;
 
 /** What the {@link ResolutionRules} make of a wish to release or reject one transfer. */
 public sealed interface Ruling {
@@ -12,18 +16,26 @@ public sealed interface Ruling {
     /** The whole call ends with this cause. */
     record Refused(String cause) implements Ruling {}
 
-    /** There is at least one objection. */
+    /** The objections that stand in the way. */
     record Objected(List<Standing.Objection> objections) implements Ruling {
+        /** Digests lie above all positions, so a node of 0.2.0 takes none for one, and below 2^53, so JavaScript holds them exactly. */
+        public static final long FIRST_DIGEST = 1L << 52;
+
         public String text() {
             return objections.stream().map(Standing.Objection::text).collect(Collectors.joining(", and "));
         }
 
-        /** The position that overrules them all. */
+        /** What overrules these very objections, each as of its date, and no others. */
         public long despite() {
-            return objections.stream()
-                    .mapToLong(Standing.Objection::position)
-                    .max()
-                    .orElseThrow();
+            var named = objections.stream()
+                    .map(each -> each.position() + " " + each.text())
+                    .sorted()
+                    .collect(Collectors.joining("\n"));
+            return FIRST_DIGEST
+                    + Math.floorMod(
+                            ByteBuffer.wrap(Digests.sha256(named.getBytes(UTF_8)))
+                                    .getLong(),
+                            FIRST_DIGEST);
         }
     }
 

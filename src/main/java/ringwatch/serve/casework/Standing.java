@@ -27,7 +27,11 @@ public record Standing(
         STILL_CHECKING
     }
 
-    /** One reason not to release it, the position of the event that gave rise to it, and the case that it comes from. */
+    /**
+     * One reason not to release it, and the case that it comes from.
+     *
+     * @param position tells it from an earlier one with its text, which has ended. It does not order different objections: alerts have no positions
+     */
     public record Objection(
             Ground ground,
             long position,

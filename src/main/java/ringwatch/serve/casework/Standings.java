@@ -152,7 +152,8 @@ final class Standings {
                     && objections.stream().noneMatch(other -> status.id().equals(other.caseId()))) {
                 objections.add(new Objection(
                         Ground.OPEN_CASE,
-                        Math.max(status.openSince(), citation.announcedThrough()),
+                        Math.max(
+                                Math.max(status.openSince(), status.history().closedAt()), citation.announcedThrough()),
                         "the open case " + status.id() + " cites this transfer",
                         status.id()));
             }

@@ -2,6 +2,7 @@ package ringwatch.serve.casework;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 
@@ -21,13 +22,19 @@ public record Viewpoint(List<String> authors, ReadMark seen) {
         return authors.getFirst();
     }
 
-    /** A colleague's action or note on the transfer or on one of its cases, or a flag that speaks against the verb. */
+    /** A colleague's action or note on the transfer or on one of its cases, a case opened from a weak alert, or a flag that speaks against the verb. */
     Optional<String> missedChange(Standing standing, Action.Verb verb) {
         return Stream.concat(
                         standing.cases().stream().map(inCase -> inCase.status().history()),
                         Stream.of(standing.file().history()))
                 .flatMap(history -> missedIn(history).stream())
                 .findFirst()
+                .or(() -> standing.cases().stream()
+                        .map(Standing.InCase::status)
+                        .filter(status -> status.wasOpenedAfter(seen.position())
+                                && !standing.file().hasAlertIn(status.id()))
+                        .map(status -> "the case " + status.id() + " has cited the transfer since")
+                        .findFirst())
                 .or(() -> standing.flags().stream()
                         .flatMap(flags -> missedFlag(standing.file(), flags, verb).stream())
                         .findFirst());
@@ -41,12 +48,17 @@ public record Viewpoint(List<String> authors, ReadMark seen) {
 
     /** An alert that has put the transfer into a further case. */
     Optional<String> missedAlert(Standing standing) {
+        return missedAlert(standing, _ -> true);
+    }
+
+    Optional<String> missedAlert(Standing standing, Predicate<String> amongCases) {
         var own = standing.file().findings().stream()
-                .filter(finding -> finding.number() > seen.alerts())
+                .filter(finding -> finding.number() > seen.alerts() && amongCases.test(finding.caseId()))
                 .map(finding -> "the transfer has raised a %s alert since, in case %s"
                         .formatted(finding.kind().label(), finding.caseId()));
         var citing = standing.cases().stream()
-                .filter(inCase -> inCase.number() > seen.alerts())
+                .filter(inCase -> inCase.number() > seen.alerts()
+                        && amongCases.test(inCase.status().id()))
                 .map(inCase -> "the case " + inCase.status().id() + " has cited the transfer since");
         return Stream.concat(own, citing).findFirst();
     }

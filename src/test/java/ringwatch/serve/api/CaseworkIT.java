@@ -166,23 +166,25 @@ class CaseworkIT extends CaseworkStory {
     void confirmedFraudIsReleasedOnlyBySomeoneWhoOverrulesItOnRecord() throws Exception {
         var path = "/v1/cases/" + muleCase("KM", "k1", "50000");
         var stale = ben.get(path + "/file").ok();
-        long confirmed = confirm(ana, path);
+        confirm(ana, path);
         var release = "{'action':'release','why':'fine'%s}";
 
         var refused = ben.post("/v1/transfers/k1/actions", release.formatted(""));
         refused.isProblem(409, "ana confirmed fraud");
-        assertThat(refused.json().get("despite").asLong()).isEqualTo(confirmed);
+        long despite = refused.json().get("despite").asLong();
         ben.post(path + "/transfers", release.formatted("")).isProblem(409, "ana chose confirm");
         ben.post(path + "/transfers", "{'action':'reject','why':'no','seen':" + stale.get("read_at") + "}")
                 .isProblem(409, "ana chose confirm");
-        ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + (confirmed - 1)))
-                .isProblem(409, "ana confirmed fraud");
+        for (long other : new long[] {despite - 1, despite + 1}) {
+            ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + other))
+                    .isProblem(409, "ana confirmed fraud");
+        }
         assertThat(ids(ana.get("/v1/resolutions"))).doesNotContain("k1");
 
-        var released = ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + confirmed))
+        var released = ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + despite))
                 .ok();
         assertThat(released.get("why").asString()).startsWith("fine\nReleased although ana confirmed fraud");
-        assertThat(ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + confirmed))
+        assertThat(ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + despite))
                         .ok())
                 .isEqualTo(released);
     }

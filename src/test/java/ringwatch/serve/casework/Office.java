@@ -86,6 +86,13 @@ final class Office {
         return Name.of(alert.caseId());
     }
 
+    /** The alert of a ring whose legs were all saved earlier. */
+    void lateRing(Name leg, Name closing) {
+        long at = standing(closing, position).file().position();
+        var evidence = new Evidence(Reason.RING, List.of(leg, closing), List.of(Name.of("A")), List.of(), at);
+        facts.write(factsOf(new Alert(++alerts, closing, at, 1, evidence, position, 1), true));
+    }
+
     Alert weakRing(Name leg) {
         var alert = closeRing("A", true, leg);
         facts.write(AlertSink.factsOfWeak(keys.shard(alert.transfer()), alert));

@@ -3,13 +3,18 @@ package ringwatch.serve.casework;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
+import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Signature;
 import ringwatch.serve.casework.Ruling.Cause;
 import ringwatch.store.MemoryFacts;
 
@@ -122,6 +127,72 @@ class ResolutionRulesTest {
         Listing<History.Entry> news = office.await(done -> office.readers.resolutions.byColleague(
                 office.reads, ring.toString(), "ben", seen, office.position, done));
         assertThat(news.items()).extracting(entry -> entry.action().subject()).containsExactly(leg);
+    }
+
+    @Test
+    void overrulingAFlagDoesNotCoverALateAlertThatNoEventPrecedes() {
+        var leg = office.timeout("leg");
+        var closing = office.timeout("closing");
+        office.flag("A");
+        long despite = ((Ruling.Objected) one(leg, Verb.RELEASE, page(), 0)).despite();
+
+        office.lateRing(leg, closing);
+
+        assertThat(one(leg, Verb.RELEASE, page(), despite)).isInstanceOf(Ruling.Objected.class);
+    }
+
+    @Test
+    void aCaseOpenedFromAnOldWeakAlertIsNewsToAViewAndToAnOverruling() {
+        var leg = office.timeout("leg");
+        var weak = office.weakRing(leg);
+        office.flag("A");
+        var page = page();
+        long despite = ((Ruling.Objected) one(leg, Verb.RELEASE, page, 0)).despite();
+
+        office.open(weak);
+
+        assertThat(one(leg, Verb.RELEASE, page(), despite)).isInstanceOf(Ruling.Objected.class);
+        assertThat(one(leg, Verb.REJECT, page, 0)).isInstanceOf(Ruling.Refused.class);
+        assertThat(one(leg, Verb.REJECT, page(), 0)).isInstanceOf(Ruling.Allowed.class);
+    }
+
+    @Test
+    void noApprovalOverrulesAnObjectionThatCameBetweenItsRequestsReadAndSave() {
+        var leg = office.timeout("leg");
+        var release = ((Ruling.Allowed) one(leg, Verb.RELEASE, page(), 0)).action();
+
+        office.ring("A", leg);
+
+        assertThat(barToApproval(release)).isPresent();
+    }
+
+    @Test
+    void rejectingAllOfACaseIsRefusedOnceAFurtherCaseCitesALeg() {
+        var leg = office.timeout("leg");
+        var ring = office.ring("A", leg);
+        var page = page();
+
+        office.ring("B", leg);
+
+        assertThat(all(ring, leg, Verb.REJECT, page)).isInstanceOf(Ruling.Refused.class);
+    }
+
+    @Test
+    void aRequestFromReleasingAllOfACaseCanBeApprovedWhileThatCaseIsOpen() {
+        var leg = office.timeout("leg");
+        var ring = office.ring("A", leg);
+        var release = ((Ruling.Allowed) all(ring, leg, Verb.RELEASE, page())).action();
+        var rules = Rules.DEFAULT.with(Rules.Field.SECOND_APPROVAL_FROM, 1);
+
+        assertThat(barToApproval(ResolutionRules.asRequested(release, standing(leg), rules)))
+                .isEmpty();
+    }
+
+    /** For a request that is saved now. */
+    private Optional<String> barToApproval(Action release) {
+        var signature = new Signature("ben", "token", 1, null, false);
+        var request = new ApprovalRequest("id", ++office.position, office.alerts, signature, new Event.Acted(release));
+        return ResolutionRules.barToApproval(request, release, "cy", office.mark(), standing(release.subject()));
     }
 
     private List<String> unresolved() {

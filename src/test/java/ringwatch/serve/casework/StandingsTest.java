@@ -10,22 +10,28 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.BatchId;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Clusters;
 import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
+import ringwatch.cluster.ledger.Outcomes;
 import ringwatch.cluster.ledger.Permit;
 import ringwatch.cluster.ledger.Proposal;
+import ringwatch.cluster.ledger.Verdict;
 import ringwatch.serve.casework.Standing.Ground;
 import ringwatch.serve.casework.TimeoutQueue.LateCheck;
 import ringwatch.store.MemoryFacts;
@@ -144,6 +150,28 @@ class StandingsTest {
 
         assertThat(isSavedAfter(forgot, older, Verb.RELEASE)).isFalse();
         assertThat(isSavedAfter(forgot, newer, Verb.RELEASE)).isTrue();
+    }
+
+    @Test
+    @KnownBug("A precondition does not see an alert that comes between a release's read and its save")
+    void aReleaseThatWasReadBeforeAnAlertCitedItsTransferNoLongerHolds() {
+        var leg = office.standing(office.timeout("leg"), 1);
+        var closing = office.standing(office.timeout("closing"), 2).file().transfer();
+        var ring =
+                new Evidence(Reason.RING, List.of(Name.of("leg"), closing.id()), List.of(Name.of("A")), List.of(), 2);
+        var ledger = new Ledger(LedgerState.first(Clusters.of(5)));
+        var proposals = List.<Proposal>of(
+                new Proposal.Transfers(new BatchId(7, 1), List.of(leg.file().transfer(), closing)),
+                new Proposal.Notice(0, 2, new long[0]),
+                new Outcomes.Writer(_ -> 0)
+                        .add(Outcomes.Kind.VOUCHED, new Verdict(2, List.of(ring)))
+                        .take());
+
+        ledger.apply(new Envelope.Opened(1, 1, 1, proposals, 0));
+
+        boolean passesTheAlert = ledger.owed().alerts() == 1
+                && ledger.holds(leg.precondition(Verb.RELEASE), new Events.Plain(List.of()), null);
+        assertThat(passesTheAlert).isFalse();
     }
 
     private static boolean isSavedAfter(Event change, Standing standing, Verb verb) {
