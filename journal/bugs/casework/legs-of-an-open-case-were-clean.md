@@ -27,17 +27,8 @@ Its key has the case before the alert's number. A step towards a mule is cited b
 ## A case that opens between the read and the save
 
 A precondition knew only of events, and an alert is none: it has a number, and no position.
-**This race is open.** This entry once called the last design chosen and gave its cost, but no commit has it, and no test put an alert between a read and a save.
-
-| Design | Verdict |
-| --- | --- |
-| Fail if any strong alert has come since the read | At 100 a second nothing would ever be released |
-| Treat an alert as a write at the last position | A second try reads at that same position, and fails for ever on an idle cluster |
-| A fixed table from an id's hash to its last alert | A batch of 1,000 releases would nearly always collide |
-| The ledger keeps hashes of what the last strong alerts cite, and of their cases | The best of the four. Not built |
-
-An alert in a case that was read as open must change nothing, or a busy mule's case could keep its own steps from being rejected.
-Every node would unpack each strong alert and work out its case, which only those that store it do now. Under `strict` that is an estimated 2 percent of one core at full rate.
+This entry once called that race closed, and gave the cure's cost, although no commit had it and no test put an alert between a read and a save.
+It stayed open through 0.2.0, and was [closed later](a-release-passed-a-new-alert.md).
 
 ## What is no objection
 
@@ -48,5 +39,3 @@ A leg is still clean while the check of the transfer that will close its ring is
 `ConsoleFaultsIT.theTimedOutLegsOfARingWaitForItsCaseAndAreResolvedWithIt` the story above on real nodes.
 
 A cluster of `842b30a7` was also stalled until it listed eight timeouts as clean, five of them legs of open cases. Started on the new build, *Release all clean* paid the other three alone.
-
-**Correction.** No commit has the hashes of cited transfers that this entry describes. An alert between the read and the save still does not stop a release.

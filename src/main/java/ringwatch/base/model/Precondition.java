@@ -45,10 +45,31 @@ public record Precondition(long readAt, List<Thing> reads) {
         /** The account's row has a customer or a country that the batch takes away. Only the shards can tell. */
         @Since(5)
         record Unlinked(Name account) implements Thing {}
+
+        /**
+         * The cases that have a transfer, by the alerts through a number. A later strong alert changes that if it is the transfer's
+         * own, cites it in another case than the open ones, or opens one of the closed ones again.
+         */
+        @Since(5)
+        record Alerts(long through, Name transfer, List<Name> openCases, List<Name> closedCases) implements Thing {}
     }
 
     public static Precondition at(long readAt, Thing... reads) {
         return new Precondition(readAt, List.of(reads));
+    }
+
+    public List<Thing.Alerts> alerts() {
+        return reads.stream()
+                .filter(Thing.Alerts.class::isInstance)
+                .map(Thing.Alerts.class::cast)
+                .toList();
+    }
+
+    /** As much of it as a log of format 4 can judge. */
+    public Precondition withoutAlerts() {
+        return new Precondition(
+                readAt,
+                reads.stream().filter(read -> !(read instanceof Thing.Alerts)).toList());
     }
 
     /** One that fails whenever one of these would. */

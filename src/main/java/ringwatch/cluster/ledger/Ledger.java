@@ -96,7 +96,7 @@ public final class Ledger {
                 aging.state(),
                 announcements.cutoff(),
                 formats.state(),
-                preconditions.state(),
+                preconditions.state(format),
                 approvals.state(),
                 grants.signIns.state(),
                 backups,
@@ -114,6 +114,9 @@ public final class Ledger {
         index = entry.index();
         var changes = new ArrayList<Change>();
         boolean mayInheritOrphans = entry.format() > format || entry.term() > term;
+        if (format < 5 && entry.format() >= 5) {
+            preconditions.beginAlertsAfter(owed.alerts());
+        }
         formats.reach(entry.format(), lastPosition);
         format = formats.inForce();
         if (format >= 5 && mayInheritOrphans) {
@@ -153,9 +156,9 @@ public final class Ledger {
                 case Proposal.Provided provided -> lapse(provided.batch().id(), changes);
                 case Proposal.Turn turn -> lapse(turn.id(), changes);
                 case Proposal.Notice notice -> announce(notice, wallMicros, changes);
-                case Proposal.Judged judged -> owed.onJudged(new Outcomes(judged), moment);
+                case Proposal.Judged judged -> judge(judged, moment);
                 case Proposal.Overdue(long through) -> owed.onOverdue(through, moment);
-                case Proposal.Verdicts verdicts -> owed.onJudged(new Outcomes(verdicts.asVouched()), moment);
+                case Proposal.Verdicts verdicts -> judge(verdicts.asVouched(), moment);
                 case Proposal.Expired(var batches) -> owed.onExpired(Set.copyOf(batches), moment);
                 case Proposal.Place(var next) -> place(next, changes);
                 case Proposal.Ordered order -> obey(order, wallMicros, changes);
@@ -380,6 +383,17 @@ public final class Ledger {
                 && old.premiseHolds(aging.retention(), premise -> holds(premise, new Events.Plain(List.of()), null));
     }
 
+    private void judge(Proposal.Judged judged, Moment moment) {
+        var changes = moment.changes();
+        int before = changes.size();
+        owed.onJudged(new Outcomes(judged), moment);
+        for (var change : changes.subList(before, changes.size())) {
+            if (change instanceof Alerted alerted) {
+                preconditions.note(alerted);
+            }
+        }
+    }
+
     /** It keeps its place in its sender's order, and saves nothing. */
     private void lapse(BatchId id, List<Change> changes) {
         if (isInTurn(id.sender(), id.sequence(), changes)) {
@@ -390,8 +404,7 @@ public final class Ledger {
     private void age(Envelope.Opened entry, List<Change> changes) {
         aging.onEntry(
                 entry, entry.term() > term, () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
-        preconditions.forgetThrough(
-                () -> aging.progressAtAge(RecentWrites.KEPT_MICROS).position());
+        preconditions.forgetThrough(() -> aging.progressAtAge(RecentWrites.KEPT_MICROS));
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1)
                 .ifPresent(cutoff -> saveOwn(new Event.Forgot(cutoff), changes));
     }

@@ -2,7 +2,7 @@ package ringwatch.cluster.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Cutoff;
@@ -10,26 +10,40 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.Since;
 import ringwatch.cluster.legacy.Conditions;
 
 /** Judges each {@link Precondition} at its place in the log, and keeps what that needs of the changes before it. */
 public final class Preconditions {
-    /** The conditions are empty unless the log ends in entries of format 3 */
-    public record State(List<RecentWrites.Batch> recent, List<SettingHistory.Entry> settings, List<Saved> conditions) {
+    /**
+     * What a checkpoint stores.
+     *
+     * @param conditions empty unless the log ends in entries of format 3
+     * @param alerts null before format 5
+     */
+    public record State(
+            List<RecentWrites.Batch> recent,
+            List<SettingHistory.Entry> settings,
+            List<Saved> conditions,
+            @Since(5) RecentAlerts.@Nullable State alerts) {
         State withoutRecentWrites() {
-            return new State(List.of(), settings, conditions);
+            return new State(List.of(), settings, conditions, null);
         }
     }
 
     private final RecentWrites recent;
     private final SettingHistory settings;
     private final Conditions conditions;
+    private RecentAlerts alerts;
 
     Preconditions(LedgerState ledger) {
         var state = ledger.preconditions() != null ? ledger.preconditions() : beforeFormat4(ledger);
         recent = new RecentWrites(state.recent);
         settings = new SettingHistory(state.settings);
         conditions = new Conditions(state.conditions);
+        alerts = state.alerts != null
+                ? new RecentAlerts(state.alerts)
+                : RecentAlerts.after(ledger.decisions().alerts());
     }
 
     /** False also if it was read too long ago to tell. */
@@ -37,7 +51,8 @@ public final class Preconditions {
         return precondition.reads().stream()
                         .noneMatch(read ->
                                 read instanceof Thing.TransferRecord(long position) && position <= cutoff.records())
-                && recent.allow(precondition, events, chunk);
+                && recent.allow(precondition, events, chunk)
+                && alerts.allow(precondition.alerts());
     }
 
     /** Takes each batch that is saved. */
@@ -46,8 +61,20 @@ public final class Preconditions {
         events.forEachPlain(settings::note);
     }
 
-    void forgetThrough(LongSupplier position) {
-        recent.forgetThrough(position);
+    void note(Alerted alerted) {
+        if (!alerted.isWeak()) {
+            alerts.note(alerted.alert());
+        }
+    }
+
+    /** Until format 5, each node knows only the alerts since its own start. From there on, all must know the same. */
+    void beginAlertsAfter(long number) {
+        alerts = RecentAlerts.after(number);
+    }
+
+    void forgetThrough(Supplier<Aging.Progress> old) {
+        recent.forgetThrough(() -> old.get().position());
+        alerts.forgetThrough(() -> old.get().alerts());
     }
 
     /** What a batch of an earlier format saves. */
@@ -66,8 +93,8 @@ public final class Preconditions {
         return settings;
     }
 
-    State state() {
-        return new State(recent.state(), settings.state(), conditions.state());
+    State state(int format) {
+        return new State(recent.state(), settings.state(), conditions.state(), format >= 5 ? alerts.state() : null);
     }
 
     /** Those formats kept recent changes among the events, and no history of the settings. */
@@ -80,6 +107,6 @@ public final class Preconditions {
         }
         var settings =
                 SettingHistory.assumed(ledger.policy().rules(), ledger.aging().retention(), ledger.lastPosition());
-        return new State(recent, settings.state(), ledger.kept());
+        return new State(recent, settings.state(), ledger.kept(), null);
     }
 }

@@ -279,7 +279,7 @@ final class WriteSet {
             case Thing.AllRules _ -> Rules.Field.ALL.stream().mapToLong(this::rule);
             case Thing.Outcomes(long position) ->
                 LongStream.of(thing(Kind.OUTCOMES).putLong(position).getAsLong());
-            case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _ ->
+            case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _, Thing.Alerts _ ->
                 LongStream.empty(); // None has a hash of its own.
         };
         hashes.forEach(hashed -> put(thing instanceof Thing.Outcomes ? rows : others, hashed, TOUCHED));

@@ -38,6 +38,8 @@ public final class Amendments {
 
     private static final long LIFE_NANOS = Nanos.seconds(3);
 
+    private static final long SHORTEST_LIFE_NANOS = Nanos.millis(100);
+
     /** Chunks queue at the leader for long. */
     private static final long CHUNK_LIFE_NANOS = Nanos.seconds(10);
 
@@ -117,6 +119,11 @@ public final class Amendments {
         return requests.isEmpty() ? new Receipt.Stored(first) : new Receipt.Requested(first, requests);
     }
 
+    /** For an offer that only this node can hold against the alerts, and only as it leaves. */
+    private long shortLifeNanos() {
+        return Math.clamp(3 * outbox.tripNanos(), SHORTEST_LIFE_NANOS, LIFE_NANOS);
+    }
+
     /** Also notices that this node has stood still. */
     private long nowNanos() {
         long now = loop.nowNanos();
@@ -187,11 +194,13 @@ public final class Amendments {
         }
 
         private void send(@Nullable String loggedToken, long now) {
+            var logged = ledger.format() >= 5 ? precondition : precondition.withoutAlerts();
             long lifeNanos = chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS;
             isOffered = true;
             dueNanos = now + lifeNanos + MARGIN_NANOS;
-            var permit = ledger.permit(NANOSECONDS.toMicros(lifeNanos), loggedToken);
-            outbox.send(chunk, amendment.events(), permit, precondition, this::succeed, this::offer);
+            var permit = ledger.permit(
+                    NANOSECONDS.toMicros(logged.equals(precondition) ? lifeNanos : shortLifeNanos()), loggedToken);
+            outbox.send(chunk, amendment.events(), permit, logged, this::succeed, this::offer);
         }
 
         private void succeed(List<Saved> saved) {

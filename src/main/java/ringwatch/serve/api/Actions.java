@@ -19,6 +19,7 @@ import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.Halving;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Standing;
@@ -29,9 +30,7 @@ import ringwatch.serve.query.Read;
  * saved in between, the answer comes from reading the subject's history once more.
  */
 final class Actions {
-    /** How often a release or rejection is judged anew. */
-    static final int MAX_TRIES = 8;
-
+    static final int MAX_TRIES = Halving.MAX_TRIES;
     static final int MAX_WHY_CHARS = 2000;
 
     private static final int MAX_NOTES = 200;
@@ -129,7 +128,7 @@ final class Actions {
     /** For one more try at a release or rejection. */
     CompletionStage<List<Standing>> standings(Call call, List<Name> ids, int triesLeft) {
         if (triesLeft == 0) {
-            throw Problem.unavailable("cases and flags keep changing while this is being saved");
+            throw keepsChanging();
         }
         return call.read(service.casework().standings(ids), found -> found);
     }
@@ -149,6 +148,10 @@ final class Actions {
                     }
                     return true;
                 });
+    }
+
+    static Problem keepsChanging() {
+        return Problem.unavailable("cases and flags keep changing while this is being saved");
     }
 
     static Problem refusal(String cause) {

@@ -15,6 +15,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.Halving;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
@@ -89,10 +90,13 @@ final class BulkResolution {
         // By the time of the save, an id may belong to a later transfer.
         var positions = files.stream().map(TransferFile::position).collect(Collectors.toSet());
         var ids = files.stream().map(file -> file.transfer().id()).distinct().toList();
+        var halving = new Halving<Name>(batch -> tryOnce(batch, positions), _ -> {
+            throw Actions.keepsChanging();
+        });
         CompletionStage<Boolean> all = CompletableFuture.completedFuture(true);
         for (int from = 0; from < ids.size(); from += MAX_PER_BATCH) {
             var batch = ids.subList(from, Math.min(ids.size(), from + MAX_PER_BATCH));
-            all = all.thenCompose(_ -> resolve(batch, positions, Actions.MAX_TRIES));
+            all = all.thenCompose(_ -> halving.save(batch));
         }
         return all.exceptionallyCompose(failure -> CompletableFuture.failedStage(
                 resolved > 0 && failure.getCause() instanceof Problem problem
@@ -100,21 +104,19 @@ final class BulkResolution {
                         : failure));
     }
 
-    private CompletionStage<Boolean> resolve(List<Name> ids, Set<Long> positions, int triesLeft) {
-        if (ids.isEmpty()) {
-            return CompletableFuture.completedFuture(true);
-        }
-        return actions.standings(call, ids, triesLeft).thenCompose(standings -> {
+    /** Gives those that must be judged again. */
+    private CompletionStage<List<Name>> tryOnce(List<Name> ids, Set<Long> positions) {
+        return call.read(service.casework().standings(ids), found -> found).thenCompose(standings -> {
             var attempts = standings.stream()
                     .filter(standing -> positions.contains(standing.file().position()))
                     .flatMap(this::attempt)
                     .toList();
-            return save(attempts, standings).thenCompose(effect -> {
+            return save(attempts, standings).thenApply(effect -> {
                 resolved += (int)
                         effect.entries().stream().filter(History.Entry::counts).count();
                 requested += effect.requests().size();
                 var left = attempts.stream().map(attempt -> attempt.action().subject());
-                return resolve(effect.isEmpty() ? left.toList() : List.of(), positions, triesLeft - 1);
+                return effect.isEmpty() ? left.toList() : List.of();
             });
         });
     }

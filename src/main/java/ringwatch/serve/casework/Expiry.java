@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -138,51 +139,89 @@ public final class Expiry {
                     decidedThrough,
                     verb == Action.Verb.RELEASE,
                     Math.max(1, MAX_PER_BATCH / cursors.size()));
-            return ifFound(casework.due(cursors, wanted), parts -> {
-                var due = parts.stream().flatMap(part -> part.items().stream()).toList();
-                return due.isEmpty()
-                        ? completedFuture(moveOn(parts, Set.of()))
+            return ifFound(
+                    casework.due(cursors, wanted),
+                    parts -> {
+                        var due = parts.stream()
+                                .flatMap(part -> part.items().stream())
+                                .toList();
+                        var step = new Step(nowMicros);
+                        return new Halving<>(
+                                        step::tryOnce, (DueTransfers.Due item) -> step.staying.add(item.position()))
+                                .save(due)
+                                .thenApply(_ -> step.hasFailed || moveOn(parts, step.staying));
+                    },
+                    () -> true);
+        }
+
+        /** Resolves what one scan has found. */
+        private final class Step {
+            private final long nowMicros;
+            private final Set<Long> staying = new HashSet<>();
+            private boolean hasFailed;
+
+            Step(long nowMicros) {
+                this.nowMicros = nowMicros;
+            }
+
+            /** Gives those that must be judged again. */
+            CompletionStage<List<DueTransfers.Due>> tryOnce(List<DueTransfers.Due> due) {
+                return hasFailed
+                        ? completedFuture(List.of())
                         : ifFound(
                                 casework.standings(
                                         due.stream().map(DueTransfers.Due::id).toList()),
-                                standings -> resolve(parts, due, standings, nowMicros));
-            });
-        }
-
-        private CompletableFuture<Boolean> resolve(
-                List<DueTransfers.Part> parts, List<DueTransfers.Due> due, List<Standing> standings, long nowMicros) {
-            var positions = due.stream().map(DueTransfers.Due::position).collect(Collectors.toSet());
-            var events = new ArrayList<Event>();
-            var preconditions =
-                    new ArrayList<>(List.of(Precondition.at(rulesReadAt(), new Precondition.Thing.AllRules())));
-            var staying = new HashSet<Long>();
-            for (var standing : standings) {
-                var file = standing.file();
-                if (!positions.contains(file.position())) {
-                    continue; // Its id has gone to a later transfer.
-                }
-                if (ResolutionRules.forExpiry(rules, nowMicros, standing) instanceof Ruling.Allowed(var action)) {
-                    events.add(new Event.Acted(action));
-                    preconditions.add(standing.precondition(verb));
-                } else if (file.isWaiting()) {
-                    staying.add(file.position());
-                }
+                                standings -> resolve(due, standings),
+                                this::fail);
             }
-            if (events.isEmpty()) {
-                return completedFuture(moveOn(parts, staying));
-            }
-            var author = new Author(host.folderTokenHash.get(), host.front.nowNanos(), () -> true);
-            return host.intake
-                    .save(new Amendment(events, author, Precondition.allOf(preconditions)))
-                    .thenApplyAsync(
-                            receipt -> !(receipt instanceof Receipt.Stored) || moveOn(parts, staying), host.front);
-        }
 
-        /** The last position at which this sweep's rules are known to be in force. */
-        private long rulesReadAt() {
-            return host.ledger.policy().rules().version() == rules.version()
-                    ? host.ledger.lastPosition()
-                    : rules.version();
+            private CompletionStage<List<DueTransfers.Due>> resolve(
+                    List<DueTransfers.Due> due, List<Standing> standings) {
+                if (host.ledger.policy().rules().version() != rules.version()) {
+                    return completedFuture(fail());
+                }
+                var byPosition = due.stream().collect(Collectors.toMap(DueTransfers.Due::position, item -> item));
+                var offered = new ArrayList<DueTransfers.Due>();
+                var events = new ArrayList<Event>();
+                var preconditions = new ArrayList<>(
+                        List.of(Precondition.at(host.ledger.lastPosition(), new Precondition.Thing.AllRules())));
+                for (var standing : standings) {
+                    var item = byPosition.get(standing.file().position());
+                    if (item == null) {
+                        continue; // Its id has gone to a later transfer.
+                    }
+                    if (ResolutionRules.forExpiry(rules, nowMicros, standing) instanceof Ruling.Allowed(var action)) {
+                        offered.add(item);
+                        events.add(new Event.Acted(action));
+                        preconditions.add(standing.precondition(verb));
+                    } else if (standing.file().isWaiting()) {
+                        staying.add(item.position());
+                    }
+                }
+                return events.isEmpty()
+                        ? completedFuture(List.of())
+                        : save(offered, events, Precondition.allOf(preconditions));
+            }
+
+            /** No alert speaks against a rejection. */
+            private CompletionStage<List<DueTransfers.Due>> save(
+                    List<DueTransfers.Due> offered, List<Event> events, Precondition read) {
+                var author = new Author(host.folderTokenHash.get(), host.front.nowNanos(), () -> true);
+                return host.intake
+                        .save(new Amendment(events, author, verb == Action.Verb.RELEASE ? read : read.withoutAlerts()))
+                        .thenApplyAsync(
+                                receipt -> switch (receipt) {
+                                    case Receipt.Stored _ -> List.of();
+                                    case Receipt.Outdated _ -> offered;
+                                    default -> fail();
+                                },
+                                host.front);
+            }
+
+            private List<DueTransfers.Due> fail() {
+                hasFailed = true;
+                return List.of();
+            }
         }
 
         private boolean moveOn(List<DueTransfers.Part> parts, Set<Long> staying) {
@@ -210,10 +249,12 @@ public final class Expiry {
             beganNanos = dueNanos;
         }
 
-        private <T> CompletableFuture<Boolean> ifFound(
-                CompletableFuture<Read<T>> query, Function<T, CompletableFuture<Boolean>> next) {
+        private <T, R> CompletableFuture<R> ifFound(
+                CompletableFuture<Read<T>> query, Function<T, CompletionStage<R>> next, Supplier<R> otherwise) {
             return query.thenComposeAsync(
-                    read -> read instanceof Read.Found<T>(T value) ? next.apply(value) : completedFuture(true),
+                    read -> read instanceof Read.Found<T>(T value)
+                            ? next.apply(value)
+                            : completedFuture(otherwise.get()),
                     host.front);
         }
     }

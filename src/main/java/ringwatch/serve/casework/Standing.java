@@ -59,6 +59,7 @@ public record Standing(
             var id = Name.of(inCase.status.id());
             reads.addAll(List.of(new Thing.CaseState(id), new Thing.Actions(Action.Target.CASE, id)));
         }
+        reads.add(new Thing.Alerts(read.alerts(), file.transfer().id(), caseIds(true), caseIds(false)));
         if (has(Ground.STILL_CHECKING)) {
             reads.add(new Thing.AnyCase());
         }
@@ -73,6 +74,14 @@ public record Standing(
     public List<History.Entry> lastCaseActions() {
         return cases.stream()
                 .flatMap(inCase -> inCase.status.history().latest().stream())
+                .toList();
+    }
+
+    private List<Name> caseIds(boolean open) {
+        return cases.stream()
+                .map(InCase::status)
+                .filter(status -> status.isOpen() == open)
+                .map(status -> Name.of(status.id()))
                 .toList();
     }
 

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
@@ -153,7 +152,6 @@ class StandingsTest {
     }
 
     @Test
-    @KnownBug("A precondition does not see an alert that comes between a release's read and its save")
     void aReleaseThatWasReadBeforeAnAlertCitedItsTransferNoLongerHolds() {
         var leg = office.standing(office.timeout("leg"), 1);
         var closing = office.standing(office.timeout("closing"), 2).file().transfer();
