@@ -214,7 +214,7 @@ final class Parts {
                 new Detours(front, mesh, ledger, leadership),
                 pace.uplinkGapNanos(),
                 pace.uplinkPatienceNanos(nodes));
-        outbox = new Outbox(front, uplink, machine.incarnation());
+        outbox = new Outbox(front, uplink, machine.incarnation(), ledger::format);
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(id, front, ledger, uplink);
         var stages = new Stages(metrics);

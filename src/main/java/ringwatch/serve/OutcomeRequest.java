@@ -38,7 +38,7 @@ import ringwatch.serve.query.Read;
  * transfers have gained no others since they were read. If they have, the lines are judged again.
  */
 public final class OutcomeRequest {
-    /** The look-ups of one read. The outcomes that they lead to fit in one entry of the log. */
+    /** The look-ups of one read. */
     private static final int PART_IDS = 2000;
 
     private static final int MAX_TRIES = 10;
@@ -92,6 +92,9 @@ public final class OutcomeRequest {
     private final Executor executor;
     private final List<Fate> fates = new ArrayList<>();
 
+    /** It halves whenever a part does not fit in the log. */
+    private int partLines = PART_IDS;
+
     private OutcomeRequest(Service service, List<Line> lines, String by, Author author, Executor executor) {
         this.service = service;
         this.lines = lines;
@@ -109,7 +112,7 @@ public final class OutcomeRequest {
     private CompletableFuture<List<Fate>> saveNextPart(int triesLeft) {
         var ids = new LinkedHashSet<Name>();
         int to = fates.size();
-        while (to < lines.size() && ids.size() < PART_IDS && to - fates.size() < PART_IDS) {
+        while (to < lines.size() && ids.size() < PART_IDS && to - fates.size() < partLines) {
             ids.addAll(lines.get(to++).ids);
         }
         var part = lines.subList(fates.size(), to);
@@ -214,6 +217,11 @@ public final class OutcomeRequest {
                             receipt -> switch (receipt) {
                                 case Receipt.Stored(long first) -> onSaved(first);
                                 case Receipt.Outdated _ when triesLeft > 1 -> saveNextPart(triesLeft - 1);
+                                case Receipt.TooLarge _
+                                when judged.size() > 1 -> {
+                                    partLines = judged.size() / 2;
+                                    yield saveNextPart(triesLeft);
+                                }
                                 default -> giveUp(judged.size(), receipt);
                             },
                             executor);

@@ -117,6 +117,7 @@ final class AcknowledgedIsSaved implements Checker {
                         receipted));
             case Receipt.Refused _,
                     Receipt.NoRoom _,
+                    Receipt.TooLarge _,
                     Receipt.Objected _,
                     Receipt.Revoked _,
                     Receipt.Outdated _,

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
+import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
 
@@ -76,6 +77,7 @@ final class LogMember implements ReplicatedLog {
 
     @Override
     public void append(byte[] entry) {
+        Invariant.check(entry.length <= MAX_ENTRY_BYTES, "an entry fits the log", entry.length);
         log.propose(this, entry);
         host.machine().pass(CrashPoint.AFTER_APPENDING_TO_THE_LOG);
     }

@@ -12,6 +12,8 @@ import ringwatch.base.model.Member;
 public interface ReplicatedLog {
     int NOBODY = -1;
 
+    int MAX_ENTRY_BYTES = 4 << 20;
+
     /** Whoever lacks more entries than this is <em>far behind</em>, and catches up apart from the live traffic. Under load that is 0.3 to 0.4 s. */
     int FAR_ENTRIES = 100;
 

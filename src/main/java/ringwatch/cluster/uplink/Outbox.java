@@ -3,7 +3,9 @@ package ringwatch.cluster.uplink;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -76,6 +78,7 @@ public final class Outbox {
     private final Loop loop;
     private final Uplink uplink;
     private final long sender;
+    private final IntSupplier formatInForce;
     private final Resend resend;
     private final List<Runnable> sources = new ArrayList<>();
     private final ArrayDeque<Sent> unsaved = new ArrayDeque<>();
@@ -97,7 +100,8 @@ public final class Outbox {
     private volatile long confirmedNanos;
     private volatile boolean confirmed;
 
-    public Outbox(Loop loop, Uplink uplink, long sender) {
+    public Outbox(Loop loop, Uplink uplink, long sender, IntSupplier formatInForce) {
+        this.formatInForce = formatInForce;
         this.loop = loop;
         this.uplink = uplink;
         this.sender = sender;
@@ -123,34 +127,39 @@ public final class Outbox {
     public void sendTransfers(List<Transfer> transfers, long deadlineNanos, Consumer<Fate> then) {
         var id = new BatchId(sender, ++sequence);
         var onFate = owner.onSent(transfers, deadlineNanos).andThen(then);
-        send(id, new Proposal.Transfers(id, transfers), deadlineNanos, onFate, () -> {});
+        send(new Sent(id, pack(id, transfers), false, loop.nowNanos(), deadlineNanos, onFate, () -> {}));
     }
 
-    /** For any events but live transfers. {@code then} gets them as they were saved. */
-    public void send(
+    /** For any events but live transfers. {@code then} gets them as they were saved. After a misfit, nothing is sent or called. */
+    public Optional<Misfit> send(
             @Nullable Chunk chunk,
             List<Event> events,
             Permit permit,
             Precondition precondition,
             Consumer<List<Saved>> then,
             Runnable onLapsed) {
-        var id = new BatchId(sender, ++sequence);
-        var batch = new Proposal.Amended(new Proposal.Batch(id, chunk, events), permit, precondition);
-        send(id, batch, null, fate -> then.accept(fate.events), onLapsed);
+        var id = new BatchId(sender, sequence + 1);
+        var bytes = Proposal.CODEC.encode(
+                new Proposal.Amended(new Proposal.Batch(id, chunk, events), permit, precondition));
+        var misfit = Misfit.of(bytes, formatInForce.getAsInt());
+        if (misfit.isEmpty()) {
+            sequence++;
+            send(new Sent(id, bytes, chunk != null, loop.nowNanos(), null, fate -> then.accept(fate.events), onLapsed));
+        }
+        return misfit;
     }
 
-    private void send(
-            BatchId id, Proposal batch, @Nullable Long deadlineNanos, Consumer<Fate> then, Runnable onLapsed) {
-        var bytes = Proposal.CODEC.encode(batch);
-        boolean isChunk =
-                batch instanceof Proposal.Amended amended && amended.batch().chunk() != null;
-        var sent = new Sent(id, bytes, isChunk, loop.nowNanos(), deadlineNanos, then, onLapsed);
+    private static byte[] pack(BatchId id, List<Transfer> transfers) {
+        return Proposal.CODEC.encode(new Proposal.Transfers(id, transfers));
+    }
+
+    private void send(Sent sent) {
         if (unsaved.isEmpty()) {
             resend.restart(sent.sentNanos, uplink.route());
         }
         unsaved.add(sent);
         unsent.add(sent);
-        unsavedBytes += bytes.length;
+        unsavedBytes += sent.bytes.length;
         if (!isGathering) {
             uplink.wake();
         }
@@ -255,13 +264,13 @@ public final class Outbox {
             var waiting = barriers;
             barriers = new ArrayList<>();
             var id = new BatchId(sender, ++sequence);
-            send(id, new Proposal.Transfers(id, List.of()), null, _ -> waiting.forEach(Runnable::run), () -> {});
+            Consumer<Fate> then = _ -> waiting.forEach(Runnable::run);
+            send(new Sent(id, pack(id, List.of()), false, loop.nowNanos(), null, then, () -> {}));
         }
         isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {
             // An empty batch keeps its place in the order. The log takes whichever of the two it gets first.
-            uplink.offer(
-                    hasLapsed(sent) ? Proposal.CODEC.encode(new Proposal.Transfers(sent.id, List.of())) : sent.bytes);
+            uplink.offer(hasLapsed(sent) ? pack(sent.id, List.of()) : sent.bytes);
         }
     }
 

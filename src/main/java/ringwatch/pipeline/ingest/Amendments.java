@@ -19,6 +19,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.parcel.Packer;
+import ringwatch.cluster.uplink.Misfit;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.cluster.uplink.Waking;
 import ringwatch.pipeline.check.mule.ComingFlags;
@@ -119,6 +120,13 @@ public final class Amendments {
         return requests.isEmpty() ? new Receipt.Stored(first) : new Receipt.Requested(first, requests);
     }
 
+    private static Receipt receiptFor(Misfit misfit) {
+        return switch (misfit) {
+            case TOO_LARGE -> new Receipt.TooLarge();
+            case TOO_NEW -> new Receipt.Objected("this can be saved only after `upgrade --finish`");
+        };
+    }
+
     /** For an offer that only this node can hold against the alerts, and only as it leaves. */
     private long shortLifeNanos() {
         return Math.clamp(3 * outbox.tripNanos(), SHORTEST_LIFE_NANOS, LIFE_NANOS);
@@ -200,7 +208,9 @@ public final class Amendments {
             dueNanos = now + lifeNanos + MARGIN_NANOS;
             var permit = ledger.permit(
                     NANOSECONDS.toMicros(logged.equals(precondition) ? lifeNanos : shortLifeNanos()), loggedToken);
-            outbox.send(chunk, amendment.events(), permit, logged, this::succeed, this::offer);
+            outbox.send(chunk, amendment.events(), permit, logged, this::succeed, this::offer)
+                    .map(Amendments::receiptFor)
+                    .ifPresent(this::fail);
         }
 
         private void succeed(List<Saved> saved) {

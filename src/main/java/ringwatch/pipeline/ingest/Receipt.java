@@ -35,6 +35,9 @@ public sealed interface Receipt {
     /** Not saved, because their precondition no longer holds. */
     record Outdated() implements Receipt {}
 
+    /** Not saved, because with their precondition they do not fit in one entry of the log. Fewer at a time may. */
+    record TooLarge() implements Receipt {}
+
     /** They may or may not be saved, but never above anything that is sent after this answer. */
     record Unknown() implements Receipt {}
 }

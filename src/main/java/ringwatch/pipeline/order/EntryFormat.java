@@ -1,7 +1,5 @@
 package ringwatch.pipeline.order;
 
-import com.esotericsoftware.kryo.io.Input;
-import ringwatch.base.wire.FormatTag;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Releases;
@@ -39,10 +37,5 @@ final class EntryFormat {
         }
         wanted = 0;
         return Math.max(Math.max(first, sealed), ledger.format());
-    }
-
-    /** Whether every node can read it. In the log, any other would stop those that cannot for good. */
-    boolean admits(byte[] proposal) {
-        return FormatTag.pass(new Input(proposal)) <= ledger.format();
     }
 }

@@ -1,5 +1,7 @@
 package ringwatch.pipeline.order;
 
+import static ringwatch.cluster.uplink.Misfit.FULL_ENTRY_BYTES;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,6 +18,7 @@ import ringwatch.cluster.mesh.ClusterClock;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Releases;
+import ringwatch.cluster.uplink.Misfit;
 import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.announce.Announcer;
 
@@ -26,8 +29,6 @@ import ringwatch.pipeline.announce.Announcer;
 public final class Sequencer {
     /** While a large import has the log to itself, an entry waits this long to fill. */
     private static final long BULK_GAP_NANOS = Nanos.millis(15);
-
-    private static final int ENTRY_BYTES = 512 << 10;
 
     /** Past this, proposals are dropped. Their senders offer them again. */
     private static final long MAX_WAITING_BYTES = 32 << 20;
@@ -127,9 +128,11 @@ public final class Sequencer {
     }
 
     private void enqueue(byte[] proposal) {
-        if (waitingBytes < MAX_WAITING_BYTES && format.admits(proposal)) {
-            waiting.add(proposal);
-            waitingBytes += proposal.length;
+        if (waitingBytes < MAX_WAITING_BYTES) {
+            Misfit.fit(proposal, ledger.format()).ifPresent(fitting -> {
+                waiting.add(fitting);
+                waitingBytes += fitting.length;
+            });
         }
     }
 
@@ -150,12 +153,12 @@ public final class Sequencer {
             format.onNewTerm();
         }
         underWay.forgetLost(now);
-        if ((isBulk && waitingBytes < ENTRY_BYTES && now - appendedNanos < BULK_GAP_NANOS)
+        if ((isBulk && waitingBytes < FULL_ENTRY_BYTES && now - appendedNanos < BULK_GAP_NANOS)
                 || dating.awaitsReadings(now)) {
             return;
         }
         // A full entry gains nothing by waiting, and it takes longer to commit.
-        if (underWay.hasRoom(waitingBytes >= ENTRY_BYTES)) {
+        if (underWay.hasRoom(waitingBytes >= FULL_ENTRY_BYTES)) {
             fillEntry(now);
             // A new leader appends until one entry gets through: in a new cluster, no node speaks before it has seen
             // one.
@@ -188,7 +191,7 @@ public final class Sequencer {
             noticedThrough = next.through();
             entry.add(next);
         });
-        while (entry.bytes() < ENTRY_BYTES && !waiting.isEmpty()) {
+        while (entry.bytes() < FULL_ENTRY_BYTES && !waiting.isEmpty()) {
             var proposal = waiting.remove();
             waitingBytes -= proposal.length;
             entry.add(proposal);

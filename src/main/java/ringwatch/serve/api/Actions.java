@@ -39,7 +39,7 @@ final class Actions {
     /** An action, and what must be unchanged for it to be saved. */
     record Attempt(Action action, Precondition precondition) {}
 
-    /** What a try saved. It is empty if its precondition failed. */
+    /** What a try saved. It is empty if its precondition failed, or it had too many actions for one batch. */
     record Effect(List<History.Entry> entries, List<ApprovalRequest> requests) {
         static final Effect NONE = new Effect(List.of(), List.of());
 
@@ -101,6 +101,7 @@ final class Actions {
         return call.after(service.intake().save(new Amendment(events, call.author(), precondition)), receipt -> receipt)
                 .thenCompose(receipt -> switch (receipt) {
                     case Receipt.Outdated _ -> CompletableFuture.completedFuture(Effect.NONE);
+                    case Receipt.TooLarge _ when attempts.size() > 1 -> CompletableFuture.completedFuture(Effect.NONE);
                     case Receipt.Requested(long first, var requests) ->
                         readBack(call, attempts, first).thenApply(entries -> new Effect(entries, requests));
                     default ->

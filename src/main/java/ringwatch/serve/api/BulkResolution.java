@@ -24,7 +24,6 @@ import ringwatch.serve.casework.TransferFile;
 
 /** Saves one call's resolutions of many transfers as a rule allows them, and counts those that it does not. */
 final class BulkResolution {
-    /** With these two bounds they fit in one entry of the log. */
     static final int MAX_PER_BATCH = 1000;
 
     private static final int MAX_WHY_CHARS = 200;

@@ -75,6 +75,8 @@ final class OutcomeViews {
             case Receipt.Objected(String cause) -> new Problem(409, "Not saved: " + cause);
             case Receipt.Revoked _ -> Authenticator.unknownToken();
             case Receipt.Outdated _ -> Problem.refused("others keep changing the same thing");
+            case Receipt.TooLarge _ ->
+                new Problem(413, "Not saved: it is too large to be saved at once. Send it in smaller parts");
             default -> Problem.unknown();
         };
     }

@@ -212,7 +212,7 @@ public final class Expiry {
                         .thenApplyAsync(
                                 receipt -> switch (receipt) {
                                     case Receipt.Stored _ -> List.of();
-                                    case Receipt.Outdated _ -> offered;
+                                    case Receipt.Outdated _, Receipt.TooLarge _ -> offered;
                                     default -> fail();
                                 },
                                 host.front);

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Gets many items saved, in order, although a batch is saved only as a whole. The larger a batch, the likelier something changes
- * one of its items meanwhile, so one that fails is tried again in halves.
+ * Gets many items saved, in order, although a batch is saved only as a whole. A large batch may not fit in the log, and
+ * something may well change one of its items meanwhile. So one that fails is tried again in halves.
  *
  * @param attempt reads some items anew, offers them as one batch, and gives those that must be tried again
  * @param giveUp takes an item that keeps failing by itself

@@ -9,7 +9,6 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Ledgers;
-import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.mesh.Leadership;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Releases;
@@ -78,16 +77,6 @@ class EntryFormatTest {
         format.onNewTerm();
 
         assertThat(format.next()).isEqualTo(OLD);
-    }
-
-    @Test
-    void aProposalOfALaterFormatStaysOutOfTheLog() {
-        var proposal = Proposal.CODEC.encode(new Proposal.ResetStamps(1));
-        assertThat(format.admits(proposal)).isTrue();
-
-        proposal[2] = NEXT;
-
-        assertThat(format.admits(proposal)).isFalse();
     }
 
     private void upgrade(int nodes) {

@@ -13,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.Codec;
+import ringwatch.cluster.log.ReplicatedLog;
 
 /**
  * A message on a connection: its length, the call's number, the message, and any entries, each of those after a length
@@ -24,7 +25,7 @@ record Frame(long call, Message message, List<LogEntryProto> entries) {
     static final long NO_CALL = 0;
 
     private static final Codec<Message> MESSAGE = Codec.of(Message.class);
-    private static final int MAX_BYTES = 2 * Settings.MAX_ENTRY_BYTES;
+    private static final int MAX_BYTES = 2 * ReplicatedLog.MAX_ENTRY_BYTES;
 
     Frame(long call, Message message) {
         this(call, message, List.of());

@@ -162,7 +162,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** The caller gives up the array. */
     @Override
     public void append(byte[] entry) {
-        Invariant.check(entry.length <= Settings.MAX_ENTRY_BYTES, "an entry is at most 4 MiB", entry.length);
+        Invariant.check(entry.length <= MAX_ENTRY_BYTES, "an entry is at most 4 MiB", entry.length);
         var running = keeper.replica();
         if (running != null && !stopped.get()) {
             proposals.add(running, entry);

@@ -12,6 +12,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import ringwatch.base.memory.HeapBudget;
+import ringwatch.cluster.log.ReplicatedLog;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class Settings {
@@ -29,10 +30,8 @@ final class Settings {
     /** Generous, since the first call of a cold JVM includes loading TLS. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-    static final int MAX_ENTRY_BYTES = 4 << 20;
-
     /** One entry and Ratis's wrapping of it. */
-    static final SizeInBytes MAX_RECORD = SizeInBytes.valueOf(MAX_ENTRY_BYTES + 4096);
+    static final SizeInBytes MAX_RECORD = SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES + 4096);
 
     private Settings() {}
 

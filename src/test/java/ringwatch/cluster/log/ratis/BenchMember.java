@@ -93,7 +93,7 @@ final class BenchMember {
     }
 
     private void append() {
-        var noise = new byte[Settings.MAX_ENTRY_BYTES];
+        var noise = new byte[ReplicatedLog.MAX_ENTRY_BYTES];
         new Random().nextBytes(noise);
         for (long due = System.nanoTime(); ; due += periodNanos) {
             LockSupport.parkNanos(due - System.nanoTime());

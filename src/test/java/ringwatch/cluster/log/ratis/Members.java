@@ -383,7 +383,7 @@ final class Members implements AutoCloseable {
             int leader = leader(readers);
             long held = entries(leader).size();
             if (held < before + 3 && tried.add(List.of(log(leader).state().term(), held))) {
-                log(leader).append(new byte[Settings.MAX_ENTRY_BYTES]);
+                log(leader).append(new byte[ReplicatedLog.MAX_ENTRY_BYTES]);
             }
             return held >= before + 3;
         });

@@ -256,7 +256,7 @@ class RatisLogTest extends OnMembers {
     private boolean isFreedBelow(long point, int node) {
         var segments = members.segments(node);
         long bytes = segments.stream().mapToLong(file -> file.toFile().length()).sum();
-        return bytes <= 2L * Settings.MAX_ENTRY_BYTES + (1 << 20)
+        return bytes <= 2L * ReplicatedLog.MAX_ENTRY_BYTES + (1 << 20)
                 && segments.stream()
                         .map(file -> file.getFileName().toString().split("-", -1))
                         .noneMatch(name -> name.length == 2 && Long.parseLong(name[1]) < point);
