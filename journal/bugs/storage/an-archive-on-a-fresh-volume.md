@@ -6,6 +6,6 @@
 
 **Fix.** Such a folder stays as it is, and each file in it is readable only by its owner. Both commands share the code.
 
-**Test.** `BackupFolderTest`. That test acts as two users, so it runs only as root.
+**Test.** `BackupFolderTest`. As root it acts as two users, and only then shows this bug. For any other user it checks open folders of their own.
 
 **Cost.** Each write of an archiver first reads the folder's mode.

@@ -3,8 +3,8 @@ package ringwatch.serve.backup;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.nio.file.Files;
@@ -15,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import ringwatch.cluster.ledger.Ledgers;
 import ringwatch.serve.archive.ArchiveWriter;
 import ringwatch.serve.archive.FolderShelf;
@@ -52,36 +55,45 @@ class BackupFolderTest {
         }
     }
 
-    /** The user for files is the thread's own, and passes to the threads that it starts. */
+    /**
+     * The user for files is the thread's own, and passes to the threads that it starts. Only root's changes, so any other user
+     * fills open folders of their own, of which the same must hold.
+     */
     @Test
     @SuppressWarnings("restricted") // Java has no other way to act as another user.
-    void onAVolumeThatRootOwnsTheFilesOfABackupAndOfAnArchiveAreForTheirOwnerAlone() throws Throwable {
-        assumeTrue(Files.getOwner(scratch).getName().equals("root"), "Only root can act as two users");
+    void onAnOpenVolumeTheFilesOfABackupAndOfAnArchiveAreForTheirOwnerAlone(
+            @TempDir(factory = WithinEveryonesReach.class) Path volumes) throws Throwable {
         var linker = Linker.nativeLinker();
         var actAs = linker.downcallHandle(
                 linker.defaultLookup().findOrThrow("setfsuid"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         // Loads the classes, which the other user may be unable to read.
         fill(scratch.resolve("own-backup"), scratch.resolve("own-archive"));
-        var backup = Files.createDirectory(scratch.resolve("backup"));
-        var archive = Files.createDirectory(scratch.resolve("archive"));
-        for (var folder : List.of(scratch, backup, archive)) {
+        var backup = Files.createDirectory(volumes.resolve("backup"));
+        var archive = Files.createDirectory(volumes.resolve("archive"));
+        for (var folder : List.of(volumes, backup, archive)) {
             Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwxrwx"));
         }
 
         var _ = (int) actAs.invokeExact(NOBODY);
         try {
-            assumeTrue(
-                    Files.isDirectory(scratch)
-                            && Files.getAttribute(Files.createFile(scratch.resolve("probe")), "unix:uid")
-                                    .equals(NOBODY),
-                    "No other user can write here");
             fill(backup, archive);
         } finally {
             var _ = (int) actAs.invokeExact(0);
         }
 
         for (var file : List.of(backup.resolve("manifest"), backup.resolve("shard-0.gz"), archive.resolve("archive"))) {
-            assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+            assertThat(modeOf(file.getParent()) + " " + modeOf(file)).matches("rwxrwxrwx rw-------|rwx------ .*");
+        }
+    }
+
+    private static String modeOf(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+    }
+
+    static final class WithinEveryonesReach implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext test) throws IOException {
+            return Files.createTempDirectory(Path.of("/tmp"), "volumes");
         }
     }
 

@@ -2,7 +2,6 @@ package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static ringwatch.tools.cli.StoredCluster.get;
 
 import java.nio.file.Files;
@@ -70,7 +69,6 @@ class StoredClusterIT {
 
     @Test
     void theBackupOfItsRestoredClusterRestoresWithNoSecondUpgrade() throws Exception {
-        assumeTrue(format.equals("842b30a7"), "One release with old names is enough");
         var second = folder.resolve("second-backup");
         try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
             cluster.run("backup", second).succeeded();
