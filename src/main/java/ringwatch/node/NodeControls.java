@@ -123,7 +123,7 @@ final class NodeControls implements Controls {
 
     @Override
     public CompletableFuture<Read<Forgetting>> retention(UnaryOperator<Retention> change) {
-        return inquiries.ofLedger(ledger -> Forgetting.of(ledger, change));
+        return inquiries.ofLedger(ledger -> Forgetting.of(ledger, presence, change));
     }
 
     @Override

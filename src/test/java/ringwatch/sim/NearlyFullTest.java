@@ -9,6 +9,7 @@ import ringwatch.base.files.Volume;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.retention.Forgetting;
 
 class NearlyFullTest {
     private static final Retention DOWN_TO_TWO_SECONDS = Retention.KEEP_ALL.withShortestEdges(2_000_000);
@@ -62,6 +63,29 @@ class NearlyFullTest {
         assertThat(cluster.hosts).allMatch(Host::isFull);
         assertThat(cluster.submit(cluster.hosts.getLast(), cluster.world.harmless()))
                 .isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
+    void aNewFloorForgetsAtOnceOnlyOnANearlyFullClusterAndThePlanSaysHowMuch() {
+        assertThat(planOf(DOWN_TO_TWO_SECONDS).forgetsAtOnce()).isFalse();
+        cluster.hosts.subList(0, 3).forEach(host -> host.drive.freeBytes = LITTLE_BYTES);
+        cluster.runFor(ofSeconds(5));
+
+        var plan = planOf(DOWN_TO_TWO_SECONDS);
+        assertThat(plan.forgetsAtOnce()).isTrue();
+        assertThat(planOf(Retention.KEEP_ALL.withShortestEdges(600_000_000)).forgetsAtOnce())
+                .isFalse();
+
+        cluster.retain(DOWN_TO_TWO_SECONDS);
+        cluster.runUntil("edges are forgotten", () -> cluster.witness.cutoff.edges() > 0);
+        assertThat(cluster.witness.cutoff.edges()).isLessThanOrEqualTo(plan.edgesThrough());
+        assertThat(planOf(Retention.KEEP_ALL.withShortestEdges(10_000_000)).forgetsAtOnce())
+                .as("a higher floor")
+                .isFalse();
+    }
+
+    private Forgetting planOf(Retention wanted) {
+        return cluster.ask(node -> node.controls().retention(_ -> wanted));
     }
 
     @Test

@@ -69,9 +69,11 @@ public final class Aging {
     }
 
     /** The cutoff that a retention calls for now, if it is beyond the one in force. It would be saved at {@code position}. */
-    public Optional<Cutoff> beyond(Cutoff inForce, Retention wanted, long position) {
-        long edges = Math.max(inForce.edges(), edgesAtAge(wanted, wanted.edgesMicros()));
+    public Optional<Cutoff> beyond(Cutoff inForce, Retention wanted, long position, int format) {
+        // Records age from their saving, and so does the limit that they put on edges. Format 4 dated that back too.
+        long datedMicros = format >= 5 ? wanted.wantedEdgesMicros() : wanted.edgesMicros();
         var old = progressAtAge(wanted.recordsMicros());
+        long edges = Math.max(inForce.edges(), Math.max(old.position, edgesAtAge(wanted, datedMicros)));
         long records = Math.max(inForce.records(), old.position);
         long rows = Math.max(inForce.rows(), old.rows);
         long alerts = Math.max(inForce.alerts(), old.alerts);
@@ -100,7 +102,7 @@ public final class Aging {
 
     /** The cutoff to save at {@code position}, if the wish counts. */
     Optional<Cutoff> makeRoom(Cutoff inForce, Proposal.MakeRoom wish, long position) {
-        long edges = Math.min(wish.through(), mostToForget());
+        long edges = Math.min(wish.through(), mostToForget(retention));
         if (wish.after() != earlyThrough || edges <= inForce.edges()) {
             return Optional.empty();
         }
@@ -115,9 +117,9 @@ public final class Aging {
                 inForce.generationSince()));
     }
 
-    /** The position through which edges may be forgotten early. */
-    public long mostToForget() {
-        return retention.forgetsEarly() ? edgesAtAge(retention, retention.shortestEdgesMicros()) : 0;
+    /** The position through which a retention lets edges be forgotten early. */
+    public long mostToForget(Retention rules) {
+        return rules.forgetsEarly() ? edgesAtAge(rules, rules.shortestEdgesMicros()) : 0;
     }
 
     private long edgesAtAge(Retention rules, long micros) {

@@ -405,7 +405,7 @@ public final class Ledger {
         aging.onEntry(
                 entry, entry.term() > term, () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
         preconditions.forgetThrough(() -> aging.progressAtAge(RecentWrites.KEPT_MICROS));
-        aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1)
+        aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1, format)
                 .ifPresent(cutoff -> saveOwn(new Event.Forgot(cutoff), changes));
     }
 

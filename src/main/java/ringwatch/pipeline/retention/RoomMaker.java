@@ -1,5 +1,6 @@
 package ringwatch.pipeline.retention;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import ringwatch.base.loop.Nanos;
@@ -44,8 +45,10 @@ public final class RoomMaker {
     public void tick(long nowNanos) {
         var aging = ledger.aging();
         long forgotten = ledger.policy().cutoff().edges();
-        boolean isDue =
-                aging.mostToForget() > forgotten && eraser.freedThrough() >= aging.earlyThrough() && isNearlyFull();
+        boolean isDue = aging.mostToForget(aging.retention()) > forgotten
+                && eraser.freedThrough() >= aging.earlyThrough()
+                && presence.isUp(self)
+                && shortOfRoom(ledger, presence).contains(self);
         dueSinceNanos = isDue ? OptionalLong.of(dueSinceNanos.orElse(nowNanos)) : OptionalLong.empty();
         if (nowNanos - dueSinceNanos.orElse(nowNanos) >= PATIENCE_NANOS) {
             dueSinceNanos = OptionalLong.empty();
@@ -58,18 +61,17 @@ public final class RoomMaker {
     }
 
     /**
-     * A node takes no copies once it is within its margins. One such node closes nothing but itself, so it takes as many as make
-     * ingest refuse, counting those that are down.
+     * The nodes that make the cluster nearly full, or none if it is not. A node takes no copies once it is within its margins. One
+     * such node closes nothing but itself, so it takes as many as make ingest refuse, counting those that are down.
      */
-    private boolean isNearlyFull() {
-        var holders = ledger.placement().holders();
+    static List<Integer> shortOfRoom(Ledger ledger, Presence presence) {
         var roomy = presence.statuses()
                 .filter(NodeStatus::takesCopies)
                 .map(NodeStatus::id)
                 .toList();
-        return holders.contains(self)
-                && !roomy.contains(self)
-                && presence.isUp(self)
-                && holders.stream().filter(node -> !roomy.contains(node)).count() >= Placement.COPIES;
+        var others = ledger.placement().holders().stream()
+                .filter(node -> !roomy.contains(node))
+                .toList();
+        return others.size() >= Placement.COPIES ? others : List.of();
     }
 }

@@ -73,6 +73,11 @@ final class RetentionRoutes {
                 .thenCompose(planned -> {
                     if (wish.edges.orElse(0) > planned.retention().recordsMicros()) {
                         throw new BadInput("edges", String.valueOf(row.get("edges")), "no longer than records");
+                    } else if (planned.format() < 5 && planned.retention().needsFormat5()) {
+                        throw new Problem(
+                                409,
+                                "history_by_time: until `upgrade --finish`, this would take all imported transfers that are older than records"
+                                        + " out of the graph. Set edges too if you want that, or set history_by_time to false");
                     }
                     return wish.dryRun ? Reply.ok(view(planned)).now() : save(call, planned, wish.confirmed);
                 });
@@ -80,13 +85,13 @@ final class RetentionRoutes {
 
     /** Nothing brings back what is forgotten, and PT6M is easily written for six months. */
     private CompletionStage<Reply> save(Call call, Forgetting planned, boolean confirmed) {
-        if (!confirmed && !planned.after().equals(planned.before())) {
+        if (!confirmed && planned.forgetsAtOnce()) {
             throw new Problem(
                     409,
                     ("confirm: this would at once, and for good, take the transfers through position %d out of the graph,"
                                     + " and forget %d rows and %d alerts. Nothing is changed unless you confirm it")
                             .formatted(
-                                    planned.after().edges(),
+                                    planned.edgesThrough(),
                                     planned.after().rows() - planned.before().rows(),
                                     planned.after().alerts() - planned.before().alerts()));
         } else if (planned.retention().isShorterThan(planned.replaces())
@@ -129,7 +134,7 @@ final class RetentionRoutes {
                     "records", RuleValues.window(forgetting.retention().recordsMicros()));
             json.writeStringProperty("shortest_edges", shortestEdgesOf(forgetting.retention()));
             json.writeBooleanProperty("history_by_time", forgetting.retention().historyByTime());
-            json.writeNumberProperty("edges_forgotten_through", cutoff.edges());
+            json.writeNumberProperty("edges_forgotten_through", forgetting.edgesThrough());
             json.writeNumberProperty("edges_forgotten_early_through", forgetting.earlyThrough());
             json.writeNumberProperty("records_forgotten_through", cutoff.records());
             json.writeNumberProperty("decisions_forgotten", cutoff.rows());

@@ -22,7 +22,7 @@ class AgingTest {
 
         assertThat(aging.state().marks()).hasSizeLessThan(400);
         for (long kept = 1; kept < minutes / 2; kept += 1 + kept / 7) {
-            var cutoff = aging.beyond(Cutoff.NONE, new Retention(kept * MINUTE, Retention.FOREVER), minutes + 1)
+            var cutoff = aging.beyond(Cutoff.NONE, new Retention(kept * MINUTE, Retention.FOREVER), minutes + 1, 5)
                     .orElseThrow();
             assertThat(minutes - cutoff.edges()).isBetween(kept, kept + kept / 16);
             assertThat(cutoff.records()).isZero();

@@ -46,6 +46,19 @@ class HistoryDatesTest {
         assertThat(ledger.policy().cutoff().records()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aLimitOnRecordsDatesNoEdgeBackExceptInAReplayOfFormat4(int inForce) {
+        ledger = new Ledger(LedgerState.first(Clusters.of(5, inForce)));
+        keep(new Retention(Retention.FOREVER, 60 * MINUTE).withHistoryByTime(true));
+        long last = load(90, 70);
+
+        assertThat(edgesForgottenAfter(59)).isEqualTo(inForce == 4 ? last : 0);
+        assertThat(edgesForgottenAfter(6))
+                .isGreaterThanOrEqualTo(last)
+                .isEqualTo(ledger.policy().cutoff().records());
+    }
+
     @Test
     void byDefaultItAgesFromItsImport() {
         load(90, 70);
@@ -143,6 +156,6 @@ class HistoryDatesTest {
     private void apply(Proposal... proposals) {
         var all = new ArrayList<>(List.of(proposals));
         all.add(new Proposal.Uptime(uptimeMicros, true, agreement));
-        ledger.apply(new Envelope.Opened(ledger.index() + 1, 1, START_MICROS + uptimeMicros, all, 0));
+        ledger.apply(new Envelope.Opened(ledger.format(), ledger.index() + 1, 1, START_MICROS + uptimeMicros, all, 0));
     }
 }
