@@ -78,14 +78,23 @@ class StoredClusterIT {
                 assertThat(Files.readString(cluster.folder().dir().resolve("logs/node-" + node + ".log")))
                         .doesNotContain("Looking for names");
             }
-            assertAnswersAsThen(cluster);
+            var answers = read("answers.json");
+            // The second backup took a position, and this feed's cursor is one.
+            var resolutions = (ObjectNode) answers.required("/v1/resolutions");
+            long position = Long.parseLong(resolutions.remove("next").asString()) + 1;
+            assertThat(get(cluster, "/v1/resolutions").required("next").asString())
+                    .startsWith(position + "-");
+            assertAnswers(cluster, answers);
             cluster.run("token enable", "--all").succeeded();
             assertGoesOn(cluster);
         }
     }
 
     private void assertAnswersAsThen(LocalCluster cluster) {
-        var answers = read("answers.json");
+        assertAnswers(cluster, read("answers.json"));
+    }
+
+    private void assertAnswers(LocalCluster cluster, JsonNode answers) {
         assertThat(answers.required("/v1/alerts").required("items"))
                 .map(alert -> alert.required("id").asString())
                 .containsExactlyInAnyOrderElementsOf(storedAlerts());
