@@ -256,7 +256,8 @@ final class Parts {
                         keys,
                         machine.disk(),
                         machine.incarnation(),
-                        machine.maxBacklogBytes()),
+                        machine.maxBacklogBytes(),
+                        config.rebuildAfter()),
                 mules,
                 () -> machine.wantsParcels(follower.isBulk()),
                 storage.queue::wake);
@@ -367,7 +368,7 @@ final class Parts {
 
     /** On the front loop. */
     void updateStatus() {
-        var status = ownStatus();
+        var status = parcels.owesAny() ? ownStatus().asOwingParcels() : ownStatus();
         presence.hear(checkpointer.isSettling() ? status.asSettling() : status);
         listKeeper.startIfNeeded(shards.background().loop());
     }

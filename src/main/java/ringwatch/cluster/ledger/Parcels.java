@@ -76,6 +76,19 @@ public final class Parcels {
         return unannounced.isEmpty();
     }
 
+    public List<Parcel> open() {
+        return List.copyOf(open.keySet());
+    }
+
+    public boolean isOpen(Parcel parcel) {
+        return open.containsKey(parcel);
+    }
+
+    public boolean areAllReleased() {
+        return open.isEmpty();
+    }
+
+    /** Those that it has kept from their birth. */
     public List<Parcel> keptBy(int node) {
         return open.keySet().stream()
                 .filter(parcel -> parcel.keepers().contains(node))

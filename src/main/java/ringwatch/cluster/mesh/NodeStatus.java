@@ -22,6 +22,7 @@ import ringwatch.base.wire.WireId;
  * @param reachesEveryShard some copy of each answers it
  * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
  * @param settling it is merging what a large import left
+ * @param owesParcels it has yet to fetch some that it is to keep, or to find out which those are
  * @param version of its release, which reads every format through {@code newestFormat}
  */
 @WireId(4)
@@ -47,7 +48,8 @@ public record NodeStatus(
         List<Integer> seats,
         @Since(4) String version,
         @Since(4) int newestFormat,
-        @Since(4) boolean settling) {
+        @Since(4) boolean settling,
+        @Since(5) boolean owesParcels) {
     /** The one problem for which the leader gives a node up, as if it were silent. */
     public static final String LOG_STANDS_STILL =
             "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
@@ -95,6 +97,7 @@ public record NodeStatus(
                 seats,
                 Release.VERSION,
                 Formats.NEWEST,
+                false,
                 false);
     }
 
@@ -112,14 +115,18 @@ public record NodeStatus(
     }
 
     public NodeStatus withProblem(String other) {
-        return with(other, settling);
+        return with(other, settling, owesParcels);
     }
 
     public NodeStatus asSettling() {
-        return with(problem, true);
+        return with(problem, true, owesParcels);
     }
 
-    private NodeStatus with(String other, boolean isSettling) {
+    public NodeStatus asOwingParcels() {
+        return with(problem, settling, true);
+    }
+
+    private NodeStatus with(String other, boolean isSettling, boolean isOwing) {
         return new NodeStatus(
                 id,
                 other,
@@ -142,6 +149,7 @@ public record NodeStatus(
                 seats,
                 version,
                 newestFormat,
-                isSettling);
+                isSettling,
+                isOwing);
     }
 }

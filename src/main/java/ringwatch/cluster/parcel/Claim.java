@@ -2,6 +2,7 @@ package ringwatch.cluster.parcel;
 
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.ledger.Events;
@@ -20,6 +21,9 @@ final class Claim {
     /** The keepers that have said that they lack the parcel. */
     final Set<Integer> lacking = new HashSet<>();
 
+    /** Its keepers, or whoever has taken their places. */
+    List<Integer> sources;
+
     int askedNode = NOBODY;
     long askedNanos;
     int tries;
@@ -31,6 +35,7 @@ final class Claim {
 
     Claim(Events.Parcelled handle, BitSet shards, long lastPosition, long index) {
         this.handle = handle;
+        this.sources = handle.parcel().keepers();
         this.shards = shards;
         this.lastPosition = lastPosition;
         this.index = index;

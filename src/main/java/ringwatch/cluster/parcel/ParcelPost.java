@@ -1,9 +1,11 @@
 package ringwatch.cluster.parcel;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Keys;
 import ringwatch.cluster.ledger.Change;
@@ -32,7 +34,8 @@ public final class ParcelPost {
             Keys keys,
             Disk disk,
             long incarnation,
-            long memoryBytes) {}
+            long memoryBytes,
+            Duration rebuildAfter) {}
 
     /** A node that has this part of its memory under way has enough for the pace of a full-size import. */
     private static final int UNDER_WAY_DIVISOR = 16;
@@ -53,7 +56,9 @@ public final class ParcelPost {
         this.node = node;
         var files = new ParcelFiles(node.disk);
         long half = node.memoryBytes / 2;
-        keeper = new Keeper(node.diskLoop, node.mesh, files, half);
+        Supplier<Succession> succession =
+                () -> new Succession(node.ledger.placement(), node.presence, node.rebuildAfter.toNanos());
+        keeper = new Keeper(node.diskLoop, node.mesh, node.ledger, succession, files, half);
         server = new PortionServer(node.loop, node.mesh, node.ledger, node.keys, files, keeper::onUnreadable, half);
         packer = new Packer(
                 new Packer.Context(node.front, node.loop, node.mesh, node.ledger, node.keys, mules, isWanted),
@@ -62,7 +67,7 @@ public final class ParcelPost {
                 server,
                 node.memoryBytes / UNDER_WAY_DIVISOR);
         fetcher = new PortionFetcher(
-                node.loop, node.mesh, node.ledger, node.presence, node.incarnation, half, onPortions);
+                node.loop, node.mesh, node.ledger, node.presence, succession, node.incarnation, half, onPortions);
     }
 
     public Packer packer() {
@@ -74,9 +79,14 @@ public final class ParcelPost {
         return keeper.isComplete();
     }
 
+    /** Whether it has yet to take over parcels from another node. */
+    public boolean owesAny() {
+        return keeper.owesAny();
+    }
+
     /** Only while the ledger is up to date. */
     public void tick() {
-        keeper.review(node.ledger);
+        keeper.review();
         if (node.ledger.parcels().floorIndex() > floorIndex && server.holdsAny()) {
             long index = node.ledger.parcels().floorIndex();
             floorIndex = index;

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Coalescer;
@@ -40,6 +41,7 @@ final class PortionFetcher {
     private final Mesh mesh;
     private final Ledger ledger;
     private final Presence presence;
+    private final Supplier<Succession> succession;
     private final long asker;
     private final long maxBytes;
     private final Runnable onSettled;
@@ -57,11 +59,19 @@ final class PortionFetcher {
     private volatile long releasedThrough;
 
     PortionFetcher(
-            Loop loop, Mesh mesh, Ledger ledger, Presence presence, long asker, long maxBytes, Runnable onSettled) {
+            Loop loop,
+            Mesh mesh,
+            Ledger ledger,
+            Presence presence,
+            Supplier<Succession> succession,
+            long asker,
+            long maxBytes,
+            Runnable onSettled) {
         this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
         this.presence = presence;
+        this.succession = succession;
         this.asker = asker;
         this.maxBytes = maxBytes;
         this.onSettled = onSettled;
@@ -105,6 +115,7 @@ final class PortionFetcher {
             bytesAhead += bytesOf(waiting.element());
             waiting.remove().forEach(claim -> open.put(++claims, claim));
         }
+        followSuccession();
         if (open.values().removeIf(this::settleIfLost)) {
             progressNanos = now;
             onSettled.run();
@@ -127,19 +138,30 @@ final class PortionFetcher {
         }
     }
 
+    /** Only a claim that every source has failed looks for others. */
+    private void followSuccession() {
+        var failed = open.values().stream()
+                .filter(claim -> claim.tries >= claim.sources.size())
+                .toList();
+        if (!failed.isEmpty()) {
+            var now = succession.get();
+            failed.forEach(claim -> claim.sources = now.sourcesOf(claim.handle.parcel()));
+        }
+    }
+
     private boolean isDue(Claim claim, long now) {
         if (claim.askedNode == Claim.NOBODY) {
             return true;
         }
         long waitedNanos = now - claim.askedNanos;
         long quietNanos = Math.min(waitedNanos, now - answeredNanos.getOrDefault(claim.askedNode, claim.askedNanos));
-        int rounds = claim.tries / (claim.handle.parcel().keepers().size() + 1);
+        int rounds = claim.tries / (claim.sources.size() + 1);
         return quietNanos >= PATIENCE_NANOS << Math.min(rounds, MOST_DOUBLINGS) || waitedNanos >= LONGEST_WAIT_NANOS;
     }
 
     /** This node if it is a keeper, then the one that packed it and has it in memory. After them comes any node, which may know of a release. */
     private int next(Claim claim) {
-        var nodes = new ArrayList<>(claim.handle.parcel().keepers());
+        var nodes = new ArrayList<>(claim.sources);
         if (nodes.removeIf(node -> node == mesh.self())) {
             nodes.addFirst(mesh.self());
         }
@@ -169,7 +191,7 @@ final class PortionFetcher {
                 claim.isSettled = true;
                 progressNanos = now;
             } else if (claim != null) {
-                if (claim.handle.parcel().keepers().contains(from) && claim.lacking.add(from)) {
+                if (claim.sources.contains(from) && claim.lacking.add(from)) {
                     claim.askedNode = Claim.NOBODY;
                 }
                 asking.request();
@@ -179,11 +201,7 @@ final class PortionFetcher {
     }
 
     private boolean settleIfLost(Claim claim) {
-        boolean isGone = claim.lastPosition <= releasedThrough
-                || (!claim.lacking.isEmpty()
-                        && claim.handle.parcel().keepers().stream()
-                                .allMatch(node -> claim.lacking.contains(node)
-                                        || ledger.placement().left().contains(node)));
+        boolean isGone = claim.lastPosition <= releasedThrough || claim.lacking.containsAll(claim.sources);
         claim.isSettled = isGone && areWrittenElsewhere(claim);
         return claim.isSettled;
     }

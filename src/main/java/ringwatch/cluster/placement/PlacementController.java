@@ -263,7 +263,17 @@ public final class PlacementController {
 
         @Override
         public boolean keepsParcels(int node) {
-            return !isGone(node) && !ledger.parcels().keptBy(node).isEmpty();
+            return (!isGone(node) && !ledger.parcels().keptBy(node).isEmpty()) || areParcelsMoving();
+        }
+
+        /** A status from before the placement may not know who is leaving. */
+        private boolean areParcelsMoving() {
+            return !ledger.parcels().areAllReleased()
+                    && presence.statuses()
+                            .filter(status -> !isGone(status.id())
+                                    && !ledger.placement().retired().contains(status.id()))
+                            .anyMatch(status ->
+                                    status.owesParcels() || current(status.id()).isEmpty());
         }
 
         @Override

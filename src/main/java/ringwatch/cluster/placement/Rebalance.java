@@ -60,7 +60,7 @@ final class Rebalance {
 
         boolean hasOnDisk(int node, int shard);
 
-        /** It is one of the three disks of some imported rows, and is still waited for. */
+        /** It is one of the three disks of some imported rows, and is still waited for. Or its successors have yet to fetch them. */
         default boolean keepsParcels(int node) {
             return false;
         }

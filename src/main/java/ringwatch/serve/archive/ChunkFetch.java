@@ -83,8 +83,9 @@ final class ChunkFetch {
 
     private void ask(Need need, Iterator<Member> nodes) {
         if (!nodes.hasNext()) {
-            listener.onSetback("none of the nodes " + need.parcel.keepers() + " gives the imported rows of entry "
-                    + need.firstIndex);
+            listener.onSetback("no node gives the imported rows of entry " + need.firstIndex + ", which nodes "
+                    + need.parcel.keepers()
+                    + " kept first. If all their disks are lost, start a new archive, and then take a backup");
             sources.moveOn();
             loop.after(RETRY_NANOS, () -> askAll(need));
             return;

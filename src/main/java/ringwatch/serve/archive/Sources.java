@@ -75,12 +75,14 @@ final class Sources {
                 .orElseThrow();
     }
 
-    /** Those that have failed lately come last, before the current node, which knows whether the parcel counts at all. */
+    /** Its first keepers, the current node, which knows whether it counts at all, and any that may have taken it over. Those that have failed lately come last. */
     List<Member> keepersOf(Parcel parcel) {
-        var keepers = parcel.keepers().stream()
-                .flatMap(id -> members.stream().filter(member -> member.id() == id))
-                .sorted(Comparator.comparing(this::isShunned));
-        return Stream.concat(keepers, Stream.of(current)).toList();
+        var keepers = parcel.keepers().stream().flatMap(id -> members.stream().filter(member -> member.id() == id));
+        return Stream.of(keepers, Stream.of(current), members.stream())
+                .flatMap(some -> some)
+                .distinct()
+                .sorted(Comparator.comparing(this::isShunned))
+                .toList();
     }
 
     void ask(Member node, Request.Wish wish, Consumer<Answer> then) {
