@@ -23,6 +23,7 @@ final class SimulatedArchiver {
     final MemoryShelf shelf;
     final List<String> refusals = new ArrayList<>();
     long copiedIndex;
+    long savedBeforeStart;
     boolean hasCaughtUp;
 
     private final SimulatedCluster cluster;
@@ -46,9 +47,10 @@ final class SimulatedArchiver {
     /** Kills the last process, if that still runs. */
     void start() {
         kill();
+        savedBeforeStart = cluster.witness.saved.size();
         try {
             var config = cluster.hosts.getFirst().config;
-            var writer = new ArchiveWriter(shelf, config.id().toString(), "archive", SEGMENT_BYTES);
+            var writer = new ArchiveWriter(shelf, config.id().toString(), "archive-" + scheduler.now(), SEGMENT_BYTES);
             var process = new Start();
             running = process;
             new Archiver(process, writer, process, config.members(), process).start();
@@ -124,9 +126,12 @@ final class SimulatedArchiver {
         }
 
         @Override
-        public void onCaughtUp(Archives.Archive own, boolean continuesBackup) {
+        public void onCaughtUp(Archives.Archive own, boolean continuesBackup, boolean continuesBegun) {
             hasCaughtUp = true;
         }
+
+        @Override
+        public void onCopyFound() {}
 
         @Override
         public void onSetback(String cause) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Since;
 
 /**
  * How far each archive has copied the log, and when the last backup was taken. No trim passes what an archive still needs, until
@@ -22,8 +23,30 @@ public final class Archives {
      * It has the entries above {@code afterIndex} on its disk, and needs those above {@code throughIndex}.
      *
      * @param atMicros the time of its last entry
+     * @param heardIndex the entry with its last note, which the ledger fills in. 0 before format 5
      */
-    public record Archive(String id, long afterIndex, long throughIndex, long atMicros) {}
+    public record Archive(
+            String id,
+            long afterIndex,
+            long throughIndex,
+            long atMicros,
+            @Since(5) long heardIndex) {
+        private static final int NAME_LENGTH = 8;
+
+        public Archive(String id, long afterIndex, long throughIndex, long atMicros) {
+            this(id, afterIndex, throughIndex, atMicros, 0);
+        }
+
+        /** For people. */
+        public String name() {
+            return id.substring(0, Math.min(id.length(), NAME_LENGTH));
+        }
+
+        /** It also has the entry after {@code throughIndex}, by which it knows the next page. */
+        public boolean has(long index) {
+            return afterIndex < index && index <= throughIndex + 1;
+        }
+    }
 
     /** An entry's index and time. */
     public record Moment(long index, long micros) {}
@@ -44,15 +67,19 @@ public final class Archives {
         /** Trims may go through this index, whoever needs the entries. */
         record Waived(long throughIndex) implements Note {}
 
-        /** An operator gives all archives up. Those that still run come back with their next note. */
+        /** Until format 5: an operator gives all archives up. */
         record Forgotten() implements Note {}
+
+        /** An operator gives one archive up. If it still runs, it comes back with its next note. */
+        @Since(5)
+        record Dropped(String id) implements Note {}
     }
 
     /**
      * All of it, for any thread.
      *
      * @param last the last entry
-     * @param begun the entry before a backup that began lately, if no archive ran then
+     * @param begun the entry before a backup that began lately. Before format 5, only if no archive was known then
      * @param backup the newest that is whole
      */
     public record State(
@@ -76,7 +103,7 @@ public final class Archives {
         /** Whether a restore could go on from the last backup with some archive. */
         public boolean continuesBackup() {
             var newest = backup;
-            return newest != null && unbroken().anyMatch(archive -> archive.afterIndex < newest.index);
+            return newest != null && unbroken().anyMatch(archive -> archive.has(newest.index));
         }
 
         /** Of the archive that is furthest behind, by the entries' times. */
@@ -86,37 +113,36 @@ public final class Archives {
                     .reduce(0, Math::max);
         }
 
-        public long heldEntries() {
-            return last.index - trimLimit();
-        }
-
         /** With one node's share of the parcels, and up to 16 MiB too many. */
-        public long heldBytes() {
-            long limit = trimLimit();
-            return limit == last.index
+        public long bytesAfter(long index) {
+            return index >= last.index
                     ? 0
                     : bytes
                             - marks.stream()
-                                    .filter(mark -> mark.index <= limit)
+                                    .filter(mark -> mark.index <= index)
                                     .mapToLong(Mark::bytes)
                                     .reduce(0, Math::max);
         }
 
-        private long trimLimit() {
-            long needed = Stream.concat(
-                            unbroken().map(Archive::throughIndex),
-                            Stream.ofNullable(begun).map(Moment::index))
-                    .reduce(last.index, Math::min);
-            return Math.max(needed, waivedThrough);
+        /** For each archive, and for one that may yet continue a backup: the index above which it needs the log. */
+        public Stream<Long> needs() {
+            return Stream.concat(
+                    unbroken().map(Archive::throughIndex),
+                    Stream.ofNullable(begun).map(Moment::index));
         }
 
-        private Stream<Archive> unbroken() {
+        public long trimLimit() {
+            return Math.max(needs().reduce(last.index, Math::min), waivedThrough);
+        }
+
+        public Stream<Archive> unbroken() {
             return archives.stream().filter(archive -> !isOutrun(archive));
         }
     }
 
     private final List<Archive> archives = new ArrayList<>();
     private final List<Mark> marks = new ArrayList<>();
+    private int format;
     private long index;
     private long micros;
     private @Nullable Moment begun;
@@ -152,7 +178,8 @@ public final class Archives {
     }
 
     /** Before the entry takes effect. */
-    void onEntry(Envelope.Opened entry, Placement placement) {
+    void onEntry(Envelope.Opened entry, Placement placement, int formatInForce) {
+        format = formatInForce;
         index = entry.index();
         micros = entry.wallMicros();
         bytes += entry.bytesOnOneOf(placement.members().size());
@@ -165,7 +192,7 @@ public final class Archives {
     }
 
     void onBackupBegan() {
-        begun = state().unbroken().findAny().isEmpty() ? new Moment(index - 1, micros) : null;
+        begun = format >= 5 || state().unbroken().findAny().isEmpty() ? new Moment(index - 1, micros) : null;
     }
 
     void note(Note note) {
@@ -184,7 +211,12 @@ public final class Archives {
             }
             case Note.BackedUp(var of) -> backup = backup == null || of.index > backup.index ? of : backup;
             case Note.Waived(long through) -> waivedThrough = Math.max(waivedThrough, Math.min(through, index));
-            case Note.Forgotten _ -> archives.clear();
+            case Note.Forgotten _ -> {
+                if (format < 5) {
+                    archives.clear();
+                }
+            }
+            case Note.Dropped(var id) -> archives.removeIf(archive -> archive.id.equals(id));
         }
     }
 
@@ -205,7 +237,8 @@ public final class Archives {
             archives.removeIf(state()::isOutrun);
         }
         if (archives.size() < MOST) {
-            archives.add(archive);
+            archives.add(new Archive(
+                    archive.id, archive.afterIndex, archive.throughIndex, archive.atMicros, format >= 5 ? index : 0));
         }
     }
 }

@@ -122,7 +122,7 @@ public final class Ledger {
         if (format >= 5 && mayInheritOrphans) {
             approvals.endOrphans(lastPosition);
         }
-        archives.onEntry(entry, placement);
+        archives.onEntry(entry, placement, format);
         if (!ending.isReached(lastPosition)) {
             age(entry, changes);
         }

@@ -1,5 +1,6 @@
 package ringwatch.cluster.placement;
 
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -12,7 +13,7 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.mesh.Presence;
 
-/** How much of the log the archives may hold. Past that the leader waives their need, since service comes first. */
+/** How much of the log the archives may hold. Past that the leader waives the need of those that are so far behind, since service comes first. */
 public final class ArchiveBound {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveBound.class);
 
@@ -38,12 +39,20 @@ public final class ArchiveBound {
         this.mostEntries = mostEntries;
     }
 
-    /** From any thread: how much of the bound is used up, where 1 is all. */
+    /** From any thread: how much of the bound the slowest archive has used up, where 1 is all. */
     public double usedBy(Archives.State archives) {
+        return archives.unbroken()
+                .mapToDouble(archive -> usedAfter(archive.throughIndex(), archives))
+                .reduce(0, Math::max);
+    }
+
+    private double usedAfter(long index, Archives.State archives) {
         long mostBytes = presence.statuses()
                 .mapToLong(status -> Math.max(Volume.RESERVE_BYTES, status.freeDiskBytes()) / ROOM_DIVISOR)
                 .reduce(MOST_BYTES, Math::min);
-        return Math.max((double) archives.heldBytes() / mostBytes, (double) archives.heldEntries() / mostEntries);
+        return Math.max(
+                (double) archives.bytesAfter(index) / mostBytes,
+                (double) (archives.last().index() - index) / mostEntries);
     }
 
     /** On the leader's front loop. */
@@ -53,33 +62,45 @@ public final class ArchiveBound {
         }
         lookedNanos = nowNanos;
         var archives = ledger.archives().state();
-        if (usedBy(archives) > 1) {
-            if (!archives.archives().isEmpty()) {
-                LOG.warn(
-                        "An archive is {} entries and {} MiB behind, which is more than the nodes can keep for it."
-                                + " The log is trimmed without it. Start a new archive, and then take a backup",
-                        archives.heldEntries(),
-                        archives.heldBytes() >> 20);
-            }
-            propose.accept(new Proposal.Archival(new Archives.Note.Waived(ledger.index())));
+        if (usedAfter(archives.trimLimit(), archives) <= 1) {
+            return;
         }
+        long through = archives.needs()
+                .filter(index -> usedAfter(index, archives) <= 1)
+                .reduce(ledger.index(), Math::min);
+        archives.unbroken()
+                .filter(archive -> archive.throughIndex() < through)
+                .forEach(archive -> LOG.warn(
+                        "Archive {} is {} entries and {} MiB behind, which is more than the nodes can keep for it."
+                                + " The log is trimmed without it. Start a new archive, and then take a backup",
+                        archive.name(),
+                        ledger.index() - archive.throughIndex(),
+                        archives.bytesAfter(archive.throughIndex()) >> 20));
+        propose.accept(new Proposal.Archival(new Archives.Note.Waived(through)));
     }
 
-    /** From any thread: for an operator. Empty if there is no archive. */
+    /** From any thread: for an operator, a word on each archive. Empty if there is none. */
     public Optional<String> summary(Archives.State archives) {
-        if (archives.archives().isEmpty()) {
-            return Optional.empty();
-        } else if (archives.archives().stream().anyMatch(archives::isOutrun)) {
-            return Optional.of("The log was trimmed past an archive. Start a new one, and then take a backup.");
+        return archives.archives().stream()
+                .sorted(Comparator.comparing(Archives.Archive::id))
+                .map(archive -> summary(archive, archives))
+                .reduce((one, other) -> one + " " + other);
+    }
+
+    private String summary(Archives.Archive archive, Archives.State archives) {
+        if (archives.isOutrun(archive)) {
+            return "The log was trimmed past archive " + archive.name()
+                    + ". Start a new one and then take a backup, or forget it.";
         }
-        return Optional.of(String.format(
+        var backup = archives.backup();
+        return String.format(
                 Locale.ROOT,
-                "The %s is %.0f s behind, and holds %.0f%% of the log that it may.%s",
-                archives.archives().size() == 1
-                        ? "archive"
-                        : "slowest of " + archives.archives().size() + " archives",
-                archives.lagMicros() / 1e6,
-                100 * usedBy(archives),
-                archives.continuesBackup() ? "" : " No backup was taken since it began, so take one."));
+                "The archive %s is %.0f s behind, and holds %.0f%% of the log that it may.%s",
+                archive.name(),
+                Math.max(0, archives.last().micros() - archive.atMicros()) / 1e6,
+                100 * usedAfter(archive.throughIndex(), archives),
+                backup == null || backup.index() <= archive.afterIndex()
+                        ? " No backup was taken since it began, so take one."
+                        : archive.has(backup.index()) ? "" : " It has not reached the last backup.");
     }
 }

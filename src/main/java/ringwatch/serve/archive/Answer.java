@@ -2,6 +2,7 @@ package ringwatch.serve.archive;
 
 import java.util.List;
 import ringwatch.base.model.Member;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -35,6 +36,9 @@ public sealed interface Answer {
     /** The node lacks the file. It is open if the ledger, as of its index, counts on it. */
     record NoParcel(boolean isOpen, long ledgerIndex, long trimmedThrough) implements Answer {}
 
-    /** As of a moment after the request came. */
-    record Standing(Archives.State archives, List<Member> members) implements Answer {}
+    /** As of a moment after the request came. The format in force is 0 before format 5. */
+    record Standing(
+            Archives.State archives,
+            List<Member> members,
+            @Since(5) int format) implements Answer {}
 }

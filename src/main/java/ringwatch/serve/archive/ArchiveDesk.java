@@ -104,10 +104,7 @@ public final class ArchiveDesk {
 
     private Answer lacking(Parcel parcel) {
         var parcels = node.ledger.parcels();
-        boolean isOpen = parcel.keepers().stream()
-                .limit(1)
-                .anyMatch(keeper -> parcels.keptBy(keeper).contains(parcel));
-        return new Answer.NoParcel(isOpen, node.ledger.index(), parcels.floorIndex());
+        return new Answer.NoParcel(parcels.isOpen(parcel), node.ledger.index(), parcels.floorIndex());
     }
 
     private CompletableFuture<Answer> tell(Archives.@Nullable Note note) {
@@ -119,7 +116,9 @@ public final class ArchiveDesk {
                     return true;
                 })
                 .thenCompose(_ -> node.inquiries.<Answer>ofLedger(ledger -> new Answer.Standing(
-                        ledger.archives().state(), ledger.placement().members())))
+                        ledger.archives().state(),
+                        ledger.placement().members(),
+                        ledger.format() >= 5 ? ledger.format() : 0)))
                 .thenApply(read -> read instanceof Read.Unavailable<Answer>(var cause)
                         ? new Answer.Unavailable(cause)
                         : ((Read.Found<Answer>) read).value());

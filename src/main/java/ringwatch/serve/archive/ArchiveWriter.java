@@ -1,7 +1,10 @@
 package ringwatch.serve.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.Envelope;
@@ -14,24 +17,30 @@ public final class ArchiveWriter {
 
     private final Shelf shelf;
     private final int segmentBytes;
+    private final String place;
+    private final String idIfNew;
     private Label label;
     private ReplicatedLog.@Nullable Entry last;
     private String segment = "";
     private long length;
     private long afterIndex;
+    private boolean isCopy;
 
     /** Begins an archive on an empty shelf, and else goes on after the last sound block. */
     public ArchiveWriter(Shelf shelf, String cluster, String idIfNew, int segmentBytes) throws IOException {
         this.shelf = shelf;
         this.segmentBytes = segmentBytes;
+        this.place = shelf.place();
+        this.idIfNew = idIfNew;
         if (shelf.list().isEmpty()) {
-            new Label(cluster, idIfNew, 0).writeTo(shelf);
+            new Label(cluster, idIfNew, 0, "").writeTo(shelf);
         }
         label = Label.readFrom(shelf);
         if (!label.cluster().equals(cluster)) {
             throw new IOException(shelf.where() + " is the archive of another cluster, " + label.cluster()
                     + ". Each cluster needs a folder of its own, and so does a restored one");
         }
+        isCopy = !label.place().isEmpty() && !label.place().equals(place);
         findEnd(Segment.namesOn(shelf));
     }
 
@@ -41,6 +50,16 @@ public final class ArchiveWriter {
 
     String id() {
         return label.id();
+    }
+
+    /** Whether its id is still that of the archive which it was copied from. It takes one of its own when it next vouches. */
+    boolean isCopy() {
+        return isCopy;
+    }
+
+    /** The cluster has heard this of the id. If that is more than these files have, another folder has the id too. */
+    void compareWith(Archives.Archive reported) {
+        isCopy |= reported.throughIndex() > (last == null ? reported.afterIndex() : last.index() - 1);
     }
 
     /** Null until it has one. */
@@ -64,16 +83,26 @@ public final class ArchiveWriter {
 
     /** What to tell the cluster. The label says it first, so that a later loss of those entries does not pass for a torn end. */
     Archives.Note vouch() throws IOException {
+        if (isCopy) {
+            var id = UUID.nameUUIDFromBytes((idIfNew + id()).getBytes(UTF_8)).toString();
+            relabel(id, last == null ? 0 : last.index());
+            isCopy = false;
+        }
         if (last == null) {
             return new Archives.Note.Began(id());
         } else if (last.index() > label.lastIndex()) {
-            var next = new Label(cluster(), id(), last.index());
-            next.writeTo(shelf);
-            label = next;
+            relabel(id(), last.index());
         }
         // The last entry stays in the log, since the next page is known by it.
         return new Archives.Note.Reached(new Archives.Archive(
                 id(), afterIndex, last.index() - 1, Envelope.open(last).wallMicros()));
+    }
+
+    private void relabel(String id, long lastIndex) throws IOException {
+        boolean isPlaced = last != null && Envelope.open(last).format() >= 5;
+        var next = new Label(cluster(), id, Math.max(lastIndex, label.lastIndex()), isPlaced ? place : "");
+        next.writeTo(shelf);
+        label = next;
     }
 
     private void begin(String name) throws IOException {

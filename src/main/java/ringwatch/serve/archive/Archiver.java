@@ -3,6 +3,7 @@ package ringwatch.serve.archive;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
@@ -31,8 +32,16 @@ public final class Archiver {
         /** The entries through this one are on disk. */
         void onCopied(long index);
 
-        /** Once: it has all that was saved before its start, and the ledger knows that. */
-        void onCaughtUp(Archives.Archive own, boolean continuesBackup);
+        /**
+         * Once: it has all that was saved before its start, and the ledger knows that.
+         *
+         * @param continuesBackup the newest that is whole
+         * @param continuesBegun a backup that began lately, should that become whole
+         */
+        void onCaughtUp(Archives.Archive own, boolean continuesBackup, boolean continuesBegun);
+
+        /** Its files were copied from another archive's, and it has taken an id of its own. */
+        void onCopyFound();
 
         /** It tries again by itself. */
         void onSetback(String cause);
@@ -48,6 +57,9 @@ public final class Archiver {
 
     /** Where the ledger lets an archive without entries begin. */
     private long startIndex = -1;
+
+    /** What the ledger last had under its id. */
+    private Archives.@Nullable Archive noted;
 
     private long goalIndex = Long.MAX_VALUE;
     private boolean hasCaughtUp;
@@ -114,42 +126,61 @@ public final class Archiver {
 
     private void tell() {
         var last = writer.last();
+        sources.tell(isOneHistory ? note() : null, answer -> {
+            if (!(answer instanceof Answer.Standing standing)) {
+                sources.moveOn();
+                onNoAnswer(answer);
+            } else if (last != null && standing.archives().last().index() < last.index()) {
+                onOtherHistory("its log ends before the archive's entry " + last.index());
+            } else {
+                sources.learn(standing.members());
+                onStanding(standing.archives());
+            }
+            later(hasCaughtUp ? TELL_NANOS : PAUSE_NANOS, this::tell);
+        });
+    }
+
+    /** While the label cannot be written it repeats what the ledger has, to show that it runs. */
+    private Archives.@Nullable Note note() {
         try {
-            sources.tell(isOneHistory ? writer.vouch() : null, answer -> {
-                if (!(answer instanceof Answer.Standing(var archives, var members))) {
-                    sources.moveOn();
-                    onNoAnswer(answer);
-                } else if (last != null && archives.last().index() < last.index()) {
-                    onOtherHistory("its log ends before the archive's entry " + last.index());
-                } else {
-                    sources.learn(members);
-                    onStanding(archives);
-                }
-                later(hasCaughtUp ? TELL_NANOS : PAUSE_NANOS, this::tell);
-            });
+            boolean wasCopy = writer.isCopy();
+            var note = writer.vouch();
+            if (wasCopy) {
+                listener.onCopyFound();
+            }
+            return note;
         } catch (IOException e) {
-            onDiskFailed(e, this::tell);
+            onDiskFailed(e);
+            return noted == null || writer.isCopy() ? null : new Archives.Note.Reached(noted);
         }
     }
 
     private void onStanding(Archives.State archives) {
         goalIndex = Math.min(goalIndex, archives.last().index());
         var own = archives.find(writer.id()).orElse(null);
-        if (own == null) {
-            if (archives.archives().stream()
-                            .filter(other -> !archives.isOutrun(other))
-                            .count()
-                    >= Archives.MOST) {
-                refuse("The cluster has " + Archives.MOST + " archives already. `archive --forget` drops those that"
-                        + " no longer run");
-            }
-        } else if (writer.last() == null) {
+        noted = own;
+        if (own != null) {
+            writer.compareWith(own);
+        } else if (archives.unbroken().count() >= Archives.MOST) {
+            refuse("The cluster has " + Archives.MOST
+                    + " archives already. `archive --forget` drops one that no longer runs");
+        }
+        if (own == null || writer.isCopy()) {
+            return;
+        }
+        if (writer.last() == null) {
             startIndex = own.throughIndex();
         } else if (!hasCaughtUp && own.throughIndex() >= goalIndex) {
             hasCaughtUp = true;
             var backup = archives.backup();
-            listener.onCaughtUp(own, backup != null && backup.index() > own.afterIndex());
+            listener.onCaughtUp(
+                    own, backup != null && backup.index() > own.afterIndex(), continuesBegun(archives, own));
         }
+    }
+
+    private static boolean continuesBegun(Archives.State archives, Archives.Archive own) {
+        var begun = archives.begun();
+        return begun != null && begun.index() >= own.afterIndex();
     }
 
     private void onNoAnswer(Answer answer) {
@@ -160,9 +191,8 @@ public final class Archiver {
         }
     }
 
-    private void onDiskFailed(IOException failure, Runnable again) {
+    private void onDiskFailed(IOException failure) {
         listener.onSetback("cannot write the archive: " + failure.getMessage());
-        later(DISK_RETRY_NANOS, again);
     }
 
     private void onOutrun(long trimmedThrough) {
@@ -207,7 +237,8 @@ public final class Archiver {
                 listener.onCopied(index);
                 later(page.isFull() || !chunks.isEmpty() ? 0 : PAUSE_NANOS, Archiver.this::copy);
             } catch (IOException e) {
-                onDiskFailed(e, Archiver.this::copy);
+                onDiskFailed(e);
+                later(DISK_RETRY_NANOS, Archiver.this::copy);
             }
         }
 

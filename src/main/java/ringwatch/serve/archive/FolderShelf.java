@@ -41,6 +41,11 @@ public record FolderShelf(Path folder) implements Shelf {
     }
 
     @Override
+    public String place() throws IOException {
+        return folder.toRealPath().toString();
+    }
+
+    @Override
     public List<String> list() throws IOException {
         if (!Files.isDirectory(folder)) {
             throw new IOException(folder + " is not a folder");

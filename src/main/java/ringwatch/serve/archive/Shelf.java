@@ -8,6 +8,9 @@ public interface Shelf {
     /** For people. */
     String where();
 
+    /** The same by whichever name it is reached, and another for a copy. */
+    String place() throws IOException;
+
     /** Sorted. */
     List<String> list() throws IOException;
 

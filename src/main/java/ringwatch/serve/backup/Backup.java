@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.files.Folders;
 import ringwatch.base.loop.Nanos;
@@ -106,9 +107,9 @@ public final class Backup {
         }
     }
 
-    /** Offers the log a note until it shows there. */
-    public static void tell(
-            RingwatchClient cluster, String clusterId, Archives.Note note, Predicate<Archives.State> shows) {
+    /** Offers the log a note, if there is one, until it shows there. */
+    public static Answer.Standing tell(
+            RingwatchClient cluster, String clusterId, Archives.@Nullable Note note, Predicate<Archives.State> shows) {
         var body = Request.SEALED.seal(new Request(clusterId, new Request.Tell(note)));
         for (int tries = 0; tries < NOTE_TRIES; tries++) {
             var reply = cluster.call(Call.post("/v1/archive", "application/octet-stream", body)
@@ -117,7 +118,7 @@ public final class Backup {
                     .orThrow();
             if (Answer.SEALED.open(reply.body()).orElse(null) instanceof Answer.Standing standing
                     && shows.test(standing.archives())) {
-                return;
+                return standing;
             }
             LockSupport.parkNanos(NOTE_RETRY_NANOS);
         }

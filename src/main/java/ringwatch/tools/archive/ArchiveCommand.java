@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,6 @@ import ringwatch.cluster.ledger.Archives;
 import ringwatch.serve.archive.ArchiveWriter;
 import ringwatch.serve.archive.Archiver;
 import ringwatch.serve.archive.FolderShelf;
-import ringwatch.serve.backup.Backup;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
@@ -44,25 +44,24 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
 
     @Option(
             names = "--forget",
-            description = "In place of TO: the cluster keeps no more of its log for archives that do not run now.")
-    private boolean forget;
+            arity = "0..1",
+            paramLabel = "NAME",
+            description =
+                    "In place of TO: the cluster keeps no more of its log for this archive. Default: the one that does not run.")
+    private @Nullable String forget;
 
     @Override
-    public Integer call() throws IOException {
-        if (forget ? to != null || once : to == null) {
+    public Integer call() throws IOException, InterruptedException {
+        if (forget != null ? to != null || once : to == null) {
             throw mistake("Give either TO or --forget");
         }
         var folder = dir.folder();
         var cluster = folder.config().id().toString();
         if (to == null) {
             try (var client = dir.connect()) {
-                Backup.tell(
-                        client,
-                        cluster,
-                        new Archives.Note.Forgotten(),
-                        known -> known.archives().isEmpty());
+                var dropped = new Forgetting(client, cluster).forget(Objects.requireNonNull(forget));
+                out().println("Archives that the cluster has forgotten: " + Forgetting.describe(dropped));
             }
-            out().println("The cluster keeps its log only for the archives that run now.");
             return 0;
         }
         if (once) {
@@ -100,16 +99,24 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
         }
 
         @Override
-        public void onCaughtUp(Archives.Archive own, boolean continuesBackup) {
+        public void onCaughtUp(Archives.Archive own, boolean continuesBackup, boolean continuesBegun) {
             out().println("The archive in " + to + " has the log through "
                     + Instant.EPOCH.plus(own.atMicros(), ChronoUnit.MICROS));
+            say("`status` and --forget know this archive as " + own.name());
             if (!continuesBackup) {
-                say(
-                        "A restore needs a backup that was taken after this archive began. Take one now, unless one is under way");
+                say("A restore needs a backup that was taken after this archive began. Take one now"
+                        + (continuesBegun ? ", unless the one that began last is still under way" : ""));
             }
             if (once) {
                 loop.exitStatus.complete(0);
             }
+        }
+
+        @Override
+        public void onCopyFound() {
+            say(to
+                    + " was copied, moved or set back, and is now an archive of its own. The cluster also keeps its log for"
+                    + " the original. If that is given up, run `archive --forget`");
         }
 
         @Override

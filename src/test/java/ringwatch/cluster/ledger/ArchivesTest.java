@@ -27,7 +27,7 @@ class ArchivesTest {
 
         assertThat(trim(300, 280)).isEqualTo(150);
         assertThat(trim(301, 140)).isEqualTo(140);
-        assertThat(state().heldEntries()).isEqualTo(151);
+        assertThat(state().last().index() - state().trimLimit()).isEqualTo(151);
     }
 
     @Test
@@ -62,8 +62,28 @@ class ArchivesTest {
         assertThat(trim(200, 180)).isEqualTo(99);
 
         note(201, new Note.Began("a"));
+        assertThat(state().find("a").orElseThrow().afterIndex()).isEqualTo(99);
+        note(202, reached("a", 101));
 
         assertThat(state().continuesBackup()).isTrue();
+    }
+
+    @Test
+    void aNewArchiveContinuesTheBackupBeforeItThoughADeadOneIsKnown() {
+        note(50, new Note.Began("dead"));
+        apply(100, 0, new Proposal.Ordered(new Event.BackupBegan("x"), null, null));
+
+        note(201, new Note.Began("a"));
+
+        assertThat(state().find("a").orElseThrow().afterIndex()).isEqualTo(99);
+    }
+
+    @Test
+    void anArchiveThatEndsBeforeTheBackupDoesNotContinueIt() {
+        note(50, new Note.Began("dead"));
+        note(110, new Note.BackedUp(new Archives.Moment(102, 0)));
+
+        assertThat(state().continuesBackup()).isFalse();
     }
 
     @Test
@@ -83,13 +103,24 @@ class ArchivesTest {
         IntStream.range(2, 100).forEach(index -> apply(index, MIB));
         note(100, new Note.Began("a"));
         IntStream.range(101, 301).forEach(index -> apply(index, MIB));
-        assertThat(state().heldBytes() / MIB).isBetween(200L, 216L);
+        assertThat(heldBytes() / MIB).isBetween(200L, 216L);
 
         note(301, reached("a", 250));
-        assertThat(state().heldBytes() / MIB).isBetween(50L, 66L);
+        assertThat(heldBytes() / MIB).isBetween(50L, 66L);
 
-        note(302, new Note.Forgotten());
-        assertThat(state().heldBytes()).isZero();
+        note(302, new Note.Dropped("a"));
+        assertThat(heldBytes()).isZero();
+    }
+
+    @Test
+    void forgettingOneArchiveLeavesTheLogToTheOthers() {
+        note(100, new Note.Began("dead"));
+        note(110, new Note.Began("behind"));
+
+        note(200, new Note.Forgotten());
+        note(201, new Note.Dropped("dead"));
+
+        assertThat(trim(300, 280)).isEqualTo(109);
     }
 
     @Test
@@ -97,6 +128,10 @@ class ArchivesTest {
         IntStream.range(0, 9).forEach(i -> note(100 + i, new Note.Began("a" + i)));
 
         assertThat(state().archives()).extracting(Archive::id).containsExactly("a0", "a1", "a2", "a3");
+    }
+
+    private long heldBytes() {
+        return state().bytesAfter(state().trimLimit());
     }
 
     private Archives.State state() {

@@ -113,7 +113,7 @@ class ArchiveFilesTest {
 
     @Test
     void anArchiveOfALaterVersionIsRefusedByName() throws IOException {
-        shelf.replace(Label.FILE, new Sealed<>(Label.class, 2).seal(new Label("hub", "id", 0)));
+        shelf.replace(Label.FILE, new Sealed<>(Label.class, 2).seal(new Label("hub", "id", 0, "")));
 
         assertThatThrownBy(() -> writerOn(shelf)).hasMessageEndingWith("not version 2");
     }

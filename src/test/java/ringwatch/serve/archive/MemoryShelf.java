@@ -15,15 +15,23 @@ public final class MemoryShelf implements Shelf {
     /** If set, each write fails after so many of its bytes. A crash leaves the same. */
     public @Nullable IntUnaryOperator tears;
 
+    public String place = "TO";
+
     public MemoryShelf copy() {
         var copy = new MemoryShelf();
         copy.files.putAll(files);
+        copy.place = place + " copy";
         return copy;
     }
 
     @Override
     public String where() {
         return "TO";
+    }
+
+    @Override
+    public String place() {
+        return place;
     }
 
     @Override
