@@ -79,11 +79,14 @@ class StoredClusterIT {
                         .doesNotContain("Looking for names");
             }
             var answers = read("answers.json");
-            // The second backup took a position, and this feed's cursor is one.
-            var resolutions = (ObjectNode) answers.required("/v1/resolutions");
-            long position = Long.parseLong(resolutions.remove("next").asString()) + 1;
-            assertThat(get(cluster, "/v1/resolutions").required("next").asString())
-                    .startsWith(position + "-");
+            // The second backup took a position, and these feeds' cursors are positions.
+            answers.forEachEntry((path, then) -> {
+                if (Set.of("/v1/resolutions", "/v1/outcomes").contains(path)) {
+                    long position =
+                            Long.parseLong(((ObjectNode) then).remove("next").asString()) + 1;
+                    assertThat(get(cluster, path).required("next").asString()).startsWith(position + "-");
+                }
+            });
             assertAnswers(cluster, answers);
             cluster.run("token enable", "--all").succeeded();
             assertGoesOn(cluster);
