@@ -73,6 +73,7 @@ import ringwatch.serve.Controls;
 import ringwatch.serve.archive.ArchiveDesk;
 import ringwatch.serve.backtest.Backtester;
 import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.ExpiryPause;
 import ringwatch.serve.casework.Pulse;
 import ringwatch.serve.casework.Readers;
 import ringwatch.serve.metrics.EdgeMetrics;
@@ -313,7 +314,7 @@ final class Parts {
                 new Admission(front, mesh, broadcast, ledger, hardSearches),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
-        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse));
+        casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse, ExpiryPause.of(config)));
         queries = new Queries(keys, inquiries, lookup, accounts, new RowHistory(keys, kept));
         backtester = new Backtester(
                 keys, stores.edges(), kept, storage.copies, inquiries, shards.background(), machine.heap());

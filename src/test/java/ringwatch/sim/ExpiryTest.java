@@ -105,6 +105,43 @@ class ExpiryTest {
     }
 
     @Test
+    void nothingExpiresInARestoredClusterUntilTheRuleIsSetAgain() {
+        var rule = expiry(ofSeconds(3), Action.Verb.REJECT);
+        staff.save(null, new Event.Flagged(MULE, Flag.MULE, false), rule);
+        var held = transfer("held", "A", "MULE", 100);
+        cluster.save(List.of(held));
+        var backup = new SimulatedBackup(cluster);
+        backup.start();
+        cluster.runUntil("it is taken", backup::isDone);
+
+        var restored = SimulatedCluster.restoredFrom(backup, 2);
+        var admin = new Staff(restored);
+        admin.save(null, Staff.rule(Rules.Field.RING_WINDOW, 1_000_000));
+        restored.runFor(ofSeconds(10));
+        assertThat(admin.resolutionsOf(held)).isEmpty();
+
+        admin.save(null, rule);
+        restored.runFor(ofSeconds(1));
+        assertThat(admin.resolutionsOf(held)).hasSize(1);
+    }
+
+    @Test
+    void aHoldThatIsDatedAheadKeepsNoLaterOneFromExpiringAndExpiresAtItsOwnTime() {
+        staff.save(null, new Event.Flagged(MULE, Flag.MULE, false), expiry(ofSeconds(2), Action.Verb.REJECT));
+        setAllClocksAheadBy(30_000_000);
+        var ahead = holdOnEveryShard("ahead");
+        setAllClocksAheadBy(0);
+        var later = holdOnEveryShard("later");
+
+        cluster.runFor(ofSeconds(6));
+        assertThat(later).allMatch(transfer -> staff.resolutionsOf(transfer).size() == 1);
+        assertThat(ahead).allMatch(transfer -> staff.resolutionsOf(transfer).isEmpty());
+
+        cluster.runFor(ofSeconds(30));
+        assertThat(ahead).allMatch(transfer -> staff.resolutionsOf(transfer).size() == 1);
+    }
+
+    @Test
     void halfAnExpiryAndALoneAdminsSecondApprovalAreNotSaved() {
         assertThat(List.of(
                         staff.save(null, Staff.rule(Rules.Field.HOLD_FOR, 1)),
@@ -128,6 +165,20 @@ class ExpiryTest {
                 .extracting(change -> change.signature().who(), SignedChange::event)
                 .containsExactly("expiry", new Event.TokenRevoked("hash"));
         cluster.healAndCheck();
+    }
+
+    private void setAllClocksAheadBy(long micros) {
+        cluster.hosts.forEach(host -> cluster.faults.jumpClock(host, micros));
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private List<Transfer> holdOnEveryShard(String prefix) {
+        var held = IntStream.range(0, 90)
+                .mapToObj(i -> new Transfer(Name.of(prefix + i), Name.of(prefix + i), MULE, 100, 1, false, null))
+                .toList();
+        cluster.save(held);
+        cluster.runFor(ofMillis(300));
+        return held;
     }
 
     private Transfer timeOut(Transfer transfer) {

@@ -8,8 +8,10 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.Lineage;
 import ringwatch.base.config.Mirrors;
 import ringwatch.base.model.Member;
+import ringwatch.serve.backup.Horizon;
 
 /**
  * The make of a simulated cluster.
@@ -86,8 +88,11 @@ record Shape(
         return config(keySeed, null);
     }
 
-    ClusterConfig restoredConfig(long keySeed) {
-        return config(keySeed, new UUID(0, 1));
+    ClusterConfig restoredConfig(long keySeed, Horizon fork) {
+        var fresh = config(keySeed, new UUID(0, 1));
+        return fresh.inheriting(
+                Lineage.NONE.continuedBy(fresh.id(), fork.rows(), fork.alerts(), fork.lastPosition()),
+                fresh.currentNamesOnly());
     }
 
     private ClusterConfig config(long keySeed, @Nullable UUID restoredFrom) {

@@ -39,6 +39,7 @@ final class SimulatedBackup {
     private @Nullable Snapshot snapshot;
     private @Nullable Shelf archive;
     private Replay.@Nullable End end;
+    private @Nullable Horizon replayed;
 
     SimulatedBackup(SimulatedCluster source) {
         this.source = source;
@@ -76,10 +77,15 @@ final class SimulatedBackup {
             var survey = Replay.survey(snapshot(), shelf, untilPosition);
             archive = shelf;
             end = survey.end();
+            replayed = survey.shared();
             return survey;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    Horizon horizon() {
+        return replayed != null ? replayed : Horizon.of(snapshot().ledger());
     }
 
     long untilPosition() {

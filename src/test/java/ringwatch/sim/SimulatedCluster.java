@@ -55,7 +55,7 @@ final class SimulatedCluster {
         scheduler.trace("shape", shape);
         var config = backup == null
                 ? shape.config(seed)
-                : shape.restoredConfig(backup.snapshot().keySeed());
+                : shape.restoredConfig(backup.snapshot().keySeed(), backup.horizon());
         network = new SimulatedNetwork(scheduler, shape.nodes());
         witness = new Witness(scheduler, config);
         log = new SimulatedLog(scheduler, network, witness.placement().seats(), witness::onCommitted);

@@ -34,7 +34,15 @@ final class RuleRoutes {
     private CompletionStage<Reply> show(Call call) {
         long version = CaseRoutes.number("version", call.query("version"), -1);
         if (version < 0) {
-            return call.read(service.results().policy(), policy -> Reply.ok(view(policy)));
+            return call.read(service.casework().isExpiryPaused(), isPaused -> isPaused)
+                    .thenCompose(isPaused -> call.read(
+                            service.results().policy(),
+                            policy -> Reply.ok(json -> {
+                                view(policy).write(json);
+                                if (isPaused) {
+                                    json.writeBooleanProperty("expiry_paused", true);
+                                }
+                            })));
         }
         return call.read(service.results().policy(), Policy::rules)
                 .thenCompose(inForce -> call.read(

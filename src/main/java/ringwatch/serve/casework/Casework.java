@@ -32,7 +32,7 @@ public final class Casework {
     public record Files(List<TransferFile> items, Map<Name, List<Name>> aliases, long readAt, long announcedThrough) {}
 
     /** The front loop, with the state that it owns. */
-    public record Front(Loop loop, Ledger ledger, Pulse pulse) {}
+    public record Front(Loop loop, Ledger ledger, Pulse pulse, ExpiryPause expiryPause) {}
 
     private final Readers readers;
     private final Inquiries inquiries;
@@ -76,6 +76,14 @@ public final class Casework {
     /** The rules as far as this node has followed the log. Does not wait. */
     public Rules rules() {
         return front.ledger.policy().rules();
+    }
+
+    public CompletableFuture<Read<Boolean>> isExpiryPaused() {
+        return inquiries.ofLedger(front.expiryPause::lasts);
+    }
+
+    ExpiryPause expiryPause() {
+        return front.expiryPause;
     }
 
     /** Only the ledger may have a timeout's row yet, so one that is known already stands. */

@@ -13,6 +13,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
@@ -33,9 +35,11 @@ import ringwatch.serve.query.Read;
  * on, and saves ordinary actions under their preconditions. So a second leader, or an analyst at the same moment, does no harm.
  *
  * <p>It stores nothing. One sweep follows what falls due, and a slower one goes over all that is older, again and again for as long as
- * any stays behind. Owned by the front loop.
+ * any stays behind. Each pass goes as far as the decisions' dates are due, and then as far as the cluster's running time says
+ * they are. So one that wrong clocks have dated ahead only stays behind. Owned by the front loop.
  */
 public final class Expiry {
+    private static final Logger LOG = LoggerFactory.getLogger(Expiry.class);
 
     private static final long STEP_PAUSE_NANOS = Nanos.millis(50);
     private static final long FRESH_PAUSE_NANOS = Nanos.millis(400);
@@ -86,7 +90,9 @@ public final class Expiry {
     public void tick() {
         var rules = host.ledger.policy().rules();
 
-        if (rules.onExpiry().isEmpty() || !host.leads.getAsBoolean()) {
+        if (rules.onExpiry().isEmpty()
+                || !host.leads.getAsBoolean()
+                || casework.expiryPause().lasts(host.ledger)) {
             fresh = null;
             return;
         } else if (fresh == null || backlog == null || fresh.rules.version() != rules.version()) {
@@ -103,10 +109,14 @@ public final class Expiry {
         if (!isBusy && isAgreed && host.front.nowNanos() - next.dueNanos >= 0) {
             isBusy = true;
             var _ = next.step(clocks.timeMicros())
-                    .thenAcceptAsync(
-                            hasMore -> {
+                    .whenCompleteAsync(
+                            (hasMore, failure) -> {
                                 isBusy = false;
-                                next.onStepped(hasMore);
+                                if (failure == null) {
+                                    next.onStepped(hasMore);
+                                } else {
+                                    next.onFailed(failure);
+                                }
                             },
                             host.front);
         }
@@ -119,6 +129,7 @@ public final class Expiry {
         private final List<Cursor> cursors = new ArrayList<>();
         private long dueNanos = host.front.nowNanos();
         private long beganNanos = dueNanos;
+        private boolean goesByDates = true;
 
         Sweep(Rules rules, Aging.Progress from, boolean goesBack) {
             this.rules = rules;
@@ -135,8 +146,13 @@ public final class Expiry {
         /** Tells whether more is left. A step that fails moves no cursor. */
         CompletableFuture<Boolean> step(long nowMicros) {
             var wanted = new DueTransfers.Wanted(
-                    nowMicros - rules.holdForMicros(),
-                    decidedThrough,
+                    goesByDates ? nowMicros - rules.holdForMicros() : Long.MAX_VALUE,
+                    goesByDates
+                            ? decidedThrough
+                            : host.ledger
+                                    .aging()
+                                    .progressAtAge(rules.holdForMicros())
+                                    .position(),
                     verb == Action.Verb.RELEASE,
                     Math.max(1, MAX_PER_BATCH / cursors.size()));
             return ifFound(
@@ -235,10 +251,20 @@ public final class Expiry {
             return parts.stream().anyMatch(DueTransfers.Part::hasMore);
         }
 
+        /** To halt would not help, since the next leader would do the same. */
+        void onFailed(Throwable cause) {
+            LOG.error("Holds could not be expired. It will be tried again", cause);
+            dueNanos = host.front.nowNanos() + BACKLOG_PAUSE_NANOS;
+        }
+
         void onStepped(boolean hasMore) {
             long now = host.front.nowNanos();
-            if (hasMore || !goesBack) {
-                dueNanos = now + (hasMore ? STEP_PAUSE_NANOS : FRESH_PAUSE_NANOS);
+            boolean goesOn = hasMore || goesByDates;
+            if (!hasMore) {
+                goesByDates = !goesByDates;
+            }
+            if (goesOn || !goesBack) {
+                dueNanos = now + (goesOn ? STEP_PAUSE_NANOS : FRESH_PAUSE_NANOS);
                 return;
             }
             for (var cursor : cursors) {

@@ -1,5 +1,7 @@
 package ringwatch.serve.casework;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import ringwatch.base.input.RuleValues;
@@ -72,7 +74,7 @@ public final class ResolutionRules {
         return allow(wish, standing);
     }
 
-    /** For a transfer whose time is up. Nobody has looked at it, so only what an analyst could release as clean, and alone, is paid. */
+    /** For a transfer whose time is up. Nobody has looked at it, so it is paid only if nothing at all speaks against that. */
     static Ruling forExpiry(Rules rules, long nowMicros, Standing standing) {
         var transfer = standing.file().transfer();
         var why = "Unresolved after " + RuleValues.window(rules.holdForMicros());
@@ -87,12 +89,20 @@ public final class ResolutionRules {
                 0);
         if (!standing.file().isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
+        } else if (requireNonNull(standing.file().stored().row()).decidedAtMicros()
+                > nowMicros - rules.holdForMicros()) {
+            return new Ruling.Refused("its time is not up");
         } else if (wish.verb() == Action.Verb.REJECT) {
             return allow(wish, standing);
+        } else if (rules.needsApprovalToRelease(transfer.amountMinor())) {
+            return new Ruling.Refused("it needs a second approval");
         }
-        return rules.needsApprovalToRelease(transfer.amountMinor())
-                ? new Ruling.Refused("it needs a second approval")
-                : forCleanTimeout(wish, new Viewpoint(Signature.EXPIRY, standing.read()), standing);
+        return standing.file().strongFindings().isEmpty()
+                        && standing.objections().isEmpty()
+                        && standing.cases().stream()
+                                .noneMatch(inCase -> inCase.status().isOpen())
+                ? allow(wish, standing)
+                : new Ruling.Spared(Cause.CHANGED_SINCE);
     }
 
     /**

@@ -99,6 +99,10 @@ final class CreationOptions {
         if (ledger.signIns() != null) {
             err.println("Likewise, nobody can sign in through the provider until you run `provider on`.");
         }
+        if (ledger.policy().rules().onExpiry().isPresent()) {
+            err.println("No hold expires until you set on_expiry again at /v1/rules."
+                    + " First repeat the releases, rejections, reports and flags that came after the backup.");
+        }
         return folder.config();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
@@ -39,6 +40,22 @@ class ResolutionRulesTest {
         assertThat(one(leg, Verb.RELEASE, page(), objected.despite())).isInstanceOf(Ruling.Objected.class);
         assertThat(one(leg, Verb.REJECT, page, 0)).isInstanceOf(Ruling.Refused.class);
         assertThat(all(ring, leg, Verb.RELEASE, page)).isInstanceOf(Ruling.Objected.class);
+    }
+
+    @Test
+    void expiryReleasesATimeoutOnceTheCaseOfItsWeakAlertIsAFalseAlarm() {
+        var rules = Rules.DEFAULT.with(Rules.Field.HOLD_FOR, 1).with(Rules.Field.ON_EXPIRY, 1);
+        var weak = office.weakRing(office.timeout("leg"));
+        var opened = office.open(weak);
+        Supplier<Ruling> expiry = () -> ResolutionRules.forExpiry(rules, 10, standing(weak.transfer()));
+        assertThat(expiry.get()).isInstanceOf(Ruling.Spared.class);
+
+        office.act(Target.CASE, opened, Verb.CONFIRM);
+        assertThat(expiry.get()).isInstanceOf(Ruling.Spared.class);
+
+        office.act(Target.CASE, opened, Verb.REOPEN);
+        office.act(Target.CASE, opened, Verb.FALSE_ALARM);
+        assertThat(expiry.get()).isInstanceOf(Ruling.Allowed.class);
     }
 
     @Test
