@@ -54,7 +54,7 @@ const VERBS = {
 
 /**
  * What an action is about, and how much of it the page showed. The node refuses an action on a view that is out of date.
- * @typedef {{ kind: Thing["kind"], id: string, name?: string } & View} Subject
+ * @typedef {{ kind: Thing["kind"], id: string, name?: string, details?: () => Child[] } & View} Subject
  * @typedef {{ seen?: number, read_at?: number, alerts_through?: number, position?: number }} View
  */
 
@@ -133,7 +133,7 @@ export function closeDialogs() {
  * @param {string} action
  * @param {number} [despite]
  */
-export async function act({ kind, id, name, ...seen }, action, why = "", despite = undefined) {
+export async function act({ kind, id, name, details, ...seen }, action, why = "", despite = undefined) {
   /** @type {{ open_alert_count?: number, approval?: string }} */
   const done = await json(pathOf(kind, id, action === "report" ? "report" : "actions"), {
     action,
@@ -157,7 +157,13 @@ export function actionButton(subject, action, refresh, className = "", warning =
   const run = () =>
     about
       ? askWhy(
-          { title, subject: subject.name ?? `${subject.kind} ${subject.id}`, about, maxLength: 2000 },
+          {
+            title,
+            subject: subject.name ?? `${subject.kind} ${subject.id}`,
+            about,
+            maxLength: 2000,
+            details: subject.details?.() ?? [],
+          },
           (why, despite) => act(subject, action, why, despite),
           refresh,
         )
@@ -169,7 +175,7 @@ export function actionButton(subject, action, refresh, className = "", warning =
 
 /**
  * Newest first. One that is not about the page's own subject names its case or transfer.
- * @param {(Action & { case?: string, transfer?: string })[]} actions
+ * @param {Action[]} actions
  * @param {...Child} controls
  */
 export function activity(actions, ...controls) {
@@ -200,41 +206,70 @@ export function activity(actions, ...controls) {
 }
 
 /**
- * Who last did what to each of a transfer's cases, and the last note on the transfer itself.
+ * An action or a note in full, with the case or transfer that it is on, if it names one.
+ * @param {Action} entry
+ */
+export function remark({ by, action, why, ...on }) {
+  const kind = on.case ? "case" : "transfer";
+  const subject = on[kind];
+  const deed = action === "note" ? `noted “${why}”` : `${VERBS[action]?.[1]}${why && ` (“${why}”)`}`;
+  return el("div", "said", `${by} ${deed}`, subject && ": ", subject && link(kind, subject, short(subject, 21)));
+}
+
+/**
+ * An answer vouches for all of these, so none is left out or cut. Newest first.
+ * @param {Action[]} actions
+ */
+export const remarks = (actions) =>
+  actions.length > 0 &&
+  el(
+    "div",
+    "notice",
+    ...actions
+      .filter(({ counts }) => counts)
+      .toSorted((one, other) => other.position - one.position)
+      .map(remark),
+  );
+
+/** @param {Standing} transfer */
+export const objectionsTo = ({ objections }) =>
+  objections.map(({ text }) => el("p", "notice", `Objection to a release: ${text}.`));
+
+/**
+ * What every question must show whose answer resolves the transfer.
  * @param {Standing} transfer
  */
-export const caseNews = (transfer) => [
-  ...transfer.case_actions.map((entry) =>
-    el("div", "soft said", `${deed(entry)}: `, link("case", entry.case, short(entry.case, 21))),
-  ),
-  ...transfer.actions
-    .filter(({ action }) => action === "note")
-    .slice(-1)
-    .map((entry) => el("div", "soft said", deed(entry))),
+export const briefOn = (transfer) => [
+  ...objectionsTo(transfer),
+  remarks([...transfer.actions, ...transfer.case_actions]),
 ];
-
-/** @param {Action} entry */
-const deed = ({ by, action, why }) => `${by} ${action === "note" ? `noted “${short(why, 120)}”` : VERBS[action]?.[1]}`;
 
 /**
  * Release and reject, while the transfer waits for one.
- * @param {Transfer} transfer
+ * @param {Transfer | Standing} transfer
  * @param {() => void} refresh
- * @param {ReadMark} read
+ * @param {ReadMark} read of the page, and no later than the transfer's
  */
 export function resolveButtons(transfer, refresh, read, styled = true) {
+  if (!isWaiting(transfer) || !("objections" in transfer)) return false;
   const { id, position, payer, payee } = transfer;
   const name = `transfer ${id}: ${money(transfer.amount)} ${transfer.currency} from ${payer} to ${payee}`;
+  const details = () => briefOn(transfer);
   /** @type {Subject} */
-  const subject = { kind: "transfer", id, name, position, alerts_through: read.alerts_through, seen: read.read_at };
-  return (
-    isWaiting(transfer) &&
-    el(
-      "div",
-      styled ? "row" : "row end",
-      actionButton(subject, "release", refresh, styled ? "good" : ""),
-      actionButton(subject, "reject", refresh, styled ? "bad" : ""),
-    )
+  const subject = {
+    kind: "transfer",
+    id,
+    name,
+    details,
+    position,
+    alerts_through: read.alerts_through,
+    seen: read.read_at,
+  };
+  return el(
+    "div",
+    styled ? "row" : "row end",
+    actionButton(subject, "release", refresh, styled ? "good" : ""),
+    actionButton(subject, "reject", refresh, styled ? "bad" : ""),
   );
 }
 
@@ -258,7 +293,7 @@ export const alertLinks = (transfer) =>
 
 /**
  * @param {string} title
- * @param {Transfer} transfer
+ * @param {Transfer | Standing} transfer
  * @param {() => void} refresh
  * @param {ReadMark} read
  */

@@ -1,16 +1,15 @@
 // Releasing or rejecting many transfers: what is at stake beforehand, and what came of it however it ended.
-import { askWhy, causeOf, explain } from "./act.js";
+import { askWhy, causeOf, explain, remarks } from "./act.js";
 import { json, messageOf, Problem, pathOf } from "./api.js";
-import { button, toast } from "./dom.js";
-import { count, counting, isWaiting, label, money, sumOf } from "./show.js";
+import { button, el, toast } from "./dom.js";
+import { count, counting, label, money, sumOf } from "./show.js";
 
-const ALERTS_PER_CALL = 500;
 const MAX_TIMEOUTS_LISTED = 200;
 const RESOLUTIONS_PER_CALL = 2000;
 
 /**
  * Why a release of all passes a transfer over, by the field that counts such.
- * @type {Record<Ground | "in_other_cases" | "changed_since" | "awaiting_approval", string>}
+ * @type {Record<Ground | "in_other_cases" | "awaiting_approval", string>}
  */
 const SPARED = {
   confirmed_fraud: "as confirmed fraud",
@@ -18,14 +17,15 @@ const SPARED = {
   payee_flagged: "as their payee has been flagged since",
   payer_flagged: "as their payer is flagged",
   still_checking: "as their checks have not ended",
-  changed_since: "as something has happened to them since the question",
+  undone: "as their bank has rejected or returned them",
   in_other_cases: "in other cases",
   awaiting_approval: "for a second approval",
 };
 
 /**
- * `run` goes through all the transfers, and reports how many each call resolved. It gives what it left undone.
- * @typedef {{ subject: string, readAt: number, run: (why: string, report: (resolved: number) => void) => Promise<string> }} Plan
+ * `run` goes through all the transfers, and reports how many each call resolved. Its result tells what is left undone, given how many all tries resolved.
+ * @typedef {(why: string, report: (resolved: number) => void) => Promise<(resolved: number) => string>} Run
+ * @typedef {{ subject: string, details?: Child[], readAt: number, run: Run }} Plan
  */
 
 /**
@@ -37,9 +37,18 @@ export function resolveAllButton(visit, file, action) {
   const spares = action === "release" ? ", but for those with an objection and those in another case too" : "";
   const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also earlier legs and those on other pages${spares}. This cannot be undone.`;
   return bulkButton(visit, action, action === "release" ? "Release all" : "Reject all", about, async () => {
-    const { amounts, readAt } = await waitingIn(file);
+    const { waiting, actions, readAt } = await preview(file, action);
     return {
-      subject: `case ${file.id}: ${stake(amounts, "waiting transfer", visit)}`,
+      subject: `case ${file.id}: ${stake(waiting, "waiting transfer", visit)}`,
+      details: [
+        ...Object.entries(SPARED).map(([name, cause]) => {
+          const spared = waiting.filter((transfer) => transfer.spared === name);
+          return (
+            spared.length > 0 && el("p", "notice", `Will go on waiting ${cause}: ${stake(spared, "transfer", visit)}.`)
+          );
+        }),
+        remarks(actions),
+      ],
       readAt,
       async run(why, report) {
         const body = { action, why, alerts_through: file.alerts_through, seen: file.read_at };
@@ -52,7 +61,7 @@ export function resolveAllButton(visit, file, action) {
           report(page.resolved ?? 0);
           after = page.next;
         }
-        return stillWaiting(sums);
+        return () => stillWaiting(sums);
       },
     };
   });
@@ -65,23 +74,31 @@ const stillWaiting = (sums) =>
     .map(([name, cause]) => ` Still waiting ${cause}: ${count(sums[name] ?? 0)}.`)
     .join("");
 
+/**
+ * @param {number} left of those that the question counted
+ * @param {boolean} isAll whether it counted all
+ */
+function passedOver(left, isAll) {
+  if (!isAll) return " Any that something has happened to since the question were passed over.";
+  return left > 0 ? ` Passed over, as something has happened to them since the question: ${count(left)}.` : "";
+}
+
 /** @param {Visit} visit */
 export function releaseCleanButton(visit) {
   const about =
-    "Releases every timeout whose late check has ended and found nothing strong, also those beyond this page, unless it has an objection. This cannot be undone.";
+    "Releases every timeout whose late check has ended and found nothing strong, also those beyond this page, unless it has an objection or a note. This cannot be undone.";
   const control = bulkButton(visit, "release", "Release all clean", about, async () => {
     /** @type {Timeouts} */
     const clean = await json(`timeouts?late_check=clean&limit=${MAX_TIMEOUTS_LISTED}`);
-    const amounts = clean.items.map((transfer) => transfer.amount);
-    const isAll = clean.complete && amounts.length < MAX_TIMEOUTS_LISTED;
+    const isAll = clean.complete && clean.items.length < MAX_TIMEOUTS_LISTED;
     // No transfer is at 0, which keeps an empty list from passing for none.
     const only = isAll ? [0, ...clean.items.map((transfer) => transfer.position)].join() : undefined;
     return {
-      subject: `${isAll ? "" : "At least "}${stake(amounts, "clean timeout", visit, isAll ? "" : "at least ")}`,
+      subject: `${isAll ? "" : "At least "}${stake(clean.items, "clean timeout", visit, isAll ? "" : "at least ")}`,
       readAt: clean.read_at,
       async run(why, report) {
         for (;;) {
-          /** @type {{ released: number, changed_since: number, awaiting_approval?: number, more: boolean }} */
+          /** @type {{ released: number, awaiting_approval?: number, more: boolean }} */
           const batch = await json("timeouts/release", {
             why,
             checked_through: clean.checked_through,
@@ -89,12 +106,13 @@ export function releaseCleanButton(visit) {
             only,
           });
           report(batch.released);
-          if (!batch.more)
-            return stillWaiting({
-              changed_since: batch.changed_since,
-              awaiting_approval: batch.awaiting_approval ?? 0,
-            });
-          if (!batch.released) return " The search stopped at its limit, so clean ones may be left.";
+          if (!batch.more) {
+            const { awaiting_approval = 0 } = batch;
+            return (resolved) =>
+              stillWaiting({ awaiting_approval }) +
+              passedOver(clean.items.length - resolved - awaiting_approval, isAll);
+          }
+          if (!batch.released) return () => " The search stopped at its limit, so clean ones may be left.";
         }
       },
     };
@@ -104,33 +122,39 @@ export function releaseCleanButton(visit) {
 }
 
 /**
- * @param {string[]} amounts
+ * @param {{ amount: string }[]} transfers
  * @param {string} noun
  * @param {Visit} visit
  */
-const stake = (amounts, noun, visit, hedge = "") =>
-  `${counting(amounts.length, noun)}, ${hedge}${money(sumOf(amounts))} ${visit.me.currency} in all`;
+const stake = (transfers, noun, visit, hedge = "") =>
+  `${counting(transfers.length, noun)}, ${hedge}${money(sumOf(transfers.map(({ amount }) => amount)))} ${visit.me.currency} in all`;
 
 /**
- * The amounts that wait, among the alerts that the page knows of.
+ * The transfers that wait, among the alerts that the page knows of, and all that was said on them and their cases.
  * @param {CaseFile} file
+ * @param {"release" | "reject"} action
  */
-async function waitingIn(file) {
-  /** @type {Map<number, string>} */
-  const byPosition = new Map();
-  let readAt = file.read_at;
-  for (let after = /** @type {string | null} */ ("0"); after !== null && Number(after) < file.alerts_through; ) {
-    /** @type {CaseFile} */
-    const page = await json(pathOf("case", file.id, "file", { limit: ALERTS_PER_CALL, after }));
-    const known = page.alerts.filter(({ number }) => number <= file.alerts_through);
-    for (const { position, amount } of known.flatMap(({ subject, legs }) => [subject, ...legs]).filter(isWaiting)) {
-      byPosition.set(position, amount);
-    }
-    readAt = page.read_at;
+async function preview({ id, alerts_through, read_at }, action) {
+  /** @type {Preview[]} */
+  const pages = [];
+  for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
+    /** @type {Preview} */
+    const page = await json(pathOf("case", id, "transfers", { action, alerts_through, after }));
+    pages.push(page);
     after = page.next;
   }
-  return { amounts: [...byPosition.values()], readAt };
+  return {
+    waiting: distinct(pages.flatMap((page) => page.items)),
+    actions: distinct(pages.flatMap((page) => page.actions)),
+    readAt: pages.at(-1)?.read_at ?? read_at,
+  };
 }
+
+/**
+ * @template {{ position: number }} T
+ * @param {T[]} events
+ */
+const distinct = (events) => [...new Map(events.map((event) => [event.position, event])).values()];
 
 /**
  * @param {Visit} visit
@@ -147,7 +171,11 @@ function bulkButton(visit, action, title, about, makePlan) {
     try {
       const plan = await makePlan();
       if (!visit.signal.aborted && location.hash === address && !document.querySelector("dialog")) {
-        askWhy({ title, subject: plan.subject, about, maxLength: 200 }, workOf(plan, action, visit.me), visit.reload);
+        askWhy(
+          { title, subject: plan.subject, about, maxLength: 200, details: plan.details ?? [] },
+          workOf(plan, action, visit.me),
+          visit.reload,
+        );
       }
     } catch (failure) {
       toast(messageOf(failure));
@@ -193,7 +221,7 @@ function workOf(plan, action, me) {
         toast(`${tally()} so far.`);
       });
       if (hasFailed) await recount();
-      toast(`${tally()}.${rest}`);
+      toast(`${tally()}.${rest(resolved)}`);
     } catch (failure) {
       hasFailed = true;
       await recount();

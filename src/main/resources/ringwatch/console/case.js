@@ -1,5 +1,5 @@
 // A case: what happened, the evidence, and what to do about it.
-import { actionButton, activity, transferCard } from "./act.js";
+import { actionButton, activity, objectionsTo, transferCard } from "./act.js";
 import { alertCards } from "./alerts.js";
 import { call, json, messageOf, Problem, pathOf } from "./api.js";
 import { resolveAllButton } from "./bulk.js";
@@ -54,7 +54,10 @@ export async function casePage(visit) {
   const countries = alert.countries.length ? ` · high-risk country: ${alert.countries.join(", ")}` : "";
   const about = `${file.owner ? `Taken by ${file.owner}` : "Not taken"} · alert age ${age(alert.made_at)}`;
   const otherLegs = alert.legs.filter((leg) => leg.position !== alert.subject.position);
-  const waitingLegs = otherLegs.filter(isWaiting);
+  const [own, ...waitingLegs] = await Promise.all([
+    withStanding(alert.subject),
+    ...otherLegs.filter(isWaiting).map(withStanding),
+  ]);
   const onLegs = otherLegs.flatMap((leg) => leg.actions.map((entry) => ({ ...entry, transfer: leg.id })));
   return [
     el(
@@ -93,7 +96,7 @@ export async function casePage(visit) {
         "stack",
         transferCard(
           `The transfer that ${["hold", "review"].includes(alert.subject.decision ?? "") ? "was stopped" : "raised the alert"}`,
-          alert.subject,
+          own,
           visit.reload,
           file,
         ),
@@ -102,6 +105,18 @@ export async function casePage(visit) {
       ),
     ),
   ];
+}
+
+/**
+ * A case's file lacks what was said in a transfer's other cases, and its objections.
+ * @param {Transfer} transfer
+ * @returns {Promise<Transfer | Standing>}
+ */
+async function withStanding(transfer) {
+  if (!isWaiting(transfer)) return transfer;
+  /** @type {Standing} */
+  const standing = await json(pathOf("transfer", transfer.id, "file"));
+  return standing.position === transfer.position ? standing : transfer;
 }
 
 /**
@@ -158,7 +173,7 @@ export async function transferPage(visit) {
       !transfer.alerts.some(({ kind }) => kind === "report") &&
         actionButton({ kind: "transfer", id: transfer.id }, "report", visit.reload),
     ),
-    ...transfer.objections.map(({ text }) => el("p", "notice", `Objection to a release: ${text}.`)),
+    ...objectionsTo(transfer),
     el(
       "div",
       "columns",

@@ -166,7 +166,8 @@ function details(around, refresh) {
   const name = el("b", {}, link(around.kind, around.id));
   if (!account) return [card(around.kind, name, facts(totals))];
   /** @param {string} action */
-  const control = (action) => actionButton({ kind: "account", id: around.id, seen: around.seen }, action, refresh);
+  const control = (action) =>
+    actionButton({ kind: "account", id: around.id, seen: around.seen, read_at: around.seen }, action, refresh);
   const customer = account.customer && link("customer", account.customer);
   return [
     card(

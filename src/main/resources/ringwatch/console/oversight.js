@@ -1,6 +1,6 @@
 // Who changed what, and the changes that wait for a second name.
-import { askWhy, caseNews } from "./act.js";
-import { json, pathOf } from "./api.js";
+import { askWhy, briefOn } from "./act.js";
+import { json, messageOf, pathOf } from "./api.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
 import { age, chip, count, link, money, short, time } from "./show.js";
 
@@ -57,13 +57,13 @@ function answers(request, visit) {
   return el(
     "div",
     "row end",
-    button("Approve", () => ask(request, true, visit), "good"),
+    button("Approve", () => ask(request, true, visit).catch((failure) => toast(messageOf(failure))), "good"),
     button("Decline", () => ask(request, false, visit), "bad"),
   );
 }
 
 /**
- * Before a release it shows what colleagues last did, and the answer vouches for just that much.
+ * Before a release it shows all that colleagues did, and the answer vouches for just that much.
  * @param {Approval} request
  * @param {boolean} approve
  * @param {Visit} visit
@@ -71,15 +71,12 @@ function answers(request, visit) {
 async function ask(request, approve, visit) {
   /** @type {Standing | undefined} */
   const transfer =
-    approve && request.what.transfer
-      ? await json(pathOf("transfer", `${request.what.transfer}`, "file")).catch(() => undefined)
-      : undefined;
+    approve && request.what.transfer ? await json(pathOf("transfer", `${request.what.transfer}`, "file")) : undefined;
   if (visit.signal.aborted || document.querySelector("dialog")) return;
   const details = [
     describe(request, visit.me),
     transfer && el("p", "id", `From ${transfer.payer} to ${transfer.payee}`),
-    ...(transfer?.objections ?? []).map(({ text }) => el("p", "notice", `Objection: ${text}.`)),
-    ...(transfer ? caseNews(transfer) : []),
+    ...(transfer ? briefOn(transfer) : []),
   ];
   const about = approve ? "It counts at once." : "The request ends, and nothing changes.";
   askWhy(

@@ -1,5 +1,5 @@
 // The queue of cases, and that of timeouts.
-import { act, alertLinks, caseNews, explain, resolveButtons } from "./act.js";
+import { act, alertLinks, explain, remark, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
@@ -21,6 +21,7 @@ import {
 /** @typedef {CaseState & Deadline & { alert: Alert }} Queued */
 
 const ROWS = 100;
+const REMARKS_PER_ROW = 3;
 const VIEWS = {
   "": "Largest",
   oldest: "Oldest",
@@ -97,6 +98,7 @@ export async function timeoutsPage(visit) {
         {},
         alertLinks(transfer),
         transfer.late_check === "clean" && chip("clean"),
+        transfer.late_check === "flagged" && !transfer.objections.length && chip("noted"),
         chips([...new Set(transfer.objections.map(({ ground }) => ground))]),
         ...transfer.cited_by
           .filter(({ status }) => status !== "false_alarm")
@@ -108,7 +110,7 @@ export async function timeoutsPage(visit) {
               el("a", { href: alertHref(cited.case, cited.number), className: "id" }, short(cited.case, 21)),
             ),
           ),
-        ...caseNews(transfer),
+        lastRemarks(transfer),
       ),
     "": (transfer) => resolveButtons(transfer, visit.reload, transfer, false),
   });
@@ -125,13 +127,29 @@ export async function timeoutsPage(visit) {
       tabs(visit, "late_check", {
         "": "All",
         suspect: "Suspect",
-        flagged: "With an objection",
+        flagged: "With an objection or a note",
         clean: "Clean",
         running: "Still checking",
       }),
     ),
     listed(queue, "No timeouts are waiting here.", rows),
   ];
+}
+
+/**
+ * The question before a release has them all.
+ * @param {Standing} transfer
+ */
+function lastRemarks({ actions, case_actions }) {
+  const all = [...actions, ...case_actions]
+    .filter(({ counts }) => counts)
+    .toSorted((one, other) => other.position - one.position);
+  return el(
+    "div",
+    "soft",
+    ...all.slice(0, REMARKS_PER_ROW).map((entry) => remark({ ...entry, why: short(entry.why, 120) })),
+    all.length > REMARKS_PER_ROW && `and ${all.length - REMARKS_PER_ROW} earlier`,
+  );
 }
 
 /** @param {Queued} row */

@@ -27,6 +27,8 @@ const WORDS = {
   open_case: ["In an open case", "amber"],
   payee_flagged: ["Payee flagged since", "red"],
   payer_flagged: ["Payer flagged", "red"],
+  undone: ["Undone by its bank", "red"],
+  noted: ["Has a note", "amber"],
   leg_waits: ["A leg waits", "amber"],
   still_checking: ["Still checking", ""],
   exempt: ["Exempt", "green"],

@@ -3,7 +3,7 @@ type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "report";
 type Strength = "strong" | "weak";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };
-type Ground = "confirmed_fraud" | "open_case" | "payee_flagged" | "payer_flagged" | "still_checking";
+type Ground = "confirmed_fraud" | "open_case" | "payee_flagged" | "payer_flagged" | "still_checking" | "undone";
 type Me = { name: string; role: string; currency: string; cluster: string };
 type Action = {
   position: number;
@@ -12,6 +12,8 @@ type Action = {
   by: string;
   why: string;
   counts: boolean;
+  case?: string;
+  transfer?: string;
   approved_by?: string;
 };
 type Page<T> = { items: T[]; next: string };
@@ -66,7 +68,14 @@ type ReadMark = { read_at: number; alerts_through: number };
 interface Standing extends Transfer, ReadMark {
   cited_by: { case: string; status: string; number: number }[];
   objections: { ground: Ground; text: string }[];
-  case_actions: (Action & { case: string })[];
+  case_actions: Action[];
+}
+
+interface Preview {
+  items: { position: number; amount: string; spared: string | null }[];
+  actions: Action[];
+  read_at: number;
+  next: string | null;
 }
 
 type Timeouts = Listing<Standing & { late_check: string }> & { read_at: number; checked_through: number };

@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -55,17 +56,17 @@ final class ActionRoutes {
     }
 
     private CompletionStage<Actions.Effect> tryOnCase(Call call, JsonRow row, String id, Action action) {
-        long readAt = CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
+        long readAt = readAt(row);
         long seen = seenBy(call, action, row);
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
                     var attempt = new Actions.Attempt(
                             action.withAlertsThrough(alertsThrough(action, Actions.seenIfGiven(row), file)),
-                            preconditionOf(action, file.readAt(), new Thing.CaseWork(action.subject())));
+                            preconditionOf(action, row, file.readAt(), new Thing.CaseWork(action.subject())));
                     var history = file.state().history();
                     boolean isNew = history.originalOf(attempt.action()).isEmpty();
                     if (isNew) {
-                        Actions.refuse(history.unseenChange(action, seen));
+                        Actions.refuse(history.unseenChange(action, seen).or(() -> unseenNote(history, action, row)));
                     }
                     boolean isNewClosing = isNew && action.verb().closesCase();
                     return actions.refuseIfColleagueResolved(call, id, isNewClosing ? readAt : Long.MAX_VALUE)
@@ -121,12 +122,12 @@ final class ActionRoutes {
         }
         long seen = seenBy(call, action, row);
         long given = Actions.seenIfGiven(row);
-        return untilSaved(() -> tryOnAccount(call, action, seen), MAX_TRIES)
+        return untilSaved(() -> tryOnAccount(call, row, action, seen), MAX_TRIES)
                 .thenApply(effect -> effect.reply(
                         new ChangeViews(config.currency()), entry -> view(entry, given, wasChecked(entry, given))));
     }
 
-    private CompletionStage<Actions.Effect> tryOnAccount(Call call, Action action, long seen) {
+    private CompletionStage<Actions.Effect> tryOnAccount(Call call, JsonRow row, Action action, long seen) {
         return changesOfAccount(call, action).thenCompose(changes -> {
             if (changes.bareFlagAt() > seen) {
                 throw new Problem(
@@ -137,9 +138,9 @@ final class ActionRoutes {
             if (unseen.filter(entry -> action.repeats(entry.action())).isPresent()) {
                 return CompletableFuture.completedFuture(Actions.Effect.of(unseen.get()));
             }
-            Actions.refuse(unseen);
+            Actions.refuse(unseen.or(() -> unseenNote(changes.history(), action, row)));
             var attempt = new Actions.Attempt(
-                    action, preconditionOf(action, changes.readAt(), new Thing.Flags(action.subject())));
+                    action, preconditionOf(action, row, changes.readAt(), new Thing.Flags(action.subject())));
             return action.flag()
                     .filter(_ -> seen == Long.MAX_VALUE)
                     .map(flag -> refuseIfUndone(call, flag, changes))
@@ -171,8 +172,21 @@ final class ActionRoutes {
         return seen == Long.MAX_VALUE && call.view().isStated() ? call.view().through() : seen;
     }
 
-    private static Precondition preconditionOf(Action action, long readAt, Thing subject) {
-        return action.verb() == Action.Verb.NOTE ? Precondition.NONE : Precondition.at(readAt, subject);
+    private static long readAt(JsonRow row) {
+        return CaseRoutes.number("read_at", row.get("read_at"), Long.MAX_VALUE);
+    }
+
+    private static Optional<History.Entry> unseenNote(History history, Action action, JsonRow row) {
+        return history.noteByOthers(List.of(action.by()), readAt(row)).filter(_ -> action.verb() != Action.Verb.NOTE);
+    }
+
+    private static Precondition preconditionOf(Action action, JsonRow row, long position, Thing subject) {
+        if (action.verb() == Action.Verb.NOTE) {
+            return Precondition.NONE;
+        }
+        return readAt(row) == Long.MAX_VALUE
+                ? Precondition.at(position, subject)
+                : Precondition.at(position, subject, new Thing.Actions(action.target(), action.subject()));
     }
 
     /**

@@ -28,7 +28,7 @@ final class CaseRoutes {
     private static final int USUAL_ROWS = 50;
     private static final int MAX_ROWS = 200;
     private static final int USUAL_ALERTS = 20;
-    private static final int BYTES_PER_ALERT = 4096;
+    static final int BYTES_PER_ALERT = 4096;
     static final List<Reason> ALERTED =
             List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW, Reason.REPORT);
 
@@ -61,6 +61,7 @@ final class CaseRoutes {
                 Access.ANALYST,
                 call -> caseFile(call, file -> Reply.ok(views.caseFile(file))));
         routes.add("GET", "/v1/cases/{id}/file.csv", Access.ANALYST, call -> caseFile(call, file -> csv(call, file)));
+        routes.add("GET", "/v1/cases/{id}/transfers", Access.ANALYST, new BulkPreview(service, currency)::ofCase);
         routes.add("GET", "/v1/transfers/{id}/file", Access.ANALYST, this::transferFile);
     }
 

@@ -49,6 +49,15 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
+    static Json.Members actionWithSubject(History.Entry entry) {
+        return json -> {
+            action(entry).write(json);
+            json.writeStringProperty(
+                    Choices.label(entry.action().target()),
+                    entry.action().subject().toString());
+        };
+    }
+
     static Json.Members outcome(OutcomeSink.Told told, Currency currency) {
         var outcome = told.outcome();
         return json -> {
@@ -149,10 +158,7 @@ record CaseViews(Service service, Currency currency) {
                 json.writeStringProperty("text", objection.text());
                 json.writeStringProperty("case", objection.caseId());
             });
-            Json.objects(json, "case_actions", standing.lastCaseActions(), entry -> _ -> {
-                action(entry).write(json);
-                json.writeStringProperty("case", entry.action().subject().toString());
-            });
+            Json.objects(json, "case_actions", standing.caseActions(), CaseViews::actionWithSubject);
         };
     }
 

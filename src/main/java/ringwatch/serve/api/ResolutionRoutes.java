@@ -11,14 +11,12 @@ import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Precondition;
 import ringwatch.serve.Service;
-import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.ReadMark;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TimeoutQueue;
-import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.casework.Viewpoint;
 
 /**
@@ -169,12 +167,8 @@ final class ResolutionRoutes {
                     if (verb == Action.Verb.RELEASE) {
                         Actions.refuse(ResolutionRules.confirmationOfAll(file.state(), through));
                     }
-                    var files = file.exhibits().stream()
-                            .filter(exhibit -> exhibit.alert().number() <= through)
-                            .flatMap(CaseFile.Exhibit::transfers)
-                            .filter(TransferFile::wasStopped)
-                            .toList();
-                    boolean more = file.next() != 0 && file.next() < through;
+                    var files = file.stoppedThrough(through);
+                    boolean more = file.goesOnBelow(through);
                     if (seen != Long.MAX_VALUE) {
                         bulk.whileUntouched(id, file.readAt());
                     }

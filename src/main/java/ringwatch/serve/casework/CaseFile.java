@@ -54,6 +54,19 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
 
     record Page(CaseState state, List<Alert> alerts, boolean more) {}
 
+    /** The transfers that were held or put in review, among those of this page's alerts through a number. */
+    public List<TransferFile> stoppedThrough(long alert) {
+        return exhibits.stream()
+                .filter(exhibit -> exhibit.alert().number() <= alert)
+                .flatMap(Exhibit::transfers)
+                .filter(TransferFile::wasStopped)
+                .toList();
+    }
+
+    public boolean goesOnBelow(long alert) {
+        return next != 0 && next < alert;
+    }
+
     /** Whether a colleague resolved one of its transfers between a position and an action. True also if this first page is not all. */
     public boolean mayHideResolution(History.Entry own, long after) {
         return next != 0

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 
@@ -62,7 +61,7 @@ public record History(List<Entry> entries) {
                 .filter(entry -> entry.position > seen);
     }
 
-    Optional<Entry> noteByOthers(List<String> authors, long seen) {
+    public Optional<Entry> noteByOthers(List<String> authors, long seen) {
         return last(action -> action.verb() == Action.Verb.NOTE && !authors.contains(action.by()))
                 .filter(entry -> entry.position > seen);
     }
@@ -72,13 +71,9 @@ public record History(List<Entry> entries) {
                 .filter(entry -> entry.position > seen && !entry.action.by().equals(author));
     }
 
-    /** The last thing but a note that was done, and the last note. */
-    List<Entry> latest() {
-        return Stream.of(
-                        last(action -> action.verb() != Action.Verb.NOTE),
-                        last(action -> action.verb() == Action.Verb.NOTE))
-                .flatMap(Optional::stream)
-                .toList();
+    /** Whether there is a note that no closing has followed. */
+    boolean hasOpenNote() {
+        return noteByOthers(List.of(), closedAt()).isPresent();
     }
 
     /**

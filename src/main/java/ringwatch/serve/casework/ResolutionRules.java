@@ -66,9 +66,7 @@ public final class ResolutionRules {
         if (!standing.file().isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
         }
-        if (!standing.file().findings().isEmpty()
-                || !standing.objections().isEmpty()
-                || view.missedChange(standing, wish.verb()).isPresent()) {
+        if (!standing.isClean() || view.missedChange(standing, wish.verb()).isPresent()) {
             return new Ruling.Spared(Cause.CHANGED_SINCE);
         }
         return allow(wish, standing);

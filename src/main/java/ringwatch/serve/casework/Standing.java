@@ -24,7 +24,8 @@ public record Standing(
         OPEN_CASE,
         PAYEE_FLAGGED,
         PAYER_FLAGGED,
-        STILL_CHECKING
+        STILL_CHECKING,
+        UNDONE
     }
 
     /**
@@ -65,16 +66,24 @@ public record Standing(
         }
         flags.forEach(each -> reads.add(new Thing.Flags(each.account)));
         if (verb == Action.Verb.RELEASE) {
-            reads.add(new Thing.AnyConfirmation());
+            reads.addAll(List.of(new Thing.AnyConfirmation(), new Thing.Outcomes(file.position())));
         }
         return new Precondition(read.position(), reads);
     }
 
-    /** For each of its cases, the last thing but a note that was done to it, and the last note. */
-    public List<History.Entry> lastCaseActions() {
+    /** All that was done to its cases. A view of the transfer vouches for all of it. */
+    public List<History.Entry> caseActions() {
         return cases.stream()
-                .flatMap(inCase -> inCase.status.history().latest().stream())
+                .flatMap(inCase -> inCase.status.history().entries().stream())
                 .toList();
+    }
+
+    /** Whether it may be paid without anybody reading its file. Only a person can tell whether a note is a warning. */
+    boolean isClean() {
+        return file.findings().isEmpty()
+                && objections.isEmpty()
+                && !file.history().hasOpenNote()
+                && cases.stream().noneMatch(inCase -> inCase.status.history().hasOpenNote());
     }
 
     private List<Name> caseIds(boolean open) {

@@ -14,11 +14,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.Citations.Citation;
 import ringwatch.pipeline.sink.Citations.Cited;
 import ringwatch.pipeline.sink.Indexes.Finding;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.casework.Standing.Flags;
 import ringwatch.serve.casework.Standing.Ground;
 import ringwatch.serve.casework.Standing.InCase;
@@ -121,6 +123,7 @@ final class Standings {
                 objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
             }
             addFlags(file, objections);
+            file.outcomes().undoing().map(Standings::undone).ifPresent(objections::add);
             if (checked.mayGainAlerts(file)) {
                 objections.add(
                         new Objection(Ground.STILL_CHECKING, file.position(), "its check has not ended yet", null));
@@ -171,6 +174,11 @@ final class Standings {
                 objections.add(new Objection(Ground.PAYER_FLAGGED, payer.mule().since(), text, null));
             }
         }
+    }
+
+    private static Objection undone(OutcomeSink.Told told) {
+        var how = told.outcome().kind() == PaymentOutcome.Kind.REJECTED ? "rejected" : "returned in full";
+        return new Objection(Ground.UNDONE, told.position(), told.outcome().by() + " has reported it as " + how, null);
     }
 
     private static void addFraud(InCase inCase, List<Objection> objections) {

@@ -25,7 +25,7 @@ public final class TimeoutQueue {
         RUNNING,
         CLEAN,
         SUSPECT,
-        /** They found nothing, but there is an objection to a release all the same. */
+        /** They found nothing, but there is an objection to a release all the same, or a note. */
         FLAGGED;
 
         public String label() {
@@ -100,8 +100,7 @@ public final class TimeoutQueue {
 
     private static Row rowOf(Standing standing, long checkedThrough) {
         var check = checkOf(standing.file(), checkedThrough);
-        return new Row(
-                standing, check == LateCheck.CLEAN && !standing.objections().isEmpty() ? LateCheck.FLAGGED : check);
+        return new Row(standing, check == LateCheck.CLEAN && !standing.isClean() ? LateCheck.FLAGGED : check);
     }
 
     /**

@@ -121,6 +121,13 @@ final class Browser implements AutoCloseable {
                 window.fetch = (path, how) => path === wanted ? Promise.resolve(new Response(json)) : plain(path, how);""", path, json);
     }
 
+    /** From now on the page gets no answer to this call. */
+    void fail(String path) {
+        driver.executeScript("""
+                const [plain, wanted] = [window.fetch, ...arguments];
+                window.fetch = (path, how) => path === wanted ? Promise.reject(new Error('lost')) : plain(path, how);""", path);
+    }
+
     void back() {
         driver.navigate().back();
     }
@@ -166,6 +173,10 @@ final class Browser implements AutoCloseable {
 
     void sees(String... texts) {
         until(List.of(texts).toString(), () -> Stream.of(texts).allMatch(text()::contains));
+    }
+
+    void seesInDialog(String... texts) {
+        until("a dialog with " + List.of(texts), () -> Stream.of(texts).allMatch(textOf("dialog")::contains));
     }
 
     /** The labels of the graph's nodes and arrows, which are on a canvas. */

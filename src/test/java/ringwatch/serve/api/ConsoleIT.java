@@ -255,9 +255,10 @@ class ConsoleIT extends ConsoleStory {
             browser.reload();
             for (int count = 1; count <= 2; count++) {
                 int expected = count;
-                browser.act("Add note", "No answer at the bank");
+                browser.act("Add note", "No answer on " + page);
                 browser.until(
-                        "the note", () -> browser.textOf(".activity").split("No answer", -1).length == expected + 1);
+                        "the note",
+                        () -> browser.textOf(".activity").split("No answer on " + page, -1).length == expected + 1);
             }
         }
     }

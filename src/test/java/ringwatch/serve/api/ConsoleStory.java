@@ -48,8 +48,7 @@ abstract class ConsoleStory {
 
     @BeforeEach
     void followTheLink() {
-        browser.open("about:blank");
-        browser.open(ana.node() + "/#token=" + ana.token());
+        signIn(ana);
         browser.sees("Transfers a second".toUpperCase(Locale.ROOT));
     }
 
@@ -63,6 +62,11 @@ abstract class ConsoleStory {
     static void picture(String name) throws IOException {
         var folder = Files.createDirectories(Path.of("target", "screenshots"));
         Files.write(folder.resolve(name + ".png"), browser.screenshot());
+    }
+
+    static void signIn(Caller person) {
+        browser.open("about:blank");
+        browser.open(person.node() + "/#token=" + person.token());
     }
 
     static void openCase(String id) {

@@ -186,11 +186,6 @@ class OversightIT extends ConsoleStory {
         browser.sees("it waits for a second approval");
     }
 
-    private static void signIn(Caller person) {
-        browser.open("about:blank");
-        browser.open(person.node() + "/#token=" + person.token());
-    }
-
     private static void hold(String id, String amount) throws InterruptedException {
         north.submit(Caller.transfer(id, "PAYER-" + id, "M", amount)).ok();
         caseOf("north:" + id);

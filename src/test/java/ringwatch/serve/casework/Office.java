@@ -14,6 +14,7 @@ import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
@@ -24,6 +25,7 @@ import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.OpenedCases;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
@@ -167,6 +169,14 @@ final class Office {
         var action = new Action(Action.Target.TRANSFER, id, Action.Verb.REJECT, "ana", 1, "why", 0, 0)
                 .forTransferAt(standing(id, position).file().position());
         facts.write(Indexes.factsOf(keys, ++position, action));
+    }
+
+    /** The bank rejects it, or returns all of it. */
+    void undo(Name id, PaymentOutcome.Kind how) {
+        long at = standing(id, position).file().position();
+        boolean isReturn = how == PaymentOutcome.Kind.RETURNED;
+        var outcome = new PaymentOutcome(id, at, how, isReturn ? "R1" : "", isReturn ? 1 : 0, "", true, "north", 1);
+        facts.write(OutcomeSink.factsOf(keys, ++position, outcome));
     }
 
     ReadMark mark() {

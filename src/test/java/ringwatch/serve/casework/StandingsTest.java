@@ -18,6 +18,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.BatchId;
@@ -49,6 +50,33 @@ class StandingsTest {
         assertThat(office.objectionsTo(before, office.position)).containsExactly(Ground.PAYER_FLAGGED);
         assertThat(listed(office, LateCheck.FLAGGED)).containsExactly(before, after);
         assertThat(listed(office, LateCheck.CLEAN)).containsExactly(other);
+    }
+
+    @Test
+    void aTimeoutThatItsBankHasUndoneIsNotClean() {
+        var rejected = office.timeout("rejected");
+        var returned = office.timeout("returned");
+        var other = office.timeout("other");
+        office.undo(rejected, PaymentOutcome.Kind.REJECTED);
+        office.undo(returned, PaymentOutcome.Kind.RETURNED);
+
+        assertThat(listed(office, LateCheck.FLAGGED)).containsExactly(rejected, returned);
+        assertThat(listed(office, LateCheck.CLEAN)).containsExactly(other);
+    }
+
+    @Test
+    void aTimeoutWithANoteIsNotCleanUnlessThatIsOnACaseWhichWasClosedAfterIt() {
+        var noted = office.timeout("noted");
+        var leg = office.timeout("leg");
+        var ring = office.ring("A", leg);
+        office.act(Target.TRANSFER, noted, Verb.NOTE);
+        office.act(Target.CASE, ring, Verb.NOTE);
+        office.act(Target.CASE, ring, Verb.FALSE_ALARM);
+        assertThat(listed(office, LateCheck.CLEAN)).containsExactly(leg);
+
+        office.act(Target.CASE, ring, Verb.NOTE);
+
+        assertThat(listed(office, LateCheck.FLAGGED)).containsExactly(noted, leg);
     }
 
     @Test

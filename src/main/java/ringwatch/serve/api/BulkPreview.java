@@ -1,0 +1,84 @@
+package ringwatch.serve.api;
+
+import java.util.Currency;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.Amounts;
+import ringwatch.base.model.Action;
+import ringwatch.serve.Service;
+import ringwatch.serve.casework.ReadMark;
+import ringwatch.serve.casework.ResolutionRules;
+import ringwatch.serve.casework.Ruling;
+import ringwatch.serve.casework.Standing;
+import ringwatch.serve.casework.TransferFile;
+import ringwatch.serve.casework.Viewpoint;
+
+/** Tells what releasing or rejecting all of a case's transfers would do, and all that was said about them. It saves nothing. */
+record BulkPreview(Service service, Currency currency) {
+    /** With their legs, these come to about one batch of transfers. */
+    private static final int ALERTS_PER_PAGE = 125;
+
+    CompletionStage<Reply> ofCase(Call call) {
+        var id = call.parameter("id");
+        var verb = Choices.one("action", call.query("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
+        long through = CaseRoutes.number("alerts_through", call.query("alerts_through"), Long.MAX_VALUE);
+        call.reserve((long) ALERTS_PER_PAGE * CaseRoutes.BYTES_PER_ALERT);
+        var page = service.casework().caseFile(id, Paging.after(call), ALERTS_PER_PAGE);
+        return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
+                .thenCompose(file -> {
+                    var files = file.stoppedThrough(through);
+                    var positions = files.stream().map(TransferFile::position).collect(Collectors.toSet());
+                    var ids = files.stream()
+                            .filter(TransferFile::isWaiting)
+                            .map(each -> each.transfer().id())
+                            .distinct();
+                    return call.read(
+                            service.casework().standings(ids.toList()),
+                            found -> Reply.ok(json -> {
+                                var waiting = found.stream()
+                                        .filter(each -> each.file().isWaiting()
+                                                && positions.contains(
+                                                        each.file().position()))
+                                        .toList();
+                                var said = waiting.stream()
+                                        .flatMap(each -> Stream.concat(
+                                                each.file().history().entries().stream(), each.caseActions().stream()));
+                                Json.objects(
+                                        json,
+                                        "items",
+                                        waiting,
+                                        each -> item(each.file(), sparedFor(id, verb, call, each)));
+                                Json.objects(json, "actions", said.distinct().toList(), CaseViews::actionWithSubject);
+                                json.writeNumberProperty("read_at", file.readAt());
+                                json.writeStringProperty(
+                                        "next", file.goesOnBelow(through) ? Long.toString(file.next()) : null);
+                            }));
+                });
+    }
+
+    private Json.Members item(TransferFile file, @Nullable String spared) {
+        return json -> {
+            json.writeStringProperty("id", file.transfer().id().toString());
+            json.writeNumberProperty("position", file.position());
+            json.writeStringProperty("amount", Amounts.format(file.transfer().amountMinor(), currency));
+            json.writeStringProperty("spared", spared);
+        };
+    }
+
+    private @Nullable String sparedFor(String caseId, Action.Verb verb, Call call, Standing standing) {
+        var by = call.caller().name();
+        var wish = new Action(
+                Action.Target.TRANSFER, standing.file().transfer().id(), verb, by, service.nowMicros(), "", 0, 0);
+        return switch (ResolutionRules.forAllOfCase(
+                caseId, wish, new Viewpoint(by, new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE)), standing)) {
+            case Ruling.Allowed _ -> null;
+            case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
+            case Ruling.Objected(var objections) ->
+                Choices.label(objections.getFirst().ground());
+            case Ruling.Spared(var cause) -> Choices.label(cause);
+        };
+    }
+}

@@ -1,0 +1,142 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A page vouches only for what it showed. */
+class ConsoleWarningsIT extends ConsoleStory {
+    private static final String PADDING = "We rang the customer twice, and then her branch. ".repeat(3);
+
+    private static Caller cleo;
+
+    @BeforeAll
+    static void askForSecondApprovals() {
+        cleo = admin.as("admin", "cleo");
+        admin.post("/v1/rules", "{'second_approval_from':10000}").ok();
+    }
+
+    @Test
+    void anApproverSeesEveryNoteInFullOrGetsNoQuestion() throws Exception {
+        var id = muleCase("AM", "a1", "30000");
+        assertThat(ben.post("/v1/transfers/a1/actions", "{'action':'release','why':'fine'}")
+                        .status())
+                .isEqualTo(202);
+        note(cleo, "transfers/a1", PADDING + "Do not release. " + PADDING);
+        note(cleo, "cases/" + id, "The police asked about it");
+        note(ben, "transfers/a1", "Please hurry");
+        note(ben, "cases/" + id, "Nothing new");
+
+        browser.press("Approvals");
+        browser.press("Approve");
+        browser.seesInDialog("Do not release.", "The police asked about it", "Please hurry");
+        picture("approvingOverNotes");
+        browser.press("Cancel");
+
+        browser.fail("v1/transfers/-/file?id=a1");
+        browser.press("Approve");
+        browser.sees("This node does not answer");
+        assertThat(browser.text()).doesNotContain("It counts at once");
+    }
+
+    @Test
+    void releasingAllShowsTheNotesOnEveryTransferAndWhatItWillSpare() throws Exception {
+        muleCase("BM", "b1", "10");
+        muleCase("BM", "b2", "20");
+        var id = muleCase("BM", "b3", "30");
+        note(ben, "transfers/b3", "Do not release");
+        admin.post("/v1/flags", "{'subject':'PAYER-B2','flag':'mule'}").ok();
+        openCase(id);
+
+        browser.press("Release all");
+
+        browser.seesInDialog(
+                "ben noted “Do not release”: b3",
+                "Will go on waiting as their payer is flagged: 1 transfer, 20.00 EUR");
+        picture("releasingAllOverANote");
+        browser.answer("Release all", "ben agrees now");
+        browser.sees("Released: 2. Still waiting as their payer is flagged: 1.");
+    }
+
+    @Test
+    void aReleaseInOneCaseShowsTheNotesOfTheTransfersOtherCase() throws Exception {
+        admin.submitLines(
+                        CaseworkStory.timed("c1", "CA", "CB", "9000", "10:00"),
+                        CaseworkStory.timed("c2", "CB", "CC", "8100", "11:00"))
+                .lines();
+        admin.post("/v1/flags", "{'subject':'CA','flag':'mule'}").ok();
+        admin.submit(CaseworkStory.timed("c3", "CC", "CA", "7400", "13:00")).ok();
+        cluster.await(
+                "both alerts",
+                () -> ana.get("/v1/transfers/c3/file").json().path("alerts").size() == 2);
+        var cases = ana.get("/v1/transfers/c3/file").ok().get("alerts").findValuesAsString("case");
+        note(ben, "cases/" + cases.getLast(), "Do not release");
+        openCase(cases.getFirst());
+
+        browser.press("Release");
+
+        browser.seesInDialog("transfer c3", "Do not release");
+    }
+
+    @Test
+    void whatItsBankHasRejectedIsNotReleasedUnawares() throws Exception {
+        muleCase("DM", "d1", "10");
+        openCase(muleCase("DM", "d2", "20"));
+        admin.post("/v1/transfers/d2/outcome", "{'outcome':'rejected'}").ok();
+
+        browser.act("Release all", "fine");
+
+        browser.sees("Released: 1. Still waiting as their bank has rejected or returned them: 1.");
+        assertThat(resolved()).doesNotContain("d2");
+    }
+
+    @Test
+    void aCaseIsNotClosedOverANoteThatItsPageLacked() throws Exception {
+        var id = muleCase("EM", "e1", "10");
+        openCase(id);
+        note(ben, "cases/" + id, "The victim rang");
+
+        browser.act("False alarm", "looks fine");
+
+        browser.sees("Not done: ben added a note at");
+        browser.press("Cancel");
+        browser.sees("The victim rang");
+        browser.act("Confirm fraud", "as ben says");
+        browser.sees("Closed: fraud");
+    }
+
+    @Test
+    void aMuleIsNotClearedOverANoteThatItsPageLacked() throws Exception {
+        muleCase("FM", "f1", "10");
+        browser.open(ana.node() + "/#/account/FM");
+        browser.sees("Remove mule flag");
+        note(ben, "accounts/FM", "A second victim rang");
+
+        browser.act("Remove mule flag", "a mix-up");
+
+        browser.sees("Not done: ben added a note at");
+        browser.press("Cancel");
+        browser.sees("A second victim rang");
+        browser.act("Remove mule flag", "that too is a mix-up");
+        browser.sees("it waits for a second approval");
+    }
+
+    @Test
+    void releasingAllCleanCountsThoseThatAreCleanNoLonger() {
+        browser.press("Timeouts");
+        browser.pretend(
+                "v1/timeouts?late_check=clean&limit=200",
+                Caller.quoted(
+                        "{'items':[{'position':1,'amount':'1.00'},{'position':2,'amount':'2.00'}],'complete':true,'read_at':2,'checked_through':2}"));
+
+        browser.act("Release all clean", "a stall");
+
+        browser.sees("Released: 0. Passed over, as something has happened to them since the question: 2.");
+    }
+
+    private static void note(Caller by, String path, String text) {
+        by.post("/v1/" + path + "/actions", "{'action':'note','why':'" + text + "'}")
+                .ok();
+    }
+}
