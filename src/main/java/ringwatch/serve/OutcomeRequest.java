@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
@@ -22,7 +21,6 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Reason;
-import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
@@ -30,6 +28,7 @@ import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.OutcomeHistory;
 import ringwatch.serve.casework.OutcomeRules;
+import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.query.Read;
 
@@ -46,24 +45,13 @@ public final class OutcomeRequest {
     /**
      * One statement about a transfer.
      *
-     * @param ids all that the transfer could be saved under, or have as its alias
-     * @param meant picks, of the transfers that have those, the ones that it could be about
      * @param wish null if it tells of no outcome
      * @param report why the transfer is fraud, or null. With neither, the transfer is only found
      */
     public record Line(
-            List<Name> ids,
-            UnaryOperator<List<Transfer>> meant,
+            Sought sought,
             OutcomeRules.@Nullable Wish wish,
-            @Nullable String report) {
-        public Line(List<Name> ids, UnaryOperator<List<Transfer>> meant, OutcomeRules.@Nullable Wish wish) {
-            this(ids, meant, wish, null);
-        }
-
-        public Line reporting(String why) {
-            return new Line(ids, meant, null, why);
-        }
-    }
+            @Nullable String report) {}
 
     /** What became of a line. */
     public sealed interface Fate {
@@ -73,10 +61,9 @@ public final class OutcomeRequest {
         /** By this line, or by anyone before. */
         record Reported(Name transfer, String caseId) implements Fate {}
 
-        record Found(TransferFile file) implements Fate {}
+        record Found(Name transfer) implements Fate {}
 
-        /** If it is {@code contradicted}, a transfer has one of its ids and is not the one meant. */
-        record Unmatched(boolean contradicted) implements Fate {}
+        record Unmatched(String cause) implements Fate {}
 
         record Ambiguous(List<Name> ids) implements Fate {}
 
@@ -84,6 +71,9 @@ public final class OutcomeRequest {
 
         record Failed(Receipt receipt) implements Fate {}
     }
+
+    /** Only the lines of one part have their ids at a time. */
+    private record Asked(Line line, List<Name> ids) {}
 
     private final Service service;
     private final List<Line> lines;
@@ -111,11 +101,12 @@ public final class OutcomeRequest {
 
     private CompletableFuture<List<Fate>> saveNextPart(int triesLeft) {
         var ids = new LinkedHashSet<Name>();
-        int to = fates.size();
-        while (to < lines.size() && ids.size() < PART_IDS && to - fates.size() < partLines) {
-            ids.addAll(lines.get(to++).ids);
+        var part = new ArrayList<Asked>();
+        while (fates.size() + part.size() < lines.size() && ids.size() < PART_IDS && part.size() < partLines) {
+            var line = lines.get(fates.size() + part.size());
+            part.add(new Asked(line, line.sought.ids()));
+            ids.addAll(part.getLast().ids);
         }
-        var part = lines.subList(fates.size(), to);
         if (part.isEmpty()) {
             return completedFuture(fates);
         }
@@ -151,31 +142,36 @@ public final class OutcomeRequest {
         private final long announcedThrough;
         private final long nowMicros = service.nowMicros();
 
-        Part(List<Line> part, Casework.Files found) {
+        Part(List<Asked> part, Casework.Files found) {
             readAt = found.readAt();
             announcedThrough = found.announcedThrough();
             found.items().forEach(file -> files.put(file.transfer().id(), file));
             aliases = found.aliases();
-            part.forEach(line -> judged.add(judge(line)));
+            part.forEach(asked -> judged.add(find(asked.line, asked.ids)));
         }
 
-        private Fate judge(Line line) {
+        private Fate find(Line line, List<Name> ids) {
             var known = Stream.concat(
-                            line.ids.stream(),
-                            line.ids.stream().flatMap(id -> aliases.getOrDefault(id, List.of()).stream()))
+                            ids.stream(), ids.stream().flatMap(id -> aliases.getOrDefault(id, List.of()).stream()))
                     .distinct()
                     .flatMap(id -> Stream.ofNullable(files.get(id)))
                     .map(TransferFile::transfer)
                     .toList();
-            var meant = line.meant.apply(known).stream().map(Transfer::id).toList();
-            if (meant.size() != 1) {
-                return meant.isEmpty() ? new Fate.Unmatched(!known.isEmpty()) : new Fate.Ambiguous(meant);
+            if (known.isEmpty()) {
+                return new Fate.Unmatched("none is saved under that id");
             }
-            var file = Objects.requireNonNull(files.get(meant.getFirst()));
+            return switch (line.sought.among(known)) {
+                case Sought.Choice.None(var cause) -> new Fate.Unmatched(cause);
+                case Sought.Choice.Several(var several) -> new Fate.Ambiguous(several);
+                case Sought.Choice.One(var id) -> judge(line, Objects.requireNonNull(files.get(id)));
+            };
+        }
+
+        private Fate judge(Line line, TransferFile file) {
             if (line.report != null) {
                 return report(file, line.report);
             } else if (line.wish == null) {
-                return new Fate.Found(file);
+                return new Fate.Found(file.transfer().id());
             }
             var history = grown.getOrDefault(file.position(), file.outcomes());
             return switch (OutcomeRules.judge(line.wish, file, history, by, nowMicros)) {

@@ -11,6 +11,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.OutcomeRequest;
+import ringwatch.serve.casework.Sought;
 
 /** What does not fit in one entry of the log. */
 class LargeBatchesTest {
@@ -35,7 +36,7 @@ class LargeBatchesTest {
                 .toList();
         cluster.save(transfers);
         var lines = transfers.stream()
-                .map(transfer -> new OutcomeRequest.Line(List.of(transfer.id()), all -> all, null, "€".repeat(2000)))
+                .map(transfer -> new OutcomeRequest.Line(new Sought.ById(transfer.id()), null, "€".repeat(2000)))
                 .toList();
 
         List<OutcomeRequest.Fate> fates =

@@ -25,6 +25,7 @@ import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.OutcomeRequest.Fate;
 import ringwatch.serve.casework.OutcomeRules.Wish;
+import ringwatch.serve.casework.Sought;
 import ringwatch.serve.query.Results;
 
 /** Banks contradict and repeat each other through different nodes, while nodes and disks fail. The oracle judges every later decision. */
@@ -154,7 +155,7 @@ class OutcomesUnderFaultsTest {
 
     private static void tell(Staff staff, Transfer transfer, List<Wish> wishes, Consumer<Saved> onAcknowledged) {
         var lines = wishes.stream()
-                .map(wish -> new OutcomeRequest.Line(List.of(transfer.id()), known -> known, wish))
+                .map(wish -> new OutcomeRequest.Line(new Sought.ById(transfer.id()), wish, null))
                 .toList();
         staff.<List<Fate>>keepTrying(
                 (host, node) -> Staff.tell(host, node, lines),

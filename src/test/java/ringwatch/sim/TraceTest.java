@@ -29,6 +29,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.Trace;
 
 class TraceTest {
@@ -142,7 +143,7 @@ class TraceTest {
         var reported = Stream.generate(cluster.world::harmless).limit(5).toList();
         cluster.save(reported);
         var lines = reported.stream()
-                .map(each -> new OutcomeRequest.Line(List.of(each.id()), known -> known, null).reporting("a scam"))
+                .map(each -> new OutcomeRequest.Line(new Sought.ById(each.id()), null, "a scam"))
                 .toList();
 
         Seeds.play(seed, cluster, mischief -> {

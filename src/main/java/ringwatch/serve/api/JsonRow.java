@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
@@ -22,6 +22,10 @@ final class JsonRow implements Fields {
     static final int MAX_BYTES = 1 << 20;
 
     private static final int MAX_STRINGS = 100;
+
+    /** Digits, with any marks between them, and any sign or code of a currency beside them. */
+    private static final Pattern NUMBER =
+            Pattern.compile("(\\p{L}{3} ?|[\\p{Sc} +-]*+)\\d[\\d.,' ]*+(\\p{L}{3}|\\p{Sc})?");
 
     /** Beyond this no exponent gives a valid amount, and writing its zeros out could take gigabytes. */
     private static final int MAX_SCALE = 1000;
@@ -59,15 +63,24 @@ final class JsonRow implements Fields {
         return values.containsKey(name);
     }
 
-    /** The first field in the alphabet whose name holds a match. */
-    Optional<String> nameWith(Pattern part) {
-        return values.keySet().stream().filter(part.asPredicate()).sorted().findFirst();
-    }
-
     /** For settings, where a misspelt field would otherwise leave things as they are without a word. */
     void requireOnly(List<String> known) {
+        refuseUnknown(known, _ -> true);
+    }
+
+    /** Refuses each unknown field that is a number or could hold one, whatever its name. */
+    void requireNumbersOnlyIn(List<String> known) {
+        refuseUnknown(
+                known,
+                value -> !value.isHollow()
+                        && (!value.token().isScalarValue()
+                                || value.token().isNumeric()
+                                || NUMBER.matcher(value.text()).matches()));
+    }
+
+    private void refuseUnknown(List<String> known, Predicate<Value> matters) {
         values.keySet().stream()
-                .filter(name -> !known.contains(name))
+                .filter(name -> !known.contains(name) && matters.test(values.get(name)))
                 .sorted()
                 .findFirst()
                 .ifPresent(name -> {

@@ -2,14 +2,11 @@ package ringwatch.serve.api;
 
 import java.io.ByteArrayInputStream;
 import java.util.Currency;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,37 +15,32 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
+import ringwatch.base.input.NonValues;
 import ringwatch.base.model.Action;
-import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
-import ringwatch.base.model.Transfer;
-import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.OutcomeRequest.Fate;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.OutcomeRules;
+import ringwatch.serve.casework.Sought;
 import ringwatch.serve.iso.FollowUp;
 import ringwatch.serve.iso.FollowUpReader;
-import ringwatch.serve.iso.References;
+import ringwatch.serve.iso.IdSpaces;
 import ringwatch.store.Aliases;
 
 /** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
 final class OutcomeRoutes {
     private static final int MAX_REASON_CHARS = 35;
-    private static final Pattern OTHER_AMOUNT = Pattern.compile("^(?!amount$).*(?i:amount|amt|sum|value|returned)");
+    private static final List<String> FIELDS =
+            List.of("amount", "currency", "id", "outcome", "payee", "payer", "reason", "transfer");
 
-    private static final String UNPROVEN =
-            "the one with that id has another amount, message or end-to-end id, or nothing else to show that it is meant."
-                    + " A UETR, a message's or end-to-end id that it was saved with, or its amount and payer's account would. Or send it as JSON";
+    /** About what a line holds until it is answered, beyond its share of the body: its statement, its fate and its answer. */
+    private static final int LINE_BYTES = 1024;
 
-    /** A line, and the message's transaction that it came from, if any. */
-    private record Statement(
-            OutcomeRequest.Line line, @Nullable FollowUp source) {}
-
-    /** @param withUnknownTxIds those that have payments which any {@code TxId} could mean */
-    private record IdSpaces(List<String> prefixes, List<String> withUnknownTxIds) {}
+    /** A line, and why it is ignored if it is neither an outcome nor a report. */
+    private record Statement(OutcomeRequest.Line line, String whyIgnored) {}
 
     private final Service service;
     private final EventParser parser;
@@ -68,7 +60,8 @@ final class OutcomeRoutes {
 
     private CompletionStage<Reply> report(Call call) {
         var why = Actions.why(call.json(), Action.Verb.REPORT, Actions.MAX_WHY_CHARS);
-        var statement = new Statement(lineFor(call, call.parameter("id"), null).reporting(why), null);
+        var sought = new Sought.ById(Name.of(call.idPrefix() + call.parameter("id")));
+        var statement = new Statement(new OutcomeRequest.Line(sought, null, why), "");
         return OutcomeRequest.save(
                         service, List.of(statement.line), call.caller().name(), call.author(), call.executor())
                 .thenApply(fates -> fates.getFirst() instanceof Fate.Failed(var receipt)
@@ -132,6 +125,9 @@ final class OutcomeRoutes {
 
     private CompletionStage<Reply> save(Call call, RequestRows<Statement> rows) {
         var statements = rows.values();
+        if (!call.memory().tryGrow((long) LINE_BYTES * (statements.size() + rows.faults()))) {
+            throw Problem.refused("too many outcomes of this token are under way");
+        }
         var lines = statements.stream().map(Statement::line).toList();
         return OutcomeRequest.save(service, lines, call.caller().name(), call.author(), call.executor())
                 .thenApply(fates -> {
@@ -150,11 +146,13 @@ final class OutcomeRoutes {
     private Statement fromJson(Call call, String transfer, Fields row) {
         var kind = Choices.one("outcome", row.get("outcome"), List.of(PaymentOutcome.Kind.values()));
         long amountMinor = parser.amountIfAny(row);
-        if (amountMinor == 0 && kind == PaymentOutcome.Kind.RETURNED && row instanceof JsonRow json) {
-            // A misspelt amount would return all of it, for good.
-            json.nameWith(OTHER_AMOUNT).ifPresent(name -> {
-                throw new BadInput(BadInput.shown(name) + ": unknown field, expected amount");
-            });
+        if (kind == PaymentOutcome.Kind.RETURNED && row instanceof JsonRow json) {
+            // A part that is given under another name would be booked as all of it, for good.
+            if (amountMinor == 0) {
+                json.requireOnly(FIELDS);
+            } else {
+                json.requireNumbersOnlyIn(FIELDS);
+            }
         }
         var reason = Objects.requireNonNullElse(row.get("reason"), "");
         if (reason.length() > MAX_REASON_CHARS || !BadInput.shown(reason).equals(reason)) {
@@ -162,72 +160,30 @@ final class OutcomeRoutes {
         }
         var returnId = kind == PaymentOutcome.Kind.RETURNED ? Names.id("id", required(row, "id")) : "";
         var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason);
-        return new Statement(lineFor(call, transfer, wish), null);
+        var sought = new Sought.ById(Name.of(call.idPrefix() + transfer), account(row, "payer"), account(row, "payee"));
+        return new Statement(new OutcomeRequest.Line(sought, wish, null), "");
     }
 
-    /** The id is exact, but that a UETR is found in any letter case. */
-    private static OutcomeRequest.Line lineFor(Call call, String transfer, OutcomeRules.@Nullable Wish wish) {
-        var exact = Name.of(call.idPrefix() + transfer);
-        return new OutcomeRequest.Line(
-                List.of(exact, Name.of(call.idPrefix() + References.uetr(transfer))),
-                known -> known.stream()
-                        .filter(it -> it.id().equals(exact) || it.print().kind() == Fingerprint.Kind.UETR)
-                        .limit(1)
-                        .toList(),
-                wish);
+    private static @Nullable Name account(Fields row, String field) {
+        var text = row.get(field);
+        return text == null || text.isBlank() || NonValues.isNone(text) ? null : Name.of(Names.anyAccount(field, text));
     }
 
     private Statement fromXml(FollowUp source, IdSpaces spaces) {
-        if (source.obstacle().isPresent()) {
-            return new Statement(new OutcomeRequest.Line(List.of(), known -> known, null), source);
-        }
-        var prefixes = spaces.prefixes;
-        var ids = source.ids();
-        var prefixOf = new LinkedHashMap<Name, String>();
-        for (var id : ids) {
-            prefixes.forEach(prefix -> prefixOf.put(Name.of(prefix + id), prefix));
-        }
-        var aliases = source.loneTxId().stream()
-                .flatMap(txId -> prefixes.stream().map(prefix -> Aliases.ofTxId(prefix, txId)))
-                .toList();
-        Function<Transfer, String> idInItsSpace = it -> Optional.ofNullable(prefixOf.get(it.id()))
-                .or(() -> Uuids.inCapitalsIfMixed(it.id()).map(prefixOf::get))
-                .map(prefix -> it.id().toString().substring(prefix.length()))
-                .or(source::loneTxId)
-                .orElseThrow();
-        var fitness = source.fitness(
-                currency,
-                it -> isNamedBy(idInItsSpace.apply(it), it, prefixes)
-                        && !spaces.withUnknownTxIds.contains(Aliases.idPrefixOf(it)));
-        Function<Transfer, FollowUp.Fit> fit = it -> fitness.apply(it, idInItsSpace.apply(it));
+        source.obstacle().ifPresent(cause -> {
+            throw unmatched(cause);
+        });
+        var wish = source.outcome(currency).orElse(null);
+        var report = source.fraudReason()
+                .map(code -> "Recalled with the reason " + code)
+                .orElse(null);
         return new Statement(
-                new OutcomeRequest.Line(
-                        Stream.concat(prefixOf.keySet().stream(), aliases.stream())
-                                .toList(),
-                        known -> {
-                            if (!aliases.isEmpty() && known.size() >= Aliases.MAX_IDS) {
-                                return known;
-                            }
-                            var left = known.stream()
-                                    .filter(it -> fit.apply(it) != FollowUp.Fit.NONE)
-                                    .toList();
-                            return left.size() == 1 && fit.apply(left.getFirst()) == FollowUp.Fit.DOUBTFUL
-                                    ? List.of()
-                                    : left;
-                        },
-                        source.outcome(currency).orElse(null),
-                        source.fraudReason()
-                                .map(code -> "Recalled with the reason " + code)
-                                .orElse(null)),
-                source);
+                new OutcomeRequest.Line(source.soughtIn(spaces, currency), wish, report),
+                wish == null ? source.whyNoOutcome() : "");
     }
 
-    /** Whether the sender chose the id, or has put the bank's name before it. The ids in the hub's own messages are its banks'. */
-    private static boolean isNamedBy(String id, Transfer transfer, List<String> prefixes) {
-        return prefixes.size() == 1
-                ? !prefixes.getFirst().isEmpty() || !transfer.print().hasKey()
-                : id.equals(transfer.id().toString())
-                        && prefixes.stream().anyMatch(prefix -> !prefix.isEmpty() && id.startsWith(prefix));
+    private static Problem unmatched(String cause) {
+        return new Problem(404, "transfer: none matches, because " + cause);
     }
 
     private Answer answer(Call call, Statement statement, Fate fate) {
@@ -248,24 +204,12 @@ final class OutcomeRoutes {
                     json.writeStringProperty("transfer", shown.apply(id));
                     json.writeStringProperty("case", caseId);
                 });
-            case Fate.Found(var file) ->
+            case Fate.Found(var id) ->
                 new Answer(200, json -> {
-                    json.writeStringProperty(
-                            "transfer", shown.apply(file.transfer().id()));
-                    json.writeStringProperty(
-                            "ignored", Objects.requireNonNull(statement.source).whyNoOutcome());
+                    json.writeStringProperty("transfer", shown.apply(id));
+                    json.writeStringProperty("ignored", statement.whyIgnored);
                 });
-            case Fate.Unmatched(boolean contradicted) ->
-                new Problem(
-                                404,
-                                "transfer: none matches, because "
-                                        + Optional.ofNullable(statement.source)
-                                                .flatMap(FollowUp::obstacle)
-                                                .orElse(
-                                                        contradicted && statement.source != null
-                                                                ? UNPROVEN
-                                                                : "none is saved under that id"))
-                        .answer();
+            case Fate.Unmatched(var cause) -> unmatched(cause).answer();
             case Fate.Ambiguous(var ids) ->
                 new Problem(
                                 409,

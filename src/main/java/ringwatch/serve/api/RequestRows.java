@@ -125,6 +125,8 @@ final class RequestRows<T> {
             values.add(parse.get());
         } catch (BadInput e) {
             fault = new Problem(400, String.valueOf(e.getMessage()));
+        } catch (Problem ofThisRow) {
+            fault = ofThisRow;
         }
         lines.add(new Line(id(asFarAsRead), fault));
     }

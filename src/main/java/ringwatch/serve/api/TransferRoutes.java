@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -162,7 +161,7 @@ final class TransferRoutes {
             batch.add(item);
         });
         return outcomes -> {
-            var id = UUID.randomUUID().toString().replace("-", "");
+            var id = Pacs002Writer.newId();
             long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
             var statuses =
                     batch.results(outcomes.stream().map(OutcomeViews::status).toList(), OutcomeViews::status);

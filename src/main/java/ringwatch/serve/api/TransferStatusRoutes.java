@@ -5,7 +5,6 @@ import java.io.ByteArrayOutputStream;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -58,8 +57,7 @@ final class TransferStatusRoutes {
         if ("xml".equals(call.query("format"))
                 || Accept.prefersXml(call.request().getHeader(HttpHeaders.ACCEPT), Reply.JSON)) {
             var out = new ByteArrayOutputStream();
-            var report = Pacs002Writer.Report.onSaved(
-                    UUID.randomUUID().toString().replace("-", ""), service.nowMicros(), id);
+            var report = Pacs002Writer.Report.onSaved(Pacs002Writer.newId(), service.nowMicros(), id);
             Pacs002Writer.write(report, List.of(statusOf(file)), out);
             return new Reply(status, Reply.XML, out.toByteArray(), Map.of());
         }

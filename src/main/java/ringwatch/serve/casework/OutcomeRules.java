@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.Locale;
+import java.util.regex.Pattern;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.PaymentOutcome.Kind;
 import ringwatch.pipeline.sink.OutcomeSink;
@@ -10,13 +11,22 @@ public final class OutcomeRules {
     /** A check that weighs the transfer reads them all. */
     private static final int MAX_OUTCOMES = 100;
 
+    /** ISO 20022's reason codes for a payment, a message or an id that has come before. */
+    private static final Pattern DUPLICATE = Pattern.compile("(?i)AM05|DUPL|DU0[1-5]|RF01");
+
     /**
      * What a bank says.
      *
      * @param amountMinor 0 for the transfer's whole amount
      * @param keptMinor what a return states as charges, less what it adds as compensation
+     * @param lacksOwnId the return's id is made from its place in a message, so a resend may have another
      */
-    public record Wish(Kind kind, String returnId, long amountMinor, long keptMinor, String reason) {
+    public record Wish(
+            Kind kind, String returnId, long amountMinor, long keptMinor, String reason, boolean lacksOwnId) {
+        public Wish(Kind kind, String returnId, long amountMinor, long keptMinor, String reason) {
+            this(kind, returnId, amountMinor, keptMinor, reason, false);
+        }
+
         public static Wish of(Kind kind) {
             return new Wish(kind, "", 0, 0, "");
         }
@@ -32,6 +42,10 @@ public final class OutcomeRules {
     }
 
     private OutcomeRules() {}
+
+    public static boolean meansDuplicate(String reason) {
+        return DUPLICATE.matcher(reason.strip()).matches();
+    }
 
     /** The history may go beyond that in the file. */
     public static Verdict judge(Wish wish, TransferFile file, OutcomeHistory history, String by, long atMicros) {
@@ -52,6 +66,16 @@ public final class OutcomeRules {
                 return new Verdict.Contradicts(
                         "the transfer has been " + earlier.kind().name().toLowerCase(Locale.ROOT));
             }
+        }
+        if (wish.kind == Kind.REJECTED && meansDuplicate(wish.reason)) {
+            return new Verdict.Contradicts(
+                    "the reason " + wish.reason + " may reject only a copy of a payment that stands."
+                            + " If no copy went through, send the rejection as JSON without that reason");
+        } else if (wish.lacksOwnId
+                && history.entries().stream().anyMatch(told -> told.outcome().amountMinor() == returned)) {
+            return new Verdict.Contradicts(
+                    "it has no RtrId, and may be a resend of the saved return of the same amount."
+                            + " If it is another, give it an RtrId");
         }
         if (isReturn && history.entries().size() >= MAX_OUTCOMES && returned != whole - history.returnedMinor()) {
             return new Verdict.Contradicts(

@@ -23,6 +23,7 @@ final class Elements {
 
     private final Map<String, List<Value>> values = new HashMap<>();
     private final Set<String> faults = new HashSet<>();
+    private final Map<String, Optional<String>> ids = new HashMap<>();
 
     /** Reads from the start tag that {@code xml} stands on to its end tag. */
     static Elements read(XmlEvents xml, List<String> paths) throws XMLStreamException {
@@ -46,12 +47,14 @@ final class Elements {
         return all.stream().findFirst();
     }
 
-    /** Nothing for a filler such as {@code NOTPROVIDED}. */
+    /** Nothing for a filler such as {@code NOTPROVIDED}. Each transaction asks for its groups', so the answer is kept. */
     Optional<String> id(String path) {
-        return one(path)
-                .map(Value::text)
-                .filter(text -> !NonValues.isNone(text))
-                .map(References::unlessFiller);
+        return ids.computeIfAbsent(
+                path,
+                _ -> one(path)
+                        .map(Value::text)
+                        .filter(text -> !NonValues.isNone(text))
+                        .map(References::unlessFiller));
     }
 
     private void readBelow(String parent, XmlEvents xml, List<String> paths) throws XMLStreamException {

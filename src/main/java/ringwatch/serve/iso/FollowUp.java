@@ -2,11 +2,8 @@ package ringwatch.serve.iso;
 
 import java.util.Currency;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import ringwatch.base.input.Amounts;
@@ -14,9 +11,8 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Transfer;
-import ringwatch.base.model.Uuids;
 import ringwatch.serve.casework.OutcomeRules;
-import ringwatch.store.Aliases;
+import ringwatch.serve.casework.Sought;
 
 /** One transaction of a status report, a return or a recall. Asking for what it does not say rightly throws {@link BadInput}. */
 public final class FollowUp {
@@ -39,17 +35,8 @@ public final class FollowUp {
         }
     }
 
-    /** How well it fits a transfer. */
-    public enum Fit {
-        /** Something that it says of its payment differs. */
-        NONE,
-        /** Little but the {@code TxId} agrees, which a payment that is saved under its UETR may have too. That is no match, but enough to make another one unsure. */
-        DOUBTFUL,
-        GOOD
-    }
-
     /** Of a header, a group or a transaction. */
-    static final List<String> PATHS = Stream.concat(
+    static final List<String> PATHS = Stream.of(
                     Stream.of(
                             "MsgId",
                             "OrgnlMsgId",
@@ -62,17 +49,18 @@ public final class FollowUp {
                             "OrgnlEndToEndId",
                             "OrgnlIntrBkSttlmAmt",
                             "OrgnlTxRef/IntrBkSttlmAmt",
-                            "OrgnlTxRef/DbtrAcct/Id/IBAN",
-                            "OrgnlTxRef/DbtrAcct/Id/Othr/Id",
                             "TxSts",
                             "RtrId",
                             "RtrdIntrBkSttlmAmt",
                             "ChrgsInf/Amt",
                             "CompstnAmt"),
-                    Stream.of(Kind.STATUS, Kind.RETURN, Kind.RECALL).flatMap(Kind::reasonPaths))
+                    Stream.of(Kind.STATUS, Kind.RETURN, Kind.RECALL).flatMap(Kind::reasonPaths),
+                    Stream.of(Party.PAYER, Party.PAYEE).flatMap(StatedAccount::paths))
+            .flatMap(paths -> paths)
             .toList();
 
-    private static final Pattern PAYMENT = Pattern.compile("(?i)pacs\\.?008.*|MT ?103.*|UNKNOWN");
+    /** An MT103 with any other ending may be a return. */
+    private static final Pattern PAYMENT = Pattern.compile("(?i)pacs\\.?008.*|MT ?103\\W?(STP|REMIT)?");
 
     /** With these, a node's own report rejects a message. The transfer that has its id, if any, stands. */
     private static final Set<String> OWN_REFUSALS = Set.of("conflict", "refused", "invalid");
@@ -100,76 +88,76 @@ public final class FollowUp {
         if (kind == Kind.UNREAD) {
             throw new BadInput(BadInput.shown(element) + ": not read, expected " + FollowUpReader.A_MESSAGE);
         }
-        var named = own.id("OrgnlGrpInf/OrgnlMsgNmId")
-                .map(Stream::of)
-                .orElseGet(() -> ownGroups().stream().flatMap(group -> group.id("OrgnlMsgNmId").stream()));
-        return named.filter(name -> !PAYMENT.matcher(name).matches())
+        return messageKinds()
+                .filter(name -> !PAYMENT.matcher(name).matches())
                 .findFirst()
                 .map(name -> "it is about a " + BadInput.shown(name) + ", and not about a pacs.008")
-                .or(() -> Optional.of("it has neither OrgnlUETR nor OrgnlTxId, and no other id finds a transfer")
-                        .filter(_ -> ids().isEmpty()));
+                .or(this::lackOfIds);
     }
 
-    /** Those that its payment could be saved under, in its bank's id space. */
-    public List<String> ids() {
-        return Stream.concat(uetrs().stream(), own.id("OrgnlTxId").stream())
-                .distinct()
-                .toList();
+    private Optional<String> lackOfIds() {
+        if (own.id("OrgnlUETR").isPresent() || own.id("OrgnlTxId").isPresent()) {
+            return Optional.empty();
+        }
+        var messages = messages();
+        return Optional.of("it has neither OrgnlUETR nor OrgnlTxId, and no other id finds a transfer"
+                + (messages.size() == 1 ? " of the message " + BadInput.shown(messages.getFirst()) : ""));
     }
 
-    /** Its {@code TxId}, if it has no UETR to find a payment that is saved under one. */
-    public Optional<String> loneTxId() {
-        return own.id("OrgnlTxId").filter(_ -> uetrs().isEmpty());
+    /** Its payment, for a sender with these id spaces. */
+    public Sought soughtIn(IdSpaces spaces, Currency currency) {
+        var original = new Original(
+                own.id("OrgnlUETR"),
+                own.id("OrgnlTxId"),
+                // Translation from MT cuts an id short, and ends it with a plus.
+                own.id("OrgnlEndToEndId").filter(id -> !id.endsWith("+")),
+                messages(),
+                own.one("OrgnlIntrBkSttlmAmt")
+                        .or(() -> own.one("OrgnlTxRef/IntrBkSttlmAmt"))
+                        .map(stated -> isIn(currency, stated) ? Amounts.parse(stated.text(), currency) : 0),
+                StatedAccount.of(Party.PAYER, own),
+                StatedAccount.of(Party.PAYEE, own),
+                stake());
+        return new OriginalSearch(original, spaces);
     }
 
-    /**
-     * Takes a transfer that has one of its ids, and that id as the transfer spells it.
-     *
-     * @param isNamedByItsId whether the sender can mean no other payment by a transfer's id, as a bank by one of its own
-     */
-    public BiFunction<Transfer, String, Fit> fitness(Currency currency, Predicate<Transfer> isNamedByItsId) {
-        // Translation from MT cuts an id short, and ends it with a plus.
-        var endToEnd = own.id("OrgnlEndToEndId").filter(id -> !id.endsWith("+"));
-        var amount = own.one("OrgnlIntrBkSttlmAmt")
-                .or(() -> own.one("OrgnlTxRef/IntrBkSttlmAmt"))
-                .map(stated -> isIn(currency, stated) ? Amounts.parse(stated.text(), currency) : 0);
-        var uetrs = uetrs();
-        var messages = own.id("OrgnlGrpInf/OrgnlMsgId")
+    private Original.Stake stake() {
+        if (!isRejection()) {
+            return kind == Kind.RETURN ? Original.Stake.UNDOES_IT : Original.Stake.LEAVES_IT_STANDING;
+        }
+        boolean namesAMessage =
+                !groups.isEmpty() || own.one("OrgnlGrpInf/OrgnlMsgId").isPresent();
+        return namesAMessage && messageKinds().findAny().isEmpty()
+                ? Original.Stake.UNDOES_IT_OR_ITS_RETURN
+                : Original.Stake.UNDOES_IT;
+    }
+
+    private List<String> messages() {
+        return own.id("OrgnlGrpInf/OrgnlMsgId")
                 .map(List::of)
                 .orElseGet(() -> groups.stream()
                         .flatMap(group -> group.id("OrgnlMsgId").stream())
                         .toList());
-        var txId = own.id("OrgnlTxId").orElse("");
-        var payer = own.id("OrgnlTxRef/DbtrAcct/Id/IBAN")
-                .or(() -> own.id("OrgnlTxRef/DbtrAcct/Id/Othr/Id"))
-                .map(account -> account.replace(" ", ""));
-        // An id that repeats the TxId adds nothing to it.
-        var otherEndToEnd = endToEnd.filter(id -> !id.equals(txId));
-        var otherMessages = messages.stream().filter(id -> !id.equals(txId)).toList();
-        return (saved, id) -> {
-            boolean hasItsUetr = uetrs.contains(References.uetr(id));
-            if (!(hasItsUetr || id.equals(txId))
-                    || signs(saved, endToEnd, messages).contains(false)
-                    || amount.filter(minor -> minor != saved.amountMinor()).isPresent()) {
-                return Fit.NONE;
-            }
-            boolean isBorneOut = signs(saved, otherEndToEnd, otherMessages).contains(true)
-                    || (amount.isPresent()
-                            && payer.filter(saved.payer().toString()::equalsIgnoreCase)
-                                    .isPresent());
-            boolean txIdSuffices = uetrs.isEmpty()
-                    && Aliases.wasSavedWith(txId, saved)
-                    && (Uuids.isOne(id) || isNamedByItsId.test(saved));
-            return hasItsUetr || isBorneOut || txIdSuffices ? Fit.GOOD : Fit.DOUBTFUL;
-        };
     }
 
-    /** Whether each agrees, of the ids that are both stated and known. */
-    private static List<Boolean> signs(Transfer saved, Optional<String> endToEnd, List<String> messages) {
-        return Stream.concat(
-                        endToEnd.flatMap(id -> Identity.hadEndToEndId(saved, id)).stream(),
-                        Identity.cameInOneOf(saved, messages).stream())
-                .toList();
+    private Stream<String> messageKinds() {
+        return own.id("OrgnlGrpInf/OrgnlMsgNmId")
+                .map(Stream::of)
+                .orElseGet(() -> ownGroups().stream().flatMap(group -> group.id("OrgnlMsgNmId").stream()));
+    }
+
+    private boolean isRejection() {
+        if (!status().equals("RJCT")) {
+            return false;
+        }
+        var refusal = reasons().filter(OWN_REFUSALS::contains).findFirst();
+        if (refusal.isPresent()
+                && header.id("MsgId").filter(Pacs002Writer::isOwnId).isEmpty()) {
+            throw new BadInput(
+                    "StsRsnInf: with the reason " + refusal.get() + " a node refuses a message and leaves the"
+                            + " transfer standing, but this report is no node's. If the payment is rejected, send that as JSON");
+        }
+        return refusal.isEmpty();
     }
 
     /** Nothing if it tells of none. */
@@ -189,16 +177,20 @@ public final class FollowUp {
             }
             long kept = sum("ChrgsInf/Amt", currency) - sum("CompstnAmt", currency);
             return Optional.of(new OutcomeRules.Wish(
-                    PaymentOutcome.Kind.RETURNED, returnId(), Amounts.parse(returned.text(), currency), kept, reason));
+                    PaymentOutcome.Kind.RETURNED,
+                    returnId(),
+                    Amounts.parse(returned.text(), currency),
+                    kept,
+                    reason,
+                    own.id("RtrId").isEmpty()));
         }
-        return Optional.ofNullable(
-                        switch (status()) {
-                            case "ACSC", "ACCC" -> PaymentOutcome.Kind.SETTLED;
-                            case "RJCT" ->
-                                reasons().anyMatch(OWN_REFUSALS::contains) ? null : PaymentOutcome.Kind.REJECTED;
-                            default -> null;
-                        })
-                .map(told -> new OutcomeRules.Wish(told, "", 0, 0, reason));
+        if (isRejection()) {
+            var gravest =
+                    reasons().filter(OutcomeRules::meansDuplicate).findFirst().orElse(reason);
+            return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, 0, gravest));
+        }
+        return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.SETTLED, "", 0, 0, reason))
+                .filter(_ -> List.of("ACSC", "ACCC").contains(status()));
     }
 
     /** For a recall, the first of its reasons that means fraud. */
@@ -221,20 +213,48 @@ public final class FollowUp {
     }
 
     private String status() {
-        var ofGroup = ownGroups().size() == 1 ? ownGroups().getFirst() : Elements.NONE;
         return kind != Kind.STATUS
                 ? ""
-                : own.one("TxSts")
-                        .or(() -> ofGroup.one("GrpSts"))
-                        .map(Elements.Value::text)
-                        .orElse("");
+                : own.one("TxSts").map(Elements.Value::text).orElseGet(this::groupsStatus);
     }
 
-    /** Its own, and then those of its group. */
+    private String groupsStatus() {
+        var statuses = ownGroups().stream()
+                .map(group -> group.one("GrpSts").map(Elements.Value::text).orElse(""))
+                .distinct()
+                .toList();
+        if (statuses.size() > 1) {
+            throw BadInput.missing("TxSts", "it or OrgnlGrpInf, as the report's groups differ in their status");
+        }
+        return statuses.isEmpty() ? "" : statuses.getFirst();
+    }
+
+    /** Its own, and then those of each group that it could belong to. */
     private Stream<String> reasons() {
-        return Stream.concat(Stream.of(own), ownGroups().size() == 1 ? ownGroups().stream() : Stream.empty())
+        var status = status();
+        var candidates = ownGroups();
+        var alike = candidates.stream()
+                .filter(group -> candidates.size() == 1
+                        || group.one("GrpSts")
+                                .filter(it -> it.text().equals(status))
+                                .isPresent());
+        return Stream.concat(Stream.of(own), alike)
                 .flatMap(part -> kind.reasonPaths().flatMap(path -> part.all(path).stream()))
                 .map(Elements.Value::text);
+    }
+
+    /** Those of the groups that need no line of their own beside this transaction's. A rejection needs one unless it is surely this one's. */
+    List<Elements> groupsAnswered() {
+        try {
+            var candidates = ownGroups();
+            return candidates.stream()
+                    .filter(group -> candidates.size() == 1
+                            || group.all("GrpSts").stream()
+                                    .noneMatch(it -> it.text().equals("RJCT")))
+                    .toList();
+        } catch (BadInput _) {
+            return List.of(); // Its own line gives the fault.
+        }
     }
 
     /** All that it could belong to. */
@@ -252,15 +272,6 @@ public final class FollowUp {
                 own.id("RtrId")
                         .or(() -> header.id("MsgId").map(message -> message + ":" + number))
                         .orElseThrow(() -> BadInput.missing("RtrId", "an id of the return, or GrpHdr/MsgId")));
-    }
-
-    /** Earlier releases saved a UETR as it was written. */
-    private List<String> uetrs() {
-        return own.id("OrgnlUETR").stream()
-                .flatMap(written -> Uuids.isOne(written)
-                        ? Stream.of(References.uetr(written), written, written.toUpperCase(Locale.ROOT))
-                        : Stream.of(written))
-                .toList();
     }
 
     /** What is in another currency cannot make a return whole. */

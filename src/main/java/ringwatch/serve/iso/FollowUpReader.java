@@ -3,6 +3,7 @@ package ringwatch.serve.iso;
 import com.ctc.wstx.exc.WstxLazyException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ public final class FollowUpReader {
     private final XmlEvents xml;
     private final Consumer<FollowUp> each;
     private int messages;
+    private int unread;
 
     private FollowUpReader(XmlEvents xml, Consumer<FollowUp> each) {
         this.xml = xml;
@@ -33,7 +35,7 @@ public final class FollowUpReader {
     }
 
     /**
-     * Hands over the transactions in order. A message or a recall's group that lists none counts as one. A later part of the document
+     * Hands over the transactions in order. A message or a group that lists none counts as one, and so does any other message. A later part of the document
      * may still turn out bad, so act on them only after this returns.
      *
      * @throws BadInput if the document is not well formed, or holds no such message
@@ -53,7 +55,7 @@ public final class FollowUpReader {
             if (event == XMLStreamConstants.DTD) {
                 throw new BadInput("XML: got a DOCTYPE, expected none");
             } else if (event == XMLStreamConstants.START_ELEMENT) {
-                readElement();
+                readElement("");
             }
         }
         if (messages == 0) {
@@ -62,19 +64,16 @@ public final class FollowUpReader {
     }
 
     /** What another message quotes is not read. */
-    private void readElement() throws XMLStreamException {
+    private void readElement(String parent) throws XMLStreamException {
         var name = xml.getLocalName();
         var kind = MESSAGES.get(name);
         if (kind != null) {
             messages++;
             readMessage(kind, name);
-        } else if (name.equals(Pacs008Reader.MESSAGE) || Pacs008Reader.OTHER_MESSAGES.contains(name)) {
-            xml.skipElement();
+        } else if (OtherElement.read(xml, parent, this::readElement, () -> (long) messages + unread)
+                .isPresent()) {
+            unread++;
             each.accept(new FollowUp(FollowUp.Kind.UNREAD, name, Elements.NONE, List.of(), Elements.NONE, 1));
-        } else {
-            while (xml.nextChild()) {
-                readElement();
-            }
         }
     }
 
@@ -82,6 +81,7 @@ public final class FollowUpReader {
     private void readMessage(FollowUp.Kind kind, String name) throws XMLStreamException {
         var header = Elements.NONE;
         var groups = new ArrayList<Elements>();
+        var answered = new HashSet<Elements>();
         int number = 0;
         while (xml.nextChild()) {
             switch (xml.getLocalName()) {
@@ -93,8 +93,11 @@ public final class FollowUpReader {
                     }
                     groups.add(Elements.read(xml, FollowUp.PATHS));
                 }
-                case "TxInf", "TxInfAndSts" ->
-                    each.accept(new FollowUp(kind, name, header, groups, Elements.read(xml, FollowUp.PATHS), ++number));
+                case "TxInf", "TxInfAndSts" -> {
+                    var listed = new FollowUp(kind, name, header, groups, Elements.read(xml, FollowUp.PATHS), ++number);
+                    answered.addAll(listed.groupsAnswered());
+                    each.accept(listed);
+                }
                 case "Undrlyg" -> {
                     readMessage(kind, name);
                     number++;
@@ -102,7 +105,12 @@ public final class FollowUpReader {
                 default -> xml.skipElement();
             }
         }
-        if (number == 0) {
+        for (var group : groups) {
+            if (!answered.contains(group)) {
+                each.accept(new FollowUp(kind, name, header, List.of(group), Elements.NONE, 1));
+            }
+        }
+        if (number == 0 && groups.isEmpty()) {
             each.accept(new FollowUp(kind, name, header, groups, Elements.NONE, 1));
         }
     }

@@ -4,6 +4,7 @@ import com.ctc.wstx.stax.WstxOutputFactory;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
@@ -17,6 +18,7 @@ public final class Pacs002Writer {
     private static final XMLOutputFactory FACTORY = new WstxOutputFactory();
     private static final Pattern UETR =
             Pattern.compile("[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}");
+    private static final Pattern OWN_ID = Pattern.compile("RW-[a-f0-9]{32}");
     private static final int USUAL_VERSION = 8;
     private static final int MAX_REFERENCE_CHARS = 35;
     private static final int MAX_DETAILS_CHARS = 105;
@@ -59,6 +61,15 @@ public final class Pacs002Writer {
     private Pacs002Writer(XMLStreamWriter xml, Report report) {
         this.xml = xml;
         this.report = report;
+    }
+
+    /** For a report. Its form shows that a node wrote it. */
+    public static String newId() {
+        return "RW-" + UUID.randomUUID().toString().replace("-", "");
+    }
+
+    static boolean isOwnId(String messageId) {
+        return OWN_ID.matcher(messageId).matches();
     }
 
     /** Takes one status for each of the report's transactions. */

@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -30,28 +29,7 @@ public final class Pacs008Reader {
     static final String MESSAGE = "FIToFICstmrCdtTrf";
     static final String A_MESSAGE = "a pacs.008: " + MESSAGE + " with one transaction or more";
 
-    private static final Pattern TYPE = Pattern.compile("(?!head|nvlp)[a-z]{4}\\.\\d{3}\\.\\d{3}\\.\\d\\d");
     private static final Pattern VERSION = Pattern.compile("pacs\\.008\\.001\\.(\\d\\d)");
-
-    /** The messages that clearing files usually hold. They are known by name, whatever they contain. */
-    static final Set<String> OTHER_MESSAGES = Set.of(
-            "PmtRtr",
-            "FICdtTrf",
-            "FinInstnCdtTrf",
-            "FIDrctDbt",
-            "FIToFICstmrDrctDbt",
-            "FIToFIPmtRvsl",
-            "FIToFIPmtStsRpt",
-            "FIToFIPmtStsReq",
-            "FIToFIPmtCxlReq",
-            "RsltnOfInvstgtn",
-            "CstmrCdtTrfInitn");
-
-    /** Any other element with such a child is a message, unless it is the envelope of one. */
-    private static final Set<String> HEADERS = Set.of("GrpHdr", "Assgnmt");
-
-    private static final Set<String> TRANSACTIONS =
-            Set.of("CdtTrfTxInf", "DrctDbtTxInf", "TxInf", "TxInfAndSts", "PmtInf", "Undrlyg");
 
     private static final String USUAL_VERSION = "08";
     private static final int MAX_DEPTH = 64;
@@ -145,32 +123,12 @@ public final class Pacs008Reader {
             readMessage(line);
             return;
         }
-        var type = TYPE.matcher(namespace());
-        boolean isTyped = parent.equals("Document") && !name.equals("AppHdr") && type.find();
-        boolean isOther =
-                OTHER_MESSAGES.contains(name) || (isTyped && !type.group().startsWith("pacs.008"));
-        boolean hasTransactions = false;
-        long before = transactions + unread.size();
-        Parts header = null;
-        while (xml.nextChild()) {
-            var child = xml.getLocalName();
-            if (HEADERS.contains(child)) {
-                header = Parts.read(xml);
-            } else if (isOther || TRANSACTIONS.contains(child)) {
-                hasTransactions = true;
-                xml.skipElement();
-            } else {
-                readElement(name);
-            }
-        }
-        if (isOther || hasTransactions || (header != null && transactions + unread.size() == before)) {
-            var id = header == null ? null : header.first(Part.MESSAGE_ID);
-            noteUnread(new UnreadMessage(new Message(isTyped ? type.group() : name, id), name, line));
-        }
+        OtherElement.read(xml, parent, this::readElement, () -> transactions + unread.size())
+                .ifPresent(message -> noteUnread(new UnreadMessage(message, name, line)));
     }
 
     private void readMessage(int line) throws XMLStreamException {
-        var named = VERSION.matcher(namespace());
+        var named = VERSION.matcher(OtherElement.namespace(xml));
         var ownVersion = named.find() ? named.group(1) : USUAL_VERSION;
         version = Math.max(version, Integer.parseInt(ownVersion));
         var message = new Message("pacs.008.001." + ownVersion, null);
@@ -196,12 +154,6 @@ public final class Pacs008Reader {
         if (number == 0) {
             noteUnread(new UnreadMessage(message, MESSAGE, line));
         }
-    }
-
-    /** Cut short, since it may be declared once and then be searched for each element. */
-    private String namespace() {
-        var uri = String.valueOf(xml.getNamespaceURI());
-        return uri.substring(0, Math.min(uri.length(), XmlEvents.MAX_VALUE_CHARS));
     }
 
     private void noteUnread(UnreadMessage message) {

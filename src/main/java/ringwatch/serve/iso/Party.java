@@ -16,13 +16,13 @@ import ringwatch.base.model.Numbering.Kind;
  */
 record Party(String field, String tag, Part iban, Id number, List<Id> agents) {
     /** A number, and the elements that say who gave it out. */
-    private record Id(Part value, List<Issuer> issuers) {
+    record Id(Part value, List<Issuer> issuers) {
         Id(Part value, Issuer... issuers) {
             this(value, List.of(issuers));
         }
     }
 
-    private record Issuer(Kind kind, Part part) {}
+    record Issuer(Kind kind, Part part) {}
 
     static final Party PAYER = new Party(
             "payer",

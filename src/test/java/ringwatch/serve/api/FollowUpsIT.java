@@ -277,6 +277,132 @@ class FollowUpsIT extends ConsoleStory {
     }
 
     @Test
+    void anyStatedFactThatDiffersRulesAMatchOut() {
+        north.submitXml(
+                Messages.document("M", underUetr(50, "first", "5"), Messages.transaction("stall", "5")), Reply.XML);
+        var payer = "<OrgnlTxRef><DbtrAcct><Id>%s</Id></DbtrAcct></OrgnlTxRef>";
+        var payee = """
+                <OrgnlTxRef><CdtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></CdtrAgt>
+                <CdtrAcct><Id><Othr><Id>%s</Id></Othr></Id></CdtrAcct></OrgnlTxRef>""";
+
+        var wrong = send(
+                north,
+                report(
+                        status("stall", "RJCT", payer.formatted("<IBAN>GB82WEST12345698765432</IBAN>")),
+                        status("stall", "RJCT", payer.formatted("<Othr><Id>815</Id></Othr>")),
+                        status("stall", "RJCT", payee.formatted("BNPAFRPP", "4712")),
+                        status("stall", "RJCT", payee.formatted("DEUTDEFF", "4711")),
+                        status("first", "RJCT", ofUetr(50) + payer.formatted("<IBAN>GB82WEST12345698765432</IBAN>")),
+                        status("second", "RJCT", ofUetr(50))));
+        var right = send(
+                north,
+                report(
+                        status("stall", "RJCT", payee.formatted("BNPAFRPPXXX", "47 11")),
+                        status(
+                                "first",
+                                "RJCT",
+                                ofUetr(50) + payer.formatted("<IBAN>de89 3704 0044 0532 0130 00</IBAN>"))));
+
+        assertThat(wrong.statuses()).containsExactly(404, 404, 404, 404, 404, 404);
+        assertThat(wrong.body()).contains("another payer", "another payee", "another TxId");
+        assertThat(right.statuses()).containsExactly(200, 200);
+        north.post("/v1/transfers/stall/outcome", "{'outcome':'rejected','payer':'BOB'}")
+                .isProblem(404, "another payer");
+    }
+
+    @Test
+    void aRejectionThatMayBeOfACopyUndoesNothing() {
+        north.submitXml(Messages.document("M", underUetr(51, "copied", "5")), Reply.XML);
+        var path = "/v1/transfers/" + uetr(51) + "/outcome";
+
+        assertThat(send(
+                                north,
+                                report(
+                                        status("copied", "RJCT", because("Cd", "AM05")),
+                                        status("copied", "RJCT", because("Cd", "NARR") + because("Cd", "DUPL"))))
+                        .statuses())
+                .containsExactly(409, 409);
+        north.post(path, "{'outcome':'rejected','reason':'AM05'}").isProblem(409, "only a copy");
+        north.post(path, "{'outcome':'rejected'}").ok();
+    }
+
+    @Test
+    void aRejectionThatMayBeOfAReturnUndoesNothing() {
+        north.submitXml(Messages.document("M", underUetr(52, "kept", "5")), Reply.XML);
+        var ofKind =
+                ofUetr(52) + "<OrgnlGrpInf><OrgnlMsgId>R</OrgnlMsgId><OrgnlMsgNmId>%s</OrgnlMsgNmId></OrgnlGrpInf>";
+
+        assertThat(send(
+                                north,
+                                report(
+                                        status("kept", "RJCT", ofKind.formatted("UNKNOWN")),
+                                        status("kept", "RJCT", ofKind.formatted("MT103 RETN")),
+                                        status("kept", "RJCT", ofKind.formatted("MT103"))))
+                        .statuses())
+                .containsExactly(404, 404, 200);
+    }
+
+    @Test
+    void anotherSystemsRejectionIsNotTakenForANodesOwnRefusal() {
+        north.submit(transfer("foreign")).ok();
+
+        assertThat(send(north, report(status("foreign", "RJCT", because("Prtry", "invalid"))))
+                        .statuses())
+                .containsExactly(400);
+    }
+
+    @Test
+    void aReturnWithNoIdCountsOnceInWhateverMessage() {
+        north.submit(transfer("half", "A", "B", "100")).ok();
+        var half = """
+                <PmtRtr><GrpHdr><MsgId>%s</MsgId></GrpHdr><TxInf><OrgnlTxId>half</OrgnlTxId>
+                <RtrdIntrBkSttlmAmt Ccy='EUR'>%d</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>""";
+
+        assertThat(Stream.of(
+                                half.formatted("R1", 50),
+                                half.formatted("R1", 50),
+                                half.formatted("R2", 50),
+                                half.formatted("R3", 7))
+                        .flatMap(xml -> send(north, xml).statuses().stream()))
+                .containsExactly(200, 200, 409, 200);
+        assertThat(north.get("/v1/transfers/half").ok().get("returned").asString())
+                .isEqualTo("57.00");
+    }
+
+    @Test
+    void aPartUnderAnyOtherNameIsNotBookedAsTheWhole() {
+        north.submit(transfer("part", "A", "B", "100")).ok();
+        var path = "/v1/transfers/part/outcome";
+
+        for (var odd : List.of("'betrag':'30.00'", "'return':{'amount':30}", "'amount':100,'refund':'30,00 EUR'")) {
+            north.post(path, "{'outcome':'returned','id':'R'," + odd + "}").isProblem(400, "unknown field");
+        }
+        north.post(path, "{'outcome':'returned','id':'R','amount':30,'note':'call of 2027-01-05'}")
+                .ok();
+    }
+
+    @Test
+    void eachGroupAndEachOtherMessageGetsALine() {
+        north.submit(transfer("listed")).ok();
+        var group =
+                "<OrgnlGrpInfAndSts><OrgnlMsgId>%s</OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId><GrpSts>%s</GrpSts></OrgnlGrpInfAndSts>";
+        var mixed = "<FIToFIPmtStsRpt>" + group.formatted("M1", "ACSC") + group.formatted("M2", "RJCT")
+                + "%s</FIToFIPmtStsRpt>";
+        var ofFirst = status("listed", "", "<OrgnlGrpInf><OrgnlMsgId>M1</OrgnlMsgId></OrgnlGrpInf>");
+        var ofEither = status("listed", "", "");
+        var others = "<pacs.004.001.01><GrpHdr/><TxInf/></pacs.004.001.01><CstmrPmtStsRpt><GrpHdr/></CstmrPmtStsRpt>";
+
+        assertThat(send(north, mixed.formatted(ofFirst)).statuses()).containsExactly(200, 404);
+        assertThat(send(north, mixed.formatted(ofEither)).statuses()).containsExactly(400, 404);
+        assertThat(send(north, mixed.formatted(ofEither).replace("ACSC", "RJCT"))
+                        .statuses())
+                .containsExactly(409, 404, 404);
+        assertThat(send(north, "<File>" + report(status("listed", "ACSC", "")) + others + "</File>")
+                        .statuses())
+                .containsExactly(200, 400, 400);
+    }
+
+    @Test
     void aReportOpensOneCaseThatShowsWhereTheMoneyWent() throws Exception {
         north.submitLines(
                         transfer("scam", "VICTIM", "FIRST", "9000"),
@@ -366,6 +492,14 @@ class FollowUpsIT extends ConsoleStory {
 
     private static String uetr(int number) {
         return "%08d".formatted(number) + UETR.substring(8);
+    }
+
+    private static String ofUetr(int number) {
+        return "<OrgnlUETR>" + uetr(number) + "</OrgnlUETR>";
+    }
+
+    private static String because(String kind, String reason) {
+        return "<StsRsnInf><Rsn><%s>%s</%s></Rsn></StsRsnInf>".formatted(kind, reason, kind);
     }
 
     private static String underUetr(int number, String txId, String amount) {

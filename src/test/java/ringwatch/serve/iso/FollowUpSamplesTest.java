@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Transfer;
+import ringwatch.serve.casework.Sought;
 
 /** Public messages, each against the payment that it is about, or that it only resembles. */
 @Tag("samples")
@@ -41,11 +43,12 @@ class FollowUpSamplesTest {
                 new ByteArrayInputStream(Files.readAllBytes(SAMPLES.resolve(payment + ".xml"))),
                 parser,
                 item -> saved.add(((Transaction) item).identify(parser.transfer(item), parser, "")));
-        var id = saved.getFirst().id().toString();
+        var id = saved.getFirst().id();
+        var sought = followUp.soughtIn(new IdSpaces(List.of(""), List.of()), currency);
 
         assertThat(followUp.obstacle()).isEmpty();
-        assertThat(followUp.ids().contains(id)
-                        && followUp.fitness(currency, _ -> false).apply(saved.getFirst(), id) == FollowUp.Fit.GOOD)
+        assertThat(sought.ids().contains(id)
+                        && sought.among(saved.subList(0, 1)).equals(new Sought.Choice.One(id)))
                 .isEqualTo(matches);
     }
 

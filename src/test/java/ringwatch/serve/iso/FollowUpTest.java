@@ -3,17 +3,40 @@ package ringwatch.serve.iso;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Currency;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Fingerprint;
+import ringwatch.serve.casework.Sought;
 
 class FollowUpTest {
+    @Test
+    void aLineThatWaitsHoldsNothingForEachBank() {
+        var xml = "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlTxId>T</OrgnlTxId></TxInfAndSts></FIToFIPmtStsRpt>";
+        var read = new ArrayList<FollowUp>();
+        FollowUpReader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), read::add);
+        var banks = IntStream.range(0, 100_000).mapToObj(i -> "bank" + i + ":").toList();
+        var spaces = new IdSpaces(banks, List.of());
+        var euro = Currency.getInstance("EUR");
+        var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        assertThat(read.getFirst().soughtIn(spaces, euro).ids()).hasSize(2 * banks.size());
+
+        long before = thread.getCurrentThreadAllocatedBytes();
+        var _ = read.getFirst().soughtIn(spaces, euro);
+
+        assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(banks.size());
+    }
+
     @ParameterizedTest
-    @CsvSource({"INV-1, GOOD", "INV-2, NONE"})
-    void comparesTheEndToEndIdThatFormat3Stored(String stated, FollowUp.Fit expected) {
+    @CsvSource({"INV-1, true", "INV-2, false"})
+    void comparesTheEndToEndIdThatFormat3Stored(String stated, boolean agrees) {
         var payment = Messages.transfers(
                         Messages.document("M", Messages.transaction("T", "5").replace("NOTPROVIDED", "INV-1")))
                 .getFirst();
@@ -25,8 +48,8 @@ class FollowUpTest {
         FollowUpReader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), read::add);
 
         assertThat(read.getFirst()
-                        .fitness(Currency.getInstance("EUR"), _ -> true)
-                        .apply(old, "T"))
-                .isEqualTo(expected);
+                        .soughtIn(new IdSpaces(List.of(""), List.of()), Currency.getInstance("EUR"))
+                        .among(List.of(old)))
+                .isEqualTo(agrees ? new Sought.Choice.One(old.id()) : Sought.Choice.None.hasAnother("end-to-end id"));
     }
 }

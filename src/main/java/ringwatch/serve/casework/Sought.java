@@ -1,0 +1,60 @@
+package ringwatch.serve.casework;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Uuids;
+
+/** The transfer that an outcome or a report is about, as its sender describes it. */
+public interface Sought {
+    /** All that it could be saved under, or have as its alias. They may be hundreds, so they are worked out anew and not kept. */
+    List<Name> ids();
+
+    /** Chooses among the transfers that have those, of which there is at least one. */
+    Choice among(List<Transfer> known);
+
+    /** Which is meant. */
+    sealed interface Choice {
+        record One(Name id) implements Choice {}
+
+        record Several(List<Name> ids) implements Choice {}
+
+        record None(String cause) implements Choice {
+            public static None hasAnother(String fact) {
+                return new None("the one with that id has another " + fact);
+            }
+        }
+    }
+
+    /** The id is exact, but that a UETR is found in any letter case. An account is null unless it is stated. */
+    record ById(Name id, @Nullable Name payer, @Nullable Name payee) implements Sought {
+        public ById(Name id) {
+            this(id, null, null);
+        }
+
+        @Override
+        public List<Name> ids() {
+            return Uuids.inSmallLettersIfNot(id).map(uetr -> List.of(id, uetr)).orElse(List.of(id));
+        }
+
+        @Override
+        public Choice among(List<Transfer> known) {
+            return known.stream()
+                    .filter(it -> it.id().equals(id) || it.print().kind() == Fingerprint.Kind.UETR)
+                    .findFirst()
+                    .map(this::unlessItDiffers)
+                    .orElseGet(() -> Choice.None.hasAnother("letter case"));
+        }
+
+        private Choice unlessItDiffers(Transfer saved) {
+            if (payer != null && !payer.equals(saved.payer())) {
+                return Choice.None.hasAnother("payer");
+            }
+            return payee != null && !payee.equals(saved.payee())
+                    ? Choice.None.hasAnother("payee")
+                    : new Choice.One(saved.id());
+        }
+    }
+}
