@@ -133,7 +133,13 @@ class ClientsTest {
         long plainNanos = timeOfALargeRequest(transfer -> transfer);
         long withLookUpsNanos = timeOfALargeRequest(transfer -> transfer.with(
                 transfer.print(),
-                new Reading(Reading.ResendTime.SAME, false, null, List.of(Name.of("U" + transfer.id())), List.of())));
+                new Reading(
+                        Reading.ResendTime.SAME,
+                        false,
+                        false,
+                        null,
+                        List.of(Name.of("U" + transfer.id())),
+                        List.of())));
 
         assertThat(withLookUpsNanos).isLessThan(plainNanos * 3 / 2);
     }

@@ -123,7 +123,7 @@ public final class EventParser {
     }
 
     private static @Nullable Fingerprint fingerprint(Fields row, int offsetMicros) {
-        long key = Fingerprint.digest(requireNonNullElse(row.get(RESEND_KEY), ""));
+        long key = Fingerprint.digest(requireNonNullElse(optional(row, RESEND_KEY, (_, given) -> given), ""));
         return key == 0 && offsetMicros == 0
                 ? null
                 : new Fingerprint(Fingerprint.Kind.OWN_ID, key, 0, 0, offsetMicros, 0);

@@ -9,5 +9,19 @@ public enum Match {
     /** A resend, or a second payment that looks like it. */
     UNSURE,
     /** Another payment. */
-    OTHER
+    OTHER;
+
+    /**
+     * A presumption gives a payment the first one's decision with no check. So it stands only where the two have the very same time,
+     * and no message's id is needed to tell them apart.
+     */
+    public Match unlessDoubtful(Transfer again, Transfer first) {
+        if (this != PRESUMED) {
+            return this;
+        }
+        boolean timesAgree = again.asRead().resendTime() != Reading.ResendTime.ANY
+                || first.timeMicros() == again.timeMicros()
+                || first.givenMicros() == again.givenMicros();
+        return timesAgree && !again.stamped() && !again.asRead().needsItsMessage() ? PRESUMED : UNSURE;
+    }
 }

@@ -100,7 +100,8 @@ final class Claims {
 
     /** Empty if the ticket is that line's resend. */
     private static Optional<Outcome> lossTo(int line, Ticket ticket) {
-        var match = ticket.transfer.match(ticket.submission.transfers.get(line));
+        var first = ticket.submission.transfers.get(line);
+        var match = ticket.transfer.match(first).unlessDoubtful(ticket.transfer, first);
         if (match == Match.SAME || match == Match.PRESUMED) {
             return Optional.empty();
         }

@@ -31,6 +31,7 @@ final class Identification {
 
     private final TransferLookup lookup;
     private final Log log;
+    private final Consumer<Runnable> barrier;
     private final Consumer<Ticket> onIdentified;
     private final BiConsumer<Ticket, Outcome> onAnswered;
     private final Map<Submission, ArrayDeque<Inquiry>> open = new LinkedHashMap<>();
@@ -42,6 +43,7 @@ final class Identification {
             Consumer<Ticket> onIdentified,
             BiConsumer<Ticket, Outcome> onAnswered) {
         this.lookup = lookup;
+        this.barrier = outbox::barrier;
         this.log = (events, then) -> outbox.send(
                 null,
                 events,
@@ -65,7 +67,7 @@ final class Identification {
         if (inquiries.isEmpty()
                 || inquiries.getLast().hasBegun()
                 || inquiries.getLast().tickets.size() == MAX_TICKETS) {
-            inquiries.add(new Inquiry(lookup, log, () -> advance(ticket.submission)));
+            inquiries.add(new Inquiry(lookup, log, barrier, () -> advance(ticket.submission)));
         }
         inquiries.getLast().tickets.add(ticket);
         return true;

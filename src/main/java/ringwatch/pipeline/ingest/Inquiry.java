@@ -25,6 +25,8 @@ import ringwatch.pipeline.sink.TransferLookup;
 final class Inquiry {
     private enum Step {
         NEW,
+        /** It waits until this node's ledger has all that any node has acknowledged. */
+        CATCHING_UP,
         LOOKING_UP,
         CLAIMING,
         /** It waits for earlier lines, which compete for an id or a name. */
@@ -37,6 +39,7 @@ final class Inquiry {
     private final TransferLookup lookup;
     private final Resends resends;
     private final Identification.Log log;
+    private final Consumer<Runnable> barrier;
     private final Runnable onAnswers;
     private final Job job = new Job(0);
     private final Map<Name, StoredTransfer> stored = new HashMap<>();
@@ -53,10 +56,11 @@ final class Inquiry {
     private int unanswered;
 
     /** {@code onAnswers} runs whenever it can {@link #advance}. */
-    Inquiry(TransferLookup lookup, Identification.Log log, Runnable onAnswers) {
+    Inquiry(TransferLookup lookup, Identification.Log log, Consumer<Runnable> barrier, Runnable onAnswers) {
         this.lookup = lookup;
         this.resends = new Resends(lookup);
         this.log = log;
+        this.barrier = barrier;
         this.onAnswers = onAnswers;
     }
 
@@ -87,7 +91,11 @@ final class Inquiry {
         if (unanswered > 0) {
             return;
         }
-        if (step == Step.NEW) {
+        if (step == Step.NEW && tickets.stream().anyMatch(ticket -> isNeededBy(ticket.transfer))) {
+            step = Step.CATCHING_UP;
+            unanswered++;
+            barrier.accept(this::onAnswer);
+        } else if (step == Step.NEW || step == Step.CATCHING_UP) {
             tickets.forEach(ticket -> lookUpOtherIds(ticket.transfer));
             if (tickets.getFirst().submission.bringsNewNames) {
                 tickets.stream()
@@ -95,6 +103,7 @@ final class Inquiry {
                         .forEach(this::checkId);
             }
             lookUpHolders(earlierAreSettled);
+            advance(earlierAreSettled); // It may have had nothing to ask.
         } else if (step == Step.CLAIMING || (step == Step.BEHIND && earlierAreSettled)) {
             lookUpHolders(earlierAreSettled);
         } else if (step == Step.LOOKING_UP) {

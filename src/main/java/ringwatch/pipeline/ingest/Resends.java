@@ -25,7 +25,7 @@ public final class Resends {
         // In format 3 only JSON had no key. That is no doubt about a key, but its time may have been read otherwise.
         boolean isEarlier = lookup.predatesFingerprints(first)
                 || (lookup.predates(4, first) && !again.print().hasKey());
-        return isEarlier ? EarlierTransfers.match(again, saved) : again.match(saved);
+        return (isEarlier ? EarlierTransfers.match(again, saved) : again.match(saved)).unlessDoubtful(again, saved);
     }
 
     void answer(Transfer again, StoredTransfer first, Job job, Consumer<Outcome> then) {

@@ -75,7 +75,7 @@ final class OldResends {
         }
         var misread = mayBeMisread ? parser.transferWithAnyNames(row, idPrefix).orElse(null) : null;
         return parsed.with(
-                parsed.print(), new Reading(parsed.asRead().resendTime(), false, misread, spellings, List.of()));
+                parsed.print(), new Reading(parsed.asRead().resendTime(), false, false, misread, spellings, List.of()));
     }
 
     /**
@@ -116,7 +116,7 @@ final class OldResends {
                 transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
         return ifFound(results.transfer(again.id()), first -> {
             var match = first.payment() instanceof Event.Live(var saved)
-                    ? EarlierTransfers.match(again, saved)
+                    ? EarlierTransfers.match(again, saved).unlessDoubtful(again, saved)
                     : Match.OTHER;
             if (match == Match.OTHER) {
                 return completedFuture(new Read.Missing<>());

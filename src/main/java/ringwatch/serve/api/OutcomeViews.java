@@ -14,7 +14,8 @@ import ringwatch.serve.iso.Status;
 /** What a sender is told of each outcome, in JSON and in a pacs.002. */
 final class OutcomeViews {
     private static final String POSSIBLE_DUPLICATE =
-            "id: a possible duplicate of the transfer that has it, so not saved or checked. If it is another payment, give it an id of its own";
+            "id: a possible duplicate of the transfer that has it, so not saved or checked."
+                    + " If it is a resend, read its decision at GET /v1/transfers/{id}. If it is another payment, give it an id of its own";
 
     private OutcomeViews() {}
 

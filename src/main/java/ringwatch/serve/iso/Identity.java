@@ -44,6 +44,7 @@ final class Identity {
                 new Reading(
                         parsed.asRead().resendTime(),
                         transaction.place().followsItsLike(),
+                        txId != null && print.message() != 0,
                         misread.orElse(null),
                         otherIds(transaction).map(id -> Name.of(idPrefix + id)).toList(),
                         numberings));

@@ -279,7 +279,7 @@ class FollowUpsIT extends ConsoleStory {
     @Test
     void anyStatedFactThatDiffersRulesAMatchOut() {
         north.submitXml(
-                Messages.document("M", underUetr(50, "first", "5"), Messages.transaction("stall", "5")), Reply.XML);
+                Messages.document("M", underUetr(50, "sent", "5"), Messages.transaction("stall", "5")), Reply.XML);
         var payer = "<OrgnlTxRef><DbtrAcct><Id>%s</Id></DbtrAcct></OrgnlTxRef>";
         var payee = """
                 <OrgnlTxRef><CdtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></CdtrAgt>
@@ -292,14 +292,14 @@ class FollowUpsIT extends ConsoleStory {
                         status("stall", "RJCT", payer.formatted("<Othr><Id>815</Id></Othr>")),
                         status("stall", "RJCT", payee.formatted("BNPAFRPP", "4712")),
                         status("stall", "RJCT", payee.formatted("DEUTDEFF", "4711")),
-                        status("first", "RJCT", ofUetr(50) + payer.formatted("<IBAN>GB82WEST12345698765432</IBAN>")),
+                        status("sent", "RJCT", ofUetr(50) + payer.formatted("<IBAN>GB82WEST12345698765432</IBAN>")),
                         status("second", "RJCT", ofUetr(50))));
         var right = send(
                 north,
                 report(
                         status("stall", "RJCT", payee.formatted("BNPAFRPPXXX", "47 11")),
                         status(
-                                "first",
+                                "sent",
                                 "RJCT",
                                 ofUetr(50) + payer.formatted("<IBAN>de89 3704 0044 0532 0130 00</IBAN>"))));
 
@@ -339,7 +339,8 @@ class FollowUpsIT extends ConsoleStory {
                                         status("kept", "RJCT", ofKind.formatted("MT103 RETN")),
                                         status("kept", "RJCT", ofKind.formatted("MT103"))))
                         .statuses())
-                .containsExactly(404, 404, 200);
+                .as("the last line is that of the report's own group, to which none belongs")
+                .containsExactly(404, 404, 200, 404);
     }
 
     @Test

@@ -38,11 +38,13 @@ class OldResendsTest {
 
     @Test
     void whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsAMule() {
-        var old = new Transfer(Name.of("old"), Name.of(ROUNDED), Name.of("B"), 500, 1, true, null);
+        var old = new Transfer(Name.of("old"), Name.of(ROUNDED), Name.of("B"), 500, 1_799_143_200_000_000L, true, null);
         served.node.stored =
                 new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
         var same = transfer("old", ROUNDED, "B", "5");
-        var keyed = same.replace("}", ",\"resend_key\":\"INVOICE-2\"}");
+        var untimed = same.replace("}", ",\"resend_key\":\"INVOICE-2\"}");
+        var keyed = untimed.replace("}", ",\"time\":\"2027-01-05T10:00:00Z\"}");
+        served.admin.submit(untimed).isProblem(409, "possible duplicate");
         assertThat(served.admin.submitLines(same, keyed).statuses()).containsExactly(200, 200);
 
         flags = List.of(Flag.MULE);

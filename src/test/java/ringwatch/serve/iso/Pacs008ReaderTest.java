@@ -249,8 +249,11 @@ class Pacs008ReaderTest {
         var first = read(MESSAGE.replace("NOTPROVIDED", "INVOICE-1")).getFirst();
         var second = read(MESSAGE.replace("NOTPROVIDED", "INVOICE-2")).getFirst();
 
-        assertThat(asJson(first).match(second)).isEqualTo(Match.UNSURE);
-        assertThat(withNoKey(first).match(second)).isEqualTo(Match.PRESUMED);
+        assertThat(List.of(asJson(first), withNoKey(first))).allSatisfy(saved -> {
+            assertThat(second.repeats(saved.transfer())).isFalse();
+            assertThat(saved.match(second).unlessDoubtful(second, saved.transfer()))
+                    .isEqualTo(Match.UNSURE);
+        });
     }
 
     @Test

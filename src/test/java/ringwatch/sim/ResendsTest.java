@@ -1,0 +1,91 @@
+package ringwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
+import ringwatch.base.input.EventParser;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reading;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.serve.iso.Messages;
+
+/** A payment that comes again in another form, and another that only looks like it. */
+class ResendsTest {
+    private static final String UETR = "8a562c67-ca16-48ba-b074-65581be6f011";
+    private static final String MESSAGE = Messages.document(
+            "M", Messages.transaction("", "5").replace("</PmtId>", "<UETR>" + UETR + "</UETR></PmtId>"));
+
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final Transfer payment = Messages.transfers(MESSAGE).getFirst();
+    private final Transfer asJson = payment.with(Fingerprint.NONE, Reading.PLAIN);
+    private final Transfer inCapitals = asJson.under(Name.of(UETR.toUpperCase(Locale.ROOT)));
+
+    @Test
+    void aUetrThatCameWithNoKeyGivesItsRowOnlyToAPaymentOfTheSameTime() {
+        var later = Messages.transfers(MESSAGE.replace("01-05T", "01-07T")).getFirst();
+        var row = cluster.decide(cluster.leader(), asJson);
+
+        assertThat(cluster.submit(cluster.leader(), later)).isInstanceOf(Outcome.PossibleDuplicate.class);
+        assertThat(sendAtOnce(cluster.leader(), payment)).containsExactly(new Outcome.Decided(row));
+    }
+
+    @Test
+    void aMarkForNoneIsNoKey() {
+        var row = cluster.decide(cluster.leader(), withKey("N/A"));
+
+        assertThat(cluster.submit(cluster.leader(), withKey("NULL"))).isEqualTo(new Outcome.Decided(row));
+    }
+
+    @Test
+    void aNodeThatIsBehindFindsAnAcknowledgedUetrInAnotherLetterCase() {
+        var behind = cluster.followers().getFirst();
+        cluster.faults.lagInLog(behind, Nanos.millis(300));
+        var row = cluster.decide(cluster.leader(), inCapitals);
+
+        assertThat(sendAtOnce(behind, payment)).containsExactly(new Outcome.Decided(row));
+    }
+
+    @Test
+    @KnownBug("a UETR that comes as a pacs.008 and, in capitals, as JSON at the same moment is saved twice")
+    void twoSpellingsThatComeAtOnceAreOnePayment() {
+        var outcomes = sendAtOnce(cluster.leader(), payment, inCapitals.with(Fingerprint.NONE, payment.asRead()));
+
+        assertThat(outcomes.getLast()).isEqualTo(outcomes.getFirst());
+    }
+
+    /** The cluster's own clients resend only under the very same id and key, and their checker takes no other resend. */
+    private List<Outcome> sendAtOnce(Host host, Transfer... transfers) {
+        var outcomes = new ArrayList<Outcome>();
+        for (var transfer : transfers) {
+            host.observer.accept(new Seen.Sent(List.of(new Event.Live(transfer)), null));
+            host.call(
+                    node -> {
+                        host.observer.accept(new Seen.Taken(List.of(transfer), cluster.scheduler.now()));
+                        return node.intake()
+                                .submit(
+                                        "bank1",
+                                        List.of(transfer),
+                                        host.machine().monotonicNanos());
+                    },
+                    answer -> outcomes.addAll(answer.orElseThrow()));
+        }
+        cluster.runUntil("all are answered", () -> outcomes.size() == transfers.length);
+        return outcomes;
+    }
+
+    private static Transfer withKey(String key) {
+        var row = Map.of("id", "T", "payer", "A", "payee", "B", "amount", "5", "resend_key", key);
+        return new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC).transfer(row::get);
+    }
+}
