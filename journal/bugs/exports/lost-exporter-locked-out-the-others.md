@@ -22,7 +22,7 @@ needed another right, and still left a moment between a statement and its commit
 
 **Fix.** The pages go first, into settings that last for the transaction (`set_config`). That takes no lock and, unlike a temporary table, no right. The statements that follow
 name a setting, so each is one write of under a kilobyte, which a frozen process has made whole or not at all. Between them the limit for idle transactions runs.
-A network that loses half of such a write also loses the keepalives. Only a relay that stops inside one, and keeps its end open, is left to the rule for one role.
+A network that loses half of such a write also loses the keepalives. A relay that stops inside one, and keeps its end open, [was mended later](half-a-statement-kept-its-lock.md).
 
 **Test.** `PostgresRolesIT`, which failed before.
 

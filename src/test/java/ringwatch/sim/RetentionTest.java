@@ -17,11 +17,14 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Horizon;
+import ringwatch.serve.casework.BankAlerts;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
+import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.query.Results;
@@ -94,6 +97,27 @@ class RetentionTest {
         }
         assertThat(cluster.witness.usesSince(0, transfer.id())).hasSize(4);
         cluster.healAndCheck();
+    }
+
+    @Test
+    void aBanksFeedKeepsAReportWhosePaymentIsForgotten() {
+        cluster.retain(TWO_SECONDS);
+        var staff = new Staff(cluster);
+        var payment = cluster.world.harmless();
+        staff.save(null, new Event.Account(payment.payee(), null, "south", null));
+        long position = cluster.decide(cluster.leader(), payment).position();
+        cluster.runFor(ofMillis(1500));
+        var report = new OutcomeRequest.Line(new Sought.ById(payment.id()), null, "a scam");
+        staff.keepTrying((host, node) -> Staff.tell(host, node, List.of(report)), _ -> true, _ -> {});
+        cluster.runUntil("the payment is forgotten", () -> cluster.witness.cutoff.records() >= position);
+        cluster.runFor(ofMillis(300));
+
+        assertThat(cluster.ask(node -> node.casework().alertsOfBank("south", 0, 10))
+                        .items())
+                .singleElement()
+                .returns(Reason.REPORT, BankAlerts.Item::kind)
+                .returns(List.of(payment.payee()), BankAlerts.Item::accounts)
+                .returns(List.of(), BankAlerts.Item::legs);
     }
 
     @Test

@@ -145,7 +145,7 @@ final class ProviderRoutes {
     private static @Nullable String text(JsonRow row, String field) {
         var text = row.get(field);
         if (text != null && isOdd(text)) {
-            throw new BadInput(field + ": expected 1 to " + MAX_CHARS + " characters");
+            throw new BadInput(field + ": expected 1 to " + MAX_CHARS + " characters, with no control character");
         }
         return text;
     }
@@ -153,13 +153,14 @@ final class ProviderRoutes {
     private static List<String> groups(JsonRow row, String field) {
         var groups = row.strings(field);
         if (groups.stream().anyMatch(ProviderRoutes::isOdd)) {
-            throw new BadInput(field + ": expected names of 1 to " + MAX_CHARS + " characters");
+            throw new BadInput(
+                    field + ": expected names of 1 to " + MAX_CHARS + " characters, with no control character");
         }
         return groups;
     }
 
     private static boolean isOdd(String text) {
-        return text.isBlank() || text.length() > MAX_CHARS;
+        return text.isBlank() || text.length() > MAX_CHARS || text.chars().anyMatch(Character::isISOControl);
     }
 
     private static @Nullable String authority(JsonRow row) {

@@ -62,11 +62,12 @@ public final class AccountAlerts {
                             .distinct()
                             .sorted(Comparator.comparingLong(Alert::number).reversed())
                             .toList();
-                    boolean complete = searched == through && account.listsAll() && found.size() <= MAX_LISTED;
+                    boolean foundAll = searched == through && account.listsAll();
                     exhibits.read(
                             reads,
                             found.stream().limit(MAX_LISTED).toList(),
-                            listed -> done.accept(new Page(listed, searched, complete)));
+                            listed ->
+                                    done.accept(new Page(listed, searched, foundAll && listed.size() == found.size())));
                 }));
     }
 

@@ -126,13 +126,13 @@ public final class BankAlerts {
                     return;
                 }
                 long next = alerts.size() == limit ? alerts.getLast().number() : all.next();
-                Exhibits.withTransfers(
+                Exhibits.askCited(
                         archive,
                         reads,
                         alerts,
-                        exhibits -> done.accept(new Results.Page<>(
-                                exhibits.stream()
-                                        .map(exhibit -> itemOf(exhibit, own))
+                        kept -> done.accept(new Results.Page<>(
+                                alerts.stream()
+                                        .map(alert -> itemOf(alert, kept, own))
                                         .toList(),
                                 next)));
             });
@@ -142,14 +142,13 @@ public final class BankAlerts {
             return alert.evidence().accounts().stream().map(account -> new IsAt(account, bank, alert.position()));
         }
 
-        private Item itemOf(CaseFile.Exhibit exhibit, Set<IsAt> own) {
-            var alert = exhibit.alert();
+        private Item itemOf(Alert alert, Exhibits.Kept kept, Set<IsAt> own) {
             var accounts = questionsOf(alert)
                     .filter(own::contains)
                     .map(IsAt::account)
                     .distinct()
                     .toList();
-            var legs = exhibit.transfers()
+            var legs = kept.of(alert, alert.cited())
                     .map(TransferFile::transfer)
                     .sorted(Comparator.comparingLong(Transfer::timeMicros))
                     .flatMap(leg -> Stream.of(

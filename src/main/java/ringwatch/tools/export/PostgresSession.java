@@ -1,19 +1,23 @@
 package ringwatch.tools.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import ringwatch.tools.command.Failure;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One connection. A page goes to the server as one JSON parameter, so users' text never becomes part of a statement. A pool
  * may lend the server's end to others between two transactions, so nothing is set for longer than one.
+ *
+ * <p>The server's limit for idle transactions stops at a statement's first whole message, and one with parameters has several.
+ * So pages are sent before the first lock. Every other statement is one message, and however it is cut short the limit runs.
  */
 final class PostgresSession implements Target.Session {
     /** Keeps a page in a setting until the transaction ends. That takes no lock, and needs no right. */
@@ -52,13 +56,13 @@ final class PostgresSession implements Target.Session {
         if (!"UTF8".equals(query("SHOW server_encoding"))) {
             throw new Failure("PostgreSQL: the database's encoding must be UTF8, or some ids could not be stored");
         }
-        var _ = query("SELECT pg_advisory_xact_lock(hashtext(?))", "ringwatch " + schema);
-        if (query("SELECT to_regnamespace(?)", schema) == null) {
+        var _ = query("SELECT pg_advisory_xact_lock(hashtext(" + literal("ringwatch " + schema) + "))");
+        if (query("SELECT to_regnamespace(" + literal(schema) + ")") == null) {
             execute("CREATE SCHEMA " + schema);
         }
         if (query("SELECT to_regclass('bookmark')") == null) {
             execute(PostgresTables.CREATE);
-            update("INSERT INTO bookmark (value) VALUES (?)", Bookmark.START.json());
+            execute("INSERT INTO bookmark (value) VALUES (" + literal(Bookmark.START.json()) + ")");
         }
         stored = String.valueOf(query("SELECT min(value) FROM bookmark"));
         first = Bookmark.parse(stored);
@@ -69,7 +73,7 @@ final class PostgresSession implements Target.Session {
             execute(String.join("; ", upgrades));
             stored = first.json();
         }
-        connection.commit();
+        execute("COMMIT");
     }
 
     private void beginTransaction() throws SQLException {
@@ -78,7 +82,7 @@ final class PostgresSession implements Target.Session {
 
     /** The row's lock makes a rival wait here, and then find the value changed. */
     private void replaceBookmark(Bookmark next) throws SQLException {
-        if (update("UPDATE bookmark SET value = ? WHERE value = ?", next.json(), stored) != 1) {
+        if (execute("UPDATE bookmark SET value = " + literal(next.json()) + " WHERE value = " + literal(stored)) != 1) {
             throw Setback.byRival("Another exporter is writing to this schema");
         }
     }
@@ -88,22 +92,18 @@ final class PostgresSession implements Target.Session {
         return first;
     }
 
-    /**
-     * The server has no limit for a statement that has arrived in part. So all that is large goes before the first lock. Each
-     * statement after it is one small write, and between two of them the limit for idle transactions runs.
-     */
     @Override
     public void write(List<Page> pages, Bookmark after) {
         try {
             beginTransaction();
             for (int i = 0; i < pages.size(); i++) {
-                update(SEND_AHEAD, settingOfPage(i), jsonOf(pages.get(i)));
+                sendAhead(settingOfPage(i), jsonOf(pages.get(i)));
             }
             replaceBookmark(after);
             for (int i = 0; i < pages.size(); i++) {
-                update(PostgresTables.insertInto(pages.get(i).feed()), settingOfPage(i));
+                execute(PostgresTables.insertInto(pages.get(i).feed()).formatted(settingOfPage(i)));
             }
-            connection.commit();
+            execute("COMMIT");
             stored = after.json();
         } catch (SQLException e) {
             throw PostgresTarget.explain(e);
@@ -116,7 +116,7 @@ final class PostgresSession implements Target.Session {
         try {
             beginTransaction();
             var found = query("SELECT min(value) FROM bookmark");
-            connection.commit();
+            execute("COMMIT");
             if (!stored.equals(found)) {
                 throw Setback.byRival("Another exporter is writing to this schema, or it has lost commits");
             }
@@ -134,29 +134,33 @@ final class PostgresSession implements Target.Session {
         }
     }
 
-    /** An analyst's reason may hold the one character that PostgreSQL's text cannot. */
+    /** Any text may hold NUL, which PostgreSQL's cannot. Backslashes are respelt first, so that none passes for the start of its escape. */
     private static String jsonOf(Page page) {
-        for (var item : page.items()) {
-            for (var fields : item.findParents("why")) {
-                ((ObjectNode) fields)
-                        .put("why", fields.required("why").asString().replace('\0', '\uFFFD'));
-            }
-        }
-        return JsonMapper.shared().writeValueAsString(page.items());
+        return JsonMapper.shared()
+                .writeValueAsString(page.items())
+                .replace("\\\\", "\\u005c")
+                .replace("\\u0000", "\uFFFD");
+    }
+
+    /** As hexadecimal digits, which no setting of the server reads in another way. */
+    private static String literal(String text) {
+        return "convert_from(decode('" + HexFormat.of().formatHex(text.getBytes(UTF_8)) + "', 'hex'), 'UTF8')";
     }
 
     private static String settingOfPage(int number) {
         return "ringwatch.page_" + number;
     }
 
-    private void execute(String sql) throws SQLException {
+    /** Gives the number of rows that it changed. */
+    private int execute(String sql) throws SQLException {
         try (var statement = connection.createStatement()) {
             statement.execute(sql);
+            return statement.getUpdateCount();
         }
     }
 
     /** The driver's own limit covers only reads, so it would wait for ever to send a page to a server that stands still. */
-    private int update(String sql, String... parameters) throws SQLException {
+    private void sendAhead(String setting, String page) throws SQLException {
         var ended = new CompletableFuture<Boolean>();
         if (connection.getNetworkTimeout() > 0) {
             ended.completeOnTimeout(false, connection.getNetworkTimeout(), TimeUnit.MILLISECONDS);
@@ -166,9 +170,10 @@ final class PostgresSession implements Target.Session {
                 abort();
             }
         });
-        try (var statement = prepare(sql, parameters)) {
+        try (var statement = connection.prepareStatement(SEND_AHEAD)) {
+            statement.setString(1, setting);
+            statement.setString(2, page);
             statement.execute();
-            return statement.getUpdateCount();
         } finally {
             ended.complete(true);
         }
@@ -182,18 +187,10 @@ final class PostgresSession implements Target.Session {
         }
     }
 
-    private @Nullable String query(String sql, String... parameters) throws SQLException {
-        try (var statement = prepare(sql, parameters);
-                var rows = statement.executeQuery()) {
+    private @Nullable String query(String sql) throws SQLException {
+        try (var statement = connection.createStatement();
+                var rows = statement.executeQuery(sql)) {
             return rows.next() ? rows.getString(1) : null;
         }
-    }
-
-    private PreparedStatement prepare(String sql, String... parameters) throws SQLException {
-        var statement = connection.prepareStatement(sql);
-        for (int i = 0; i < parameters.length; i++) {
-            statement.setString(i + 1, parameters[i]);
-        }
-        return statement;
     }
 }

@@ -48,14 +48,14 @@ final class PostgresTables {
                 weak_reasons)
             SELECT id, position, decision, reasons, decided_at, rules_version, payer, payee, amount, currency, time,
                 coalesce(weak_reasons, '{}')
-            FROM json_to_recordset(current_setting(?)::json) AS item(
+            FROM json_to_recordset(current_setting('%s')::json) AS item(
                 id text, position bigint, decision text, reasons text[], decided_at timestamptz, rules_version bigint,
                 payer text, payee text, amount numeric, currency text, time timestamptz, weak_reasons text[])""";
 
     private static final String FILL_DECISIONS = """
             UPDATE decisions SET (payer, payee, amount, currency, time, weak_reasons)
                 = (item.payer, item.payee, item.amount, item.currency, item.time, coalesce(item.weak_reasons, '{}'))
-            FROM json_to_recordset(current_setting(?)::json) AS item(
+            FROM json_to_recordset(current_setting('%s')::json) AS item(
                 id text, position bigint, payer text, payee text, amount numeric, currency text, time timestamptz,
                 weak_reasons text[])
             WHERE decisions.id = item.id AND decisions.position = item.position
@@ -63,18 +63,18 @@ final class PostgresTables {
 
     private static final String INSERT_RESOLUTIONS = """
             INSERT INTO resolutions (id, position, action, resolved_by, why, resolved_at, approved_by)
-            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
+            SELECT * FROM json_to_recordset(current_setting('%s')::json) AS item(
                 id text, position bigint, action text, "by" text, why text, "at" timestamptz, approved_by text)""";
 
     private static final String INSERT_OUTCOMES = """
             INSERT INTO outcomes (transfer, position, transfer_position, outcome, return_id, amount, reason, told_by, told_at)
-            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
+            SELECT * FROM json_to_recordset(current_setting('%s')::json) AS item(
                 transfer text, position bigint, transfer_position bigint, outcome text, id text, amount numeric,
                 reason text, "by" text, "at" timestamptz)""";
 
     private static final String INSERT_CHANGES = """
             INSERT INTO changes (position, changed_at, who, token_id, approved_by, kind, what)
-            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(
+            SELECT * FROM json_to_recordset(current_setting('%s')::json) AS item(
                 position bigint, "at" timestamptz, who text, token_id text, approved_by text, kind text, what jsonb)""";
 
     private static final String INSERT_ALERTS = """
@@ -82,13 +82,13 @@ final class PostgresTables {
                 id, kind, transfer, transfers, accounts, links, case_id, announced_through, made_at, strength)
             SELECT id, kind, transfer, transfers, accounts, links, "case", announced_through, made_at,
                 coalesce(strength, 'strong')
-            FROM json_to_recordset(current_setting(?)::json) AS item(
+            FROM json_to_recordset(current_setting('%s')::json) AS item(
                 id text, kind text, transfer text, transfers text[], accounts text[], links text[], "case" text,
                 announced_through bigint, made_at timestamptz, strength text)""";
 
     private static final String INSERT_CASES = """
             INSERT INTO cases (id, kind, accounts, opened_at)
-            SELECT * FROM json_to_recordset(current_setting(?)::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)
+            SELECT * FROM json_to_recordset(current_setting('%s')::json) AS item(id text, kind text, accounts text[], opened_at timestamptz)
             ON CONFLICT DO NOTHING""";
 
     private PostgresTables() {}

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.jdbc.PreferQueryMode;
 import ringwatch.tools.command.Failure;
 
 /** A schema in a PostgreSQL database: how to reach it, and which of its errors pass. */
@@ -65,6 +66,7 @@ final class PostgresTarget implements Target {
         PGProperty.APPLICATION_NAME.set(properties, "ringwatch export");
         PGProperty.SOCKET_TIMEOUT.set(properties, 60);
         PGProperty.PREPARE_THRESHOLD.set(properties, 0);
+        PGProperty.PREFER_QUERY_MODE.set(properties, PreferQueryMode.EXTENDED_FOR_PREPARED.value());
         PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
         password.ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
     }

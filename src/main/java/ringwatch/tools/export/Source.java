@@ -101,7 +101,7 @@ final class Source {
         return bookmark.withCursor(Feed.CASES, page.next());
     }
 
-    /** @param last the fingerprint of the item before the cursor */
+    /** @param last the fingerprint of the item before the cursor. Empty if the target has none, and the cursor only says where it began */
     Page read(Feed feed, @Nullable String after, String last, int limit) {
         return gather(feed, after, limit, (before, wanted) -> {
             var known = before.items().isEmpty()
@@ -141,7 +141,7 @@ final class Source {
 
     private Page request(Feed feed, @Nullable String after, String last, int limit) {
         long number = after == null ? 0 : Long.parseLong(after);
-        if (number > 0) {
+        if (number > 0 && !last.isEmpty()) {
             var early = reply(
                     client.plainPage(feed.path(), number == 1 ? BEFORE_FIRST : Long.toString(number - 1), limit + 1));
             // If that item is forgotten, there is nothing to compare.

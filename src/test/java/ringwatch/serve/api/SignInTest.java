@@ -158,6 +158,7 @@ class SignInTest {
                 .doesNotContain("hunter2");
         admin.post("/v1/provider", good.replace("localhost", "login.example")).isProblem(400, "issuer");
         admin.post("/v1/provider", good.replace("/hub", "/hub/")).isProblem(503, "gives its issuer as");
+        admin.post("/v1/provider", good.replace("'ops'", "'ops\\u0000'")).isProblem(400, "control character");
         admin.post("/v1/provider", good.replace("['ops']", "'ops'")).isProblem(400, "admin_groups");
         admin.post("/v1/provider", good.replaceAll("\\['\\w+']", "[]")).isProblem(400, "got neither");
         admin.post("/v1/provider", provider.settings(",'session':'P8D'")).isProblem(400, "session");

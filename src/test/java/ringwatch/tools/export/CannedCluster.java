@@ -24,6 +24,7 @@ final class CannedCluster implements AutoCloseable {
 
     private final List<String> ids = new ArrayList<>();
     private final List<String> resolved = new ArrayList<>();
+    private final List<Integer> settledAt = new ArrayList<>();
     private int made;
     private int forgotten;
 
@@ -45,6 +46,10 @@ final class CannedCluster implements AutoCloseable {
 
     synchronized void resolve() {
         resolved.add("R" + ++made);
+    }
+
+    synchronized void settle() {
+        settledAt.add(++made);
     }
 
     synchronized void forgetThrough(int count) {
@@ -72,7 +77,15 @@ final class CannedCluster implements AutoCloseable {
         var name = exchange.getRequestURI().getPath().substring("/v1/".length());
         var body = switch (name) {
             case "totals" -> Map.of("decisions", ids.size(), "alerts", ids.size());
-            case "retention" -> Map.of("decisions_forgotten", forgotten, "alerts_forgotten", forgotten);
+            case "retention" ->
+                Map.of(
+                        "decisions_forgotten",
+                        forgotten,
+                        "alerts_forgotten",
+                        forgotten,
+                        "records_forgotten_through",
+                        forgotten);
+            case "outcomes" -> outcomesAfter(Integer.parseInt(query.getOrDefault("after", "0")));
             default -> page(name, query);
         };
         var bytes = JsonMapper.shared().writeValueAsBytes(body);
@@ -80,6 +93,13 @@ final class CannedCluster implements AutoCloseable {
         try (exchange) {
             exchange.getResponseBody().write(bytes);
         }
+    }
+
+    private Map<String, ?> outcomesAfter(int after) {
+        var items = settledAt.stream()
+                .filter(position -> position > after)
+                .map(position -> Map.of("id", "O" + position, "transfer", "T", "position", position, "at", ""));
+        return Map.of("items", items.toList(), "next", Integer.toString(made));
     }
 
     private Map<String, ?> page(String name, Map<String, String> query) {

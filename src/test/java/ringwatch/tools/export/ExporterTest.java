@@ -66,6 +66,20 @@ class ExporterTest {
     }
 
     @Test
+    void oneThatBeginsUnderARetentionWithNoOutcomeKeptGoesOn() throws Exception {
+        target.feeds = List.of(Feed.DECISIONS, Feed.ALERTS, Feed.CASES, Feed.OUTCOMES);
+        cluster.alert("mule", 3);
+        cluster.forgetThrough(2);
+        export(true);
+        export(true);
+        cluster.settle();
+        export(true);
+        export(true);
+
+        assertThat(target.ids(Feed.OUTCOMES)).containsExactly("O4");
+    }
+
+    @Test
     void noCaseIsSkippedAfterARestoreThatTheTargetIsBehind() throws Exception {
         cluster.alert("old", Feed.ALERTS.pageSize() + 300);
         target.feeds = List.of(Feed.ALERTS, Feed.CASES);

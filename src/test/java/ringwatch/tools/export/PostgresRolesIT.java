@@ -2,6 +2,7 @@ package ringwatch.tools.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,10 +20,23 @@ class PostgresRolesIT {
 
     @Test
     void aStandbyTakesOverFromAnExporterThatIsFrozenInTheMiddleOfAPage() throws Exception {
+        assertStandbyTakesOverBehind(port -> new SilentRelay(port, 100_000), Feed.DECISIONS);
+    }
+
+    @Test
+    void aStandbyTakesOverFromAnExporterThatHoldsALockAndHasSentPartOfAStatement() throws Exception {
+        assertStandbyTakesOverBehind(port -> new SilentRelay(port, "UPDATE decisions"), Feed.BACKFILL);
+    }
+
+    private interface Relaying {
+        SilentRelay to(int port) throws IOException;
+    }
+
+    private static void assertStandbyTakesOverBehind(Relaying relaying, Feed feed) throws Exception {
         try (var server = new LocalPostgres(List.of())) {
             int port = URI.create(server.url().substring("jdbc:".length())).getPort();
-            try (var relay = new SilentRelay(port, 100_000)) {
-                freezeInAPage(server, server.url().replace(":" + port, ":" + relay.port()) + "&socketTimeout=5");
+            try (var relay = relaying.to(port)) {
+                freezeInAPage(server, server.url().replace(":" + port, ":" + relay.port()) + "&socketTimeout=5", feed);
                 var standby = new PostgresTarget(
                         server.url().replace("user=ringwatch", "user=standby"), Optional.of("secret"), "shared");
 
@@ -38,14 +52,14 @@ class PostgresRolesIT {
     }
 
     /** The relay keeps the server's end open, as the kernel of a frozen process does. */
-    private static void freezeInAPage(LocalPostgres server, String relayed) throws Exception {
+    private static void freezeInAPage(LocalPostgres server, String relayed, Feed feed) throws Exception {
         var item = JsonMapper.shared().createObjectNode().put("padding", "x".repeat(1 << 20));
         try (var frozen = new PostgresTarget(relayed, Optional.of(server.password()), "shared").open();
                 var owner = server.connect()) {
             owner.createStatement().execute("""
                     CREATE ROLE standby LOGIN PASSWORD 'secret'; GRANT ALL ON SCHEMA shared TO standby;
                     GRANT ALL ON ALL TABLES IN SCHEMA shared TO standby""");
-            frozen.write(List.of(new Page(Feed.DECISIONS, null, List.of(item), "1")), frozen.bookmark());
+            frozen.write(List.of(new Page(feed, null, List.of(item), "1")), frozen.bookmark());
         } catch (Setback _) {
             // It has given up, of which the server hears nothing.
         }
