@@ -1,5 +1,6 @@
 package ringwatch.node.machine;
 
+import java.time.Instant;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,6 +108,9 @@ public final class NodeProcess {
             }
             IntConsumer onFormat = format -> raise(own, transport, format);
             onFormat.accept(Formats.WRITTEN.oldest());
+            var graph = new GraphFiles(data.resolve(GraphFolder.NAME));
+            var pulse = new Pulse(logFolder, graph.folder, Instant.now().getEpochSecond());
+            Thread.ofPlatform().name("pulse").daemon().start(() -> keep(pulse));
             var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
             var ratis = RatisLog.open(
                     config.knowing(added),
@@ -120,7 +124,6 @@ public final class NodeProcess {
             transport.shutOut(folder.left());
             ratis.shutOut(folder.left());
             ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
-            var graph = new GraphFiles(data.resolve(GraphFolder.NAME));
             while (true) {
                 var aside = new AsideWatch(graph.aside, Volume::of, config.shards(), System.nanoTime());
                 var end = serve(aside, onFormat, onFailure -> {
@@ -142,6 +145,18 @@ public final class NodeProcess {
                 }
                 System.gc(); // Gives back what a start had loaded before it met damage.
             }
+        }
+    }
+
+    /** On a thread of its own, since the log takes entries also while the stores are opened or set aside. */
+    private static void keep(Pulse pulse) {
+        try {
+            while (true) {
+                pulse.beat(Instant.now().getEpochSecond());
+                LockSupport.parkNanos(WATCH_NANOS);
+            }
+        } catch (IOException e) {
+            halt(e);
         }
     }
 

@@ -189,7 +189,7 @@ public final class FolderDisk implements Disk {
             try (var files = Files.list(folder)) {
                 return files.filter(Files::isRegularFile)
                         .map(file -> folder.relativize(file).toString())
-                        .filter(name -> !name.endsWith(DRAFT_SUFFIX))
+                        .filter(name -> !name.endsWith(DRAFT_SUFFIX) && !name.equals(GraphFolder.PULSE))
                         .sorted()
                         .toList();
             }
