@@ -62,8 +62,9 @@ final class Pulse {
 
         void requireOwn() throws IOException {
             if (!isOwn()) {
-                throw new IOException(file.getParent()
-                        + " was moved, deleted or overwritten while this node ran. Its next start catches up from the other nodes");
+                throw new IOException(
+                        file.getParent()
+                                + " was moved, deleted or overwritten while this node ran. Its next start catches up from the other nodes");
             }
         }
 

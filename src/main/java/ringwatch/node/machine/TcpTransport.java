@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Since;
+import ringwatch.base.net.Addresses;
 import ringwatch.base.net.Doorway;
 import ringwatch.base.net.UnmetPeers;
 import ringwatch.base.tls.MutualTls;
@@ -262,6 +263,7 @@ final class TcpTransport implements Transport, AutoCloseable {
         var bootstrap = new Bootstrap()
                 .group(ticker(line).loop())
                 .channel(EpollSocketChannel.class)
+                .resolver(Addresses.RESOLVER)
                 .remoteAddress(peer.host(), peer.meshPort())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, line.waterMark())

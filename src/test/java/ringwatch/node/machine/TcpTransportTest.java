@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
+import ringwatch.base.net.TestNames;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.mesh.Transport.Way;
@@ -84,6 +85,21 @@ class TcpTransportTest {
                     }
                 }
             }
+        }
+    }
+
+    @Test
+    void aNameServerThatDoesNotAnswerHoldsUpNoOtherNode() throws InterruptedException {
+        try (var name = new TestNames.Name();
+                var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher, new Member(2, name.host, member(2, 2).port(), true)));
+
+            sender.send(2, new byte[1], Way.AT_ONCE);
+
+            boolean isReached = reaches(sender, higher, receiver);
+            name.fail();
+            assertThat(isReached).isTrue();
         }
     }
 

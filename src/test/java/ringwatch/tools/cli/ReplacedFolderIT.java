@@ -20,7 +20,10 @@ class ReplacedFolderIT {
             var copy = scratch.resolve("copy");
 
             cluster.freeze(0);
-            assertThat(new ProcessBuilder("cp", "-a", data.toString(), copy.toString()).start().waitFor()).isZero();
+            assertThat(new ProcessBuilder("cp", "-a", data.toString(), copy.toString())
+                            .start()
+                            .waitFor())
+                    .isZero();
             Files.move(data, scratch.resolve("gone"));
             Files.move(copy, data);
             cluster.thaw(0);

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.net.Addresses;
 import ringwatch.base.net.Dial;
 import ringwatch.base.tls.MutualTls;
 
@@ -101,10 +102,10 @@ final class Link {
         fresh.channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis());
         var _ = loop.sockets().register(fresh.channel);
         fresh.send(new Frame(Frame.NO_CALL, hello));
-        LogLoop.ASIDE.execute(() -> {
-            var address = new InetSocketAddress(seat.host(), seat.port());
-            loop.execute(() -> fresh.connect(address));
-        });
+        var _ = Addresses.of(seat.host())
+                .thenApply(address -> new InetSocketAddress(address, seat.port()))
+                .exceptionally(_ -> InetSocketAddress.createUnresolved(seat.host(), seat.port()))
+                .thenAccept(address -> loop.execute(() -> fresh.connect(address)));
         return fresh;
     }
 
