@@ -40,7 +40,15 @@ final class MemberRoutes {
         if (!service.controls().declareLost(node)) {
             throw new Problem(409, "id: node " + node + " still answers");
         }
-        return Reply.ok(json -> json.writeNumberProperty("lost", node)).now();
+        var all = service.controls().declaredLost().stream()
+                .mapToInt(Integer::intValue)
+                .sorted()
+                .toArray();
+        return Reply.ok(json -> {
+                    json.writeNumberProperty("lost", node);
+                    json.writeName("all_lost").writeArray(all, 0, all.length);
+                })
+                .now();
     }
 
     private CompletionStage<Reply> resize(Call call, Resize resize) {

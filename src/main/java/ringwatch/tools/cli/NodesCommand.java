@@ -1,7 +1,6 @@
 package ringwatch.tools.cli;
 
 import java.io.IOException;
-import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,9 +17,6 @@ import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.Location;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
-import ringwatch.client.Call;
-import ringwatch.client.ClientSettings;
-import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeReport;
@@ -30,7 +26,6 @@ import ringwatch.tools.command.StatusPoll;
 @Command(name = "nodes", description = "Lists, adds and removes nodes, names their sites, and declares them lost.")
 final class NodesCommand extends Printing {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
-    private static final Duration RETRY_FOR = Duration.ofSeconds(10);
     private static final Duration START_PATIENCE = Duration.ofMinutes(10);
     private static final Duration POLL = Duration.ofMillis(500);
 
@@ -197,27 +192,9 @@ final class NodesCommand extends Printing {
             throw new Failure("Give either the nodes' numbers or --site");
         }
         var folder = dir.folder();
-        var nodes = new StatusPoll(folder).take(PATIENCE);
+        var nodes = new StatusPoll(folder).takeFromEach(PATIENCE);
         var lost = site == null ? Objects.requireNonNull(ids) : nodesOf(site, nodes);
-        lost.forEach(id -> requireDown(id, nodes));
-        var running = nodes.stream().filter(node -> node.pid() != null).toList();
-        if (running.isEmpty()) {
-            throw new Failure("No node answers. Start those that are left first, since each must be told");
-        }
-        for (var node : running) {
-            var settings = ClientSettings.of(folder)
-                    .withNodes(List.of(URI.create(node.url())))
-                    .withRetryFor(RETRY_FOR);
-            try (var client = new RingwatchClient(settings)) {
-                for (int id : lost) {
-                    client.call(Call.put("/v1/nodes/" + id + "/lost", Call.JSON, new byte[0]))
-                            .join()
-                            .orThrow();
-                }
-            }
-        }
-        var told = running.stream().map(NodeReport::id).toList();
-        lost.forEach(id -> out().println("Nodes " + told + " no longer wait for node " + id));
+        new LossDeclaration(folder, nodes, lost).make(out());
     }
 
     private static List<Integer> nodesOf(String site, List<NodeReport> nodes) {
@@ -229,16 +206,5 @@ final class NodesCommand extends Printing {
             throw new Failure("No node is in site '" + site + "'. `status` shows each node's site");
         }
         return ids;
-    }
-
-    private static void requireDown(int id, List<NodeReport> nodes) {
-        var report = nodes.stream()
-                .filter(node -> node.id() == id)
-                .findAny()
-                .orElseThrow(() -> new Failure("There is no node " + id));
-        if (report.pid() != null) {
-            throw new Failure(
-                    "Node " + id + " is still running. Only a node that is gone for good can be declared lost");
-        }
     }
 }

@@ -10,6 +10,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -49,6 +49,9 @@ public final class StatusPoll {
     /** A cold JVM that shakes hands with dozens of nodes at once finishes with none in time. */
     private static final int ASKED_AT_ONCE = 8;
 
+    /** A silent node costs no work, so it gives up its turn after this part of the patience. */
+    private static final int TURNS_IN_PATIENCE = 3;
+
     private final ClusterFolder folder;
     private final String token;
     private final Optional<SSLSocketFactory> tls;
@@ -66,13 +69,22 @@ public final class StatusPoll {
         return overview(patience).nodes;
     }
 
+    /** For a command that acts on who runs: it takes no hearsay, and waits until each node has answered or its socket gives up. */
+    public List<NodeReport> takeFromEach(Duration patience) {
+        var members = folder.members();
+        return overviewOf(members, all(askAll(members, patience, member -> ask(member, patience)))).nodes;
+    }
+
     public Overview overview(Duration patience) {
         var members = folder.members();
-        var asked = askAll(members, member -> ask(member, patience));
+        var asked = askAll(members, patience, member -> ask(member, patience));
         // With no witness, this process may be what is slow. Then only a socket's own timeout shows a node to be
         // silent.
-        var answers = withHearsay(members, within(patience, late(), asked))
-                .orElseGet(() -> asked.stream().map(CompletableFuture::join).toList());
+        var answers = withHearsay(members, within(patience, late(), asked)).orElseGet(() -> all(asked));
+        return overviewOf(members, answers);
+    }
+
+    private Overview overviewOf(List<Member> members, List<JsonNode> answers) {
         long term = answers.stream()
                 .mapToLong(answer -> answer.path("term").asLong(0))
                 .max()
@@ -117,7 +129,7 @@ public final class StatusPoll {
 
     /** Each node's Prometheus text, which is empty if it does not answer. */
     public List<String> metrics(Duration patience) {
-        var asked = askAll(folder.members(), member -> {
+        var asked = askAll(folder.members(), patience, member -> {
             try {
                 return new String(
                         open(member, "/metrics", patience).getInputStream().readAllBytes(), UTF_8);
@@ -129,21 +141,33 @@ public final class StatusPoll {
     }
 
     private List<JsonNode> statuses(List<Member> members, Duration patience) {
-        return within(patience, late(), askAll(members, member -> ask(member, patience)));
+        return within(patience, late(), askAll(members, patience, member -> ask(member, patience)));
     }
 
-    private static <T> List<CompletableFuture<T>> askAll(List<Member> members, Function<Member, T> ask) {
-        var turns = new Semaphore(ASKED_AT_ONCE, true);
-        return members.stream()
-                .map(member -> CompletableFuture.supplyAsync(() -> inTurn(turns, () -> ask.apply(member)), THREAD_EACH))
-                .toList();
+    /** Returns once the last has had its turn, so that no node counts as late before it is asked. */
+    private static <T> List<CompletableFuture<T>> askAll(
+            List<Member> members, Duration patience, Function<Member, T> ask) {
+        var turns = new Semaphore(ASKED_AT_ONCE);
+        var all = new ArrayList<CompletableFuture<T>>();
+        for (var member : members) {
+            turns.acquireUninterruptibly();
+            var answer = CompletableFuture.supplyAsync(() -> ask.apply(member), THREAD_EACH);
+            var _ = answer.copy()
+                    .orTimeout(patience.toMillis() / TURNS_IN_PATIENCE, MILLISECONDS)
+                    .whenComplete((_, _) -> turns.release());
+            all.add(answer);
+        }
+        return all;
     }
 
     private static <T> List<T> within(Duration patience, T ifLate, List<CompletableFuture<T>> asked) {
-        var timed = asked.stream()
+        return all(asked.stream()
                 .map(answer -> answer.copy().completeOnTimeout(ifLate, patience.toMillis(), MILLISECONDS))
-                .toList();
-        return timed.stream().map(CompletableFuture::join).toList();
+                .toList());
+    }
+
+    private static <T> List<T> all(List<CompletableFuture<T>> asked) {
+        return asked.stream().map(CompletableFuture::join).toList();
     }
 
     /**
@@ -176,15 +200,6 @@ public final class StatusPoll {
                     return answers.get(i).has("late") && movesOn ? seen : answers.get(i);
                 })
                 .toList());
-    }
-
-    private static <T> T inTurn(Semaphore turns, Supplier<T> work) {
-        turns.acquireUninterruptibly();
-        try {
-            return work.get();
-        } finally {
-            turns.release();
-        }
     }
 
     private static JsonNode peer(JsonNode answer, Member member) {

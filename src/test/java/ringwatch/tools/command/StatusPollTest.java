@@ -27,6 +27,19 @@ class StatusPollTest {
         }
     }
 
+    @Test
+    void aNodeBehindALargeSilentSiteIsStillAsked(@TempDir Path scratch) throws Exception {
+        try (var nodes = new FakeNodes(scratch, 20, (request, node) -> {
+            if (node == 0 || node == 19) {
+                var _ = request.response().end("{\"pid\":1}");
+            }
+        })) {
+            var silent = new StatusPoll(new ClusterFolder(nodes.dir())).unanswering(Duration.ofSeconds(5));
+
+            assertThat(silent).hasSize(18).doesNotContain(0, 19);
+        }
+    }
+
     /** On a busy machine every exchange takes longer than the patience, though no node is ever silent for that long. */
     @Test
     void nodesAreNotDownBecauseAllTheirAnswersComeSlowly(@TempDir Path scratch) throws Exception {
