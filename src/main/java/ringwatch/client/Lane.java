@@ -11,7 +11,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.TrustOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.AuthorityFile;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
@@ -116,8 +117,7 @@ final class Lane extends VerticleBase {
                 .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setUseAlpn(true);
         options.getInitialSettings().setInitialWindowSize(WINDOW_BYTES);
-        settings.authority()
-                .ifPresent(file -> options.setTrustOptions(new PemTrustOptions().addCertPath(file.toString())));
+        settings.authority().ifPresent(file -> options.setTrustOptions(TrustOptions.wrap(new AuthorityFile(file))));
         // A connection's failure reaches each of its calls, and need not be logged as well.
         var http = vertx.httpClientBuilder()
                 .with(options)

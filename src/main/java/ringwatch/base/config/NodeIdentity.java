@@ -4,23 +4,25 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
 import java.time.Instant;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Member;
 
 /** What a node shows and whom it trusts, as its three files had it at one moment. */
@@ -41,12 +43,28 @@ public final class NodeIdentity {
     private final Trust trust;
     private final List<X509Certificate> chain;
     private final PrivateKey key;
+    private @Nullable PeerContexts contexts;
 
     NodeIdentity(Source source) {
         this.source = source;
         trust = new Trust(source.authority.certificates());
-        chain = source.certificate.certificates();
+        chain = inIssuingOrder(source.certificate.certificates());
         key = source.key.key();
+    }
+
+    /** TLS wants each certificate followed by its issuer, once. Files that were joined by hand have any order, repeats and strangers. */
+    private static List<X509Certificate> inIssuingOrder(List<X509Certificate> file) {
+        var rest = new LinkedHashSet<>(file);
+        var chain = new ArrayList<X509Certificate>();
+        for (var next = Optional.of(file.getFirst()); next.isPresent(); ) {
+            var issuer = next.get().getIssuerX500Principal();
+            chain.add(next.get());
+            rest.remove(next.get());
+            next = rest.stream()
+                    .filter(it -> it.getSubjectX500Principal().equals(issuer))
+                    .findFirst();
+        }
+        return List.copyOf(chain);
     }
 
     static String subjectOf(int node) {
@@ -70,6 +88,18 @@ public final class NodeIdentity {
 
     public PrivateKey key() {
         return key;
+    }
+
+    /** Throws {@link BadCertificate} only for an identity that has not been found fit. */
+    public synchronized PeerContexts contexts() {
+        if (contexts == null) {
+            try {
+                contexts = PeerContexts.of(this);
+            } catch (SSLException e) {
+                throw unfit("cannot be used for TLS: " + firstCause(e));
+            }
+        }
+        return contexts;
     }
 
     /** When the first ends of the certificates that vouch for the node. */
@@ -105,13 +135,21 @@ public final class NodeIdentity {
             var uses = own.getExtendedKeyUsage();
             if (uses != null && !uses.containsAll(SERVER_AND_CLIENT)) {
                 throw unfit("must allow both serverAuth and clientAuth, since nodes call each other");
-            } else if (!names(own, node.host().toLowerCase(Locale.ROOT))) {
-                throw unfit("must have " + node.host() + " as a subject alternative name");
             }
             trust.manager().checkClientTrusted(chain(), key.getAlgorithm());
         } catch (CertificateException e) {
             throw unfit("is not trusted by " + source.authority.file() + ": " + e.getMessage());
         }
+        try {
+            contexts().tryHandshake(node.host());
+        } catch (SSLException e) {
+            throw unfit("fails a trial handshake: " + firstCause(e) + ". It must have " + node.host()
+                    + " as a subject alternative name, of the kind " + (IPAddress.isValid(node.host()) ? "IP" : "DNS"));
+        }
+    }
+
+    private static String firstCause(Throwable failure) {
+        return failure.getCause() == null ? String.valueOf(failure.getMessage()) : firstCause(failure.getCause());
     }
 
     /** Java takes more, such as P-521, with which the nodes' own handshakes would fail. */
@@ -137,14 +175,6 @@ public final class NodeIdentity {
         } catch (GeneralSecurityException _) {
             return false;
         }
-    }
-
-    private static boolean names(X509Certificate own, String host) throws CertificateParsingException {
-        var accepted = List.of(host, host.replaceFirst("^[^.]+", "*"));
-        Collection<List<?>> names = Objects.requireNonNullElse(own.getSubjectAlternativeNames(), List.of());
-        return names.stream()
-                .anyMatch(
-                        name -> name.get(1) instanceof String text && accepted.contains(text.toLowerCase(Locale.ROOT)));
     }
 
     private BadCertificate unfit(String fault) {

@@ -1,17 +1,22 @@
 package ringwatch.base.config;
 
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.util.Comparator;
+import java.util.Date;
 import java.util.List;
+import java.util.stream.Collectors;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** The authorities in {@code authority.pem}. There are two while one replaces another. */
 public record Trust(List<X509Certificate> authorities) {
@@ -25,17 +30,36 @@ public record Trust(List<X509Certificate> authorities) {
         return new Trust(all.stream().map(X509Certificate.class::cast).toList());
     }
 
-    public X509TrustManager manager() {
+    public X509ExtendedTrustManager manager() {
+        return managerAt(null);
+    }
+
+    /** Whether the chain comes from one of these, even if it has ended since. */
+    public boolean hasIssued(List<X509Certificate> chain) {
+        var issued = chain.stream().map(X509Certificate::getNotBefore).max(Comparator.naturalOrder());
         try {
-            var store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (int i = 0; i < authorities.size(); i++) {
-                store.setCertificateEntry("authority-" + i, authorities.get(i));
-            }
-            var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            factory.init(store);
-            return (X509TrustManager) factory.getTrustManagers()[0];
-        } catch (IOException | GeneralSecurityException e) {
+            managerAt(issued.orElseThrow())
+                    .checkClientTrusted(
+                            chain.toArray(X509Certificate[]::new),
+                            chain.getFirst().getPublicKey().getAlgorithm());
+            return true;
+        } catch (CertificateException _) {
+            return false;
+        }
+    }
+
+    /** With null, each check goes by its own time. */
+    private X509ExtendedTrustManager managerAt(@Nullable Date date) {
+        try {
+            var anchors =
+                    authorities.stream().map(it -> new TrustAnchor(it, null)).collect(Collectors.toSet());
+            var rules = new PKIXBuilderParameters(anchors, null);
+            rules.setRevocationEnabled(false);
+            rules.setDate(date);
+            var factory = TrustManagerFactory.getInstance("PKIX");
+            factory.init(new CertPathTrustManagerParameters(rules));
+            return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
     }

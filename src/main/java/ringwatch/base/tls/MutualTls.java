@@ -3,14 +3,10 @@ package ringwatch.base.tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
-import java.io.UncheckedIOException;
-import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
@@ -20,11 +16,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.X509TrustManager;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.config.NodeIdentity;
+import ringwatch.base.config.PeerContexts;
 import ringwatch.base.net.Doorway;
 
 /**
@@ -32,14 +27,12 @@ import ringwatch.base.net.Doorway;
  * node which has left. New certificates serve new connections. Any thread may call.
  */
 public final class MutualTls {
-    private record Contexts(SslContext accepting, SslContext connecting, X509TrustManager trust) {}
-
     private final Set<Integer> left = ConcurrentHashMap.newKeySet();
     private final Map<Channel, List<X509Certificate>> peers = new ConcurrentHashMap<>();
-    private volatile Contexts contexts;
+    private volatile NodeIdentity identity;
 
     private MutualTls(NodeIdentity identity) {
-        contexts = contextsOf(identity);
+        this.identity = identity;
     }
 
     public static MutualTls of(Credentials credentials) {
@@ -48,52 +41,22 @@ public final class MutualTls {
         return tls;
     }
 
-    private static Contexts contextsOf(NodeIdentity identity) {
-        var authorities = identity.trust().authorities();
-        try {
-            return new Contexts(
-                    SslContextBuilder.forServer(identity.key(), identity.chain())
-                            .trustManager(authorities)
-                            .clientAuth(ClientAuth.REQUIRE)
-                            .build(),
-                    SslContextBuilder.forClient()
-                            .keyManager(identity.key(), identity.chain())
-                            .trustManager(authorities)
-                            .build(),
-                    identity.trust().manager());
-        } catch (SSLException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Connections that are open stay, unless their peer's authority is trusted no more. */
-    private void adopt(NodeIdentity identity) {
-        var next = contextsOf(identity);
-        contexts = next;
-        dropPeers(chain -> !isTrusted(next.trust, chain));
-    }
-
-    private static boolean isTrusted(X509TrustManager trust, List<X509Certificate> chain) {
-        try {
-            trust.checkClientTrusted(
-                    chain.toArray(X509Certificate[]::new),
-                    chain.getFirst().getPublicKey().getAlgorithm());
-            return true;
-        } catch (CertificateException _) {
-            return false;
-        }
+    /** Connections that are open stay, unless their peer's authority is trusted no more. They may outlive the certificate that it showed. */
+    private void adopt(NodeIdentity next) {
+        identity = next;
+        dropPeers(chain -> !next.trust().hasIssued(chain));
     }
 
     public SslContext accepting() {
-        return contexts.accepting;
+        return identity.contexts().accepting();
     }
 
     public void secureAccepted(Channel channel) {
-        secure(channel, first -> first.accepting.newHandler(channel.alloc()));
+        secure(channel, first -> first.accepting().newHandler(channel.alloc()));
     }
 
     public void secureDialled(Channel channel, String host, int port) {
-        secure(channel, first -> first.connecting.newHandler(channel.alloc(), host, port));
+        secure(channel, first -> first.connecting().newHandler(channel.alloc(), host, port));
     }
 
     /** For good, since ids are never used again. Connections that are open end too. */
@@ -116,9 +79,9 @@ public final class MutualTls {
         });
     }
 
-    private void secure(Channel channel, Function<Contexts, SslHandler> handshake) {
-        var first = contexts;
-        var tls = handshake.apply(first);
+    private void secure(Channel channel, Function<PeerContexts, SslHandler> handshake) {
+        var first = identity;
+        var tls = handshake.apply(first.contexts());
         channel.pipeline().addLast(tls, new Revocation(tls, first));
     }
 
@@ -126,10 +89,10 @@ public final class MutualTls {
     private final class Revocation extends ChannelInboundHandlerAdapter {
         private final SslHandler tls;
 
-        /** The handshake trusts these to its end, also if others have been adopted by then. */
-        private final Contexts first;
+        /** The handshake goes by this to its end, also if another has been adopted by then. */
+        private final NodeIdentity first;
 
-        Revocation(SslHandler tls, Contexts first) {
+        Revocation(SslHandler tls, NodeIdentity first) {
             this.tls = tls;
             this.first = first;
         }
@@ -160,8 +123,9 @@ public final class MutualTls {
                         .toList();
                 peers.put(channel, chain);
                 var _ = channel.closeFuture().addListener(_ -> peers.remove(channel));
-                var present = contexts;
-                return isOfMember(chain) && (present.equals(first) || isTrusted(present.trust, chain));
+                var present = identity;
+                return isOfMember(chain)
+                        && (present.equals(first) || present.trust().hasIssued(chain));
             } catch (SSLPeerUnverifiedException _) {
                 return false;
             }

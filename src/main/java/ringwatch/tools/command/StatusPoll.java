@@ -24,9 +24,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.config.BadCertificate;
+import ringwatch.base.config.AuthorityFile;
 import ringwatch.base.config.ClusterFolder;
-import ringwatch.base.config.Trust;
 import ringwatch.base.model.Member;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -285,10 +284,12 @@ public final class StatusPoll {
 
     public static SSLContext trusting(Path authority) {
         try {
+            var trust = new AuthorityFile(authority);
+            trust.read();
             var context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[] {Trust.in(authority).manager()}, null);
+            context.init(null, new TrustManager[] {trust}, null);
             return context;
-        } catch (BadCertificate | GeneralSecurityException e) {
+        } catch (GeneralSecurityException e) {
             throw new Failure("Cannot read the cluster's authority: " + e.getMessage());
         }
     }

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,25 @@ class CredentialsTest {
         assertRefused("ended at");
         hub.issue(files, "CN=node-1", LOOPBACK, LIFETIME, KeyPurposeId.id_kp_serverAuth);
         assertRefused("clientAuth");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1, 127.0.0.1, IP", "127.0.0.1, *.0.0.1, IP", "north, *, DNS"})
+    void soIsANameThatOnlyLooksLikeTheHost(String host, String name, String kind) throws Exception {
+        node = new Member(1, host, node.port(), true);
+        trustTheHubToo();
+        hub.issue(files, "CN=node-1", new GeneralName(GeneralName.dNSName, name), LIFETIME);
+
+        assertRefused("must have " + host + " as a subject alternative name, of the kind " + kind);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"north, north", "N1.hub.test, n1.HUB.test", "n1.hub.test, *.hub.test"})
+    void aNameThatPeersAcceptIsTaken(String host, String name) throws Exception {
+        trustTheHubToo();
+        hub.issue(files, "CN=node-1", new GeneralName(GeneralName.dNSName, name), LIFETIME);
+
+        assertThat(files.reload(new Member(1, host, node.port(), true))).isTrue();
     }
 
     @ParameterizedTest

@@ -50,12 +50,14 @@ public final class HubAuthority {
 
     public void issue(Credentials files, String subject, String address, Duration lifetime, KeyPurposeId... uses)
             throws Exception {
+        issue(files, subject, new GeneralName(GeneralName.iPAddress, address), lifetime, uses);
+    }
+
+    void issue(Credentials files, String subject, GeneralName host, Duration lifetime, KeyPurposeId... uses)
+            throws Exception {
         var keys = newKeys();
         var own = certificate(ISSUING, new X500Name(subject), keys, lifetime)
-                .addExtension(
-                        Extension.subjectAlternativeName,
-                        false,
-                        new GeneralNames(new GeneralName(GeneralName.iPAddress, address)));
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(host));
         if (uses.length > 0) {
             own.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses));
         }
