@@ -18,7 +18,8 @@ import ringwatch.node.machine.SentCounts.Cause;
 import ringwatch.node.machine.Turns.Haste;
 
 /**
- * A connection that carries this node's frames to one other. It is made when needed, and again when it breaks. A packet takes
+ * A connection that carries this node's frames to one other. It is made when needed, and again when it breaks. If this node
+ * cannot make one, as when a firewall lets calls through only one way, it takes the one that the other node made. A packet takes
  * all the frames that wait, in their order.
  */
 final class PeerLink {
@@ -45,6 +46,7 @@ final class PeerLink {
     private final List<Waiting> packet = new ArrayList<>();
     private @Nullable Waiting hastiest;
     private @Nullable Channel channel;
+    private @Nullable Channel theirs;
     private long attemptNanos = System.nanoTime() - RECONNECT_NANOS;
 
     /** With {@code notesHolds}, its frames end as {@link Transport.Way#QUESTION} says. */
@@ -80,22 +82,28 @@ final class PeerLink {
         }
     }
 
-    /** From any thread: sends on a connection that the other node made, from now on. */
-    void adopt(Channel theirs) {
+    /** From any thread: the other node has made a connection. Unless it is preferred, it is taken only when a call fails. */
+    void offer(Channel made, boolean isPreferred) {
         ticker.execute(() -> {
-            if (theirs.isOpen() && !theirs.equals(channel)) {
-                hangUp();
-                channel = theirs;
+            theirs = made;
+            if (isPreferred) {
+                takeTheirs();
             }
         });
+    }
+
+    /** From any thread: makes a connection if there is none, since the other node may need it. */
+    void keepOpen() {
+        ticker.execute(this::connectIfClosed);
     }
 
     /** From any thread: makes a new connection, before any frame has to wait for one. */
     void redial() {
         ticker.execute(() -> {
             if (System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
-                hangUp();
+                var old = channel;
                 connect();
+                close(old);
             }
         });
     }
@@ -133,9 +141,7 @@ final class PeerLink {
             return;
         }
         turns.onSent(nowNanos);
-        if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
-            connect();
-        }
+        connectIfClosed();
         var out = channel;
         if (out != null && out.isOpen() && out.isWritable()) {
             put(out, nowNanos);
@@ -148,9 +154,23 @@ final class PeerLink {
         hastiest = null;
     }
 
-    private void hangUp() {
-        if (channel != null) {
-            var _ = channel.close();
+    private void connectIfClosed() {
+        if ((channel == null || !channel.isOpen()) && System.nanoTime() - attemptNanos >= RECONNECT_NANOS) {
+            connect();
+        }
+    }
+
+    private void takeTheirs() {
+        if (theirs != null && theirs.isOpen() && !theirs.equals(channel)) {
+            var own = channel;
+            channel = theirs;
+            close(own);
+        }
+    }
+
+    private static void close(@Nullable Channel connection) {
+        if (connection != null) {
+            var _ = connection.close();
         }
     }
 
@@ -170,7 +190,10 @@ final class PeerLink {
                 made.flush();
                 dialling.onConnected.run();
             } else {
-                var _ = made.close();
+                close(made);
+                if (made.equals(channel)) {
+                    takeTheirs();
+                }
             }
         });
     }

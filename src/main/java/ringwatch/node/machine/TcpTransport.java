@@ -32,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -78,22 +79,39 @@ final class TcpTransport implements Transport, AutoCloseable {
             this.unsentBytes = unsentBytes;
         }
 
+        /** Otherwise it has a connection for each direction, if it can. */
+        boolean isShared() {
+            return this == MAIN || this == QUESTIONS;
+        }
+
         WriteBufferWaterMark waterMark() {
             return new WriteBufferWaterMark(unsentBytes / 2, unsentBytes);
         }
     }
 
-    private record Links(PeerLink main, PeerLink questions, PeerLink large, PeerLink background) {
-        /** Null if the line has a connection for each direction. */
-        @Nullable
-        PeerLink shared(Line line) {
+    private record Links(
+            PeerLink main, PeerLink questions, PeerLink large, PeerLink background, AtomicBoolean isHeard) {
+        PeerLink on(Line line) {
             return switch (line) {
                 case MAIN -> main;
                 case QUESTIONS -> questions;
-                case LARGE, BACKGROUND -> null;
+                case LARGE -> large;
+                case BACKGROUND -> background;
             };
         }
+
+        /** The other node may be unable to call, and this one have nothing to send. One that is silent is not worth the calls. */
+        void keepOpen() {
+            if (isHeard.getAndSet(false)) {
+                List.of(questions, large, background).forEach(PeerLink::keepOpen);
+            }
+        }
     }
+
+    private static final int KEEP_OPEN_MILLIS = 500;
+
+    /** An idle connection is probed so often, since the other end may have given it up during a cut. */
+    private static final int IDLE_SECONDS = 3;
 
     private static final int CONNECT_MILLIS = 500;
 
@@ -147,11 +165,16 @@ final class TcpTransport implements Transport, AutoCloseable {
                 .group(ticker(Line.LARGE).loop())
                 .channel(EpollServerSocketChannel.class)
                 .handler(doorway)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, Line.MAIN.waterMark())
-                .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
                 .childHandler(initializer(this::setUpInbound))
                 .bind(self.host(), self.meshPort())
                 .syncUninterruptibly();
+        var _ = ticker(Line.BACKGROUND)
+                .loop()
+                .scheduleWithFixedDelay(
+                        () -> links.values().forEach(Links::keepOpen),
+                        KEEP_OPEN_MILLIS,
+                        KEEP_OPEN_MILLIS,
+                        TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -163,8 +186,9 @@ final class TcpTransport implements Transport, AutoCloseable {
     public void meet(List<Member> members) {
         for (var member : members) {
             links.computeIfAbsent(member.id(), _ -> linksTo(member));
-            settleWith(new Caller(member.id(), Line.MAIN));
-            settleWith(new Caller(member.id(), Line.QUESTIONS));
+            for (var line : Line.values()) {
+                settleWith(new Caller(member.id(), line));
+            }
         }
     }
 
@@ -237,16 +261,11 @@ final class TcpTransport implements Transport, AutoCloseable {
 
     /** A node may call before this one has met it, or after. */
     private void settleWith(Caller caller) {
-        var link = sharedWith(caller);
-        var theirs = inbound.get(caller);
-        if (link != null && theirs != null && caller.node < self.id()) {
-            link.adopt(theirs);
-        }
-    }
-
-    private @Nullable PeerLink sharedWith(Caller caller) {
         var all = links.get(caller.node);
-        return all == null ? null : all.shared(caller.line);
+        var theirs = inbound.get(caller);
+        if (all != null && theirs != null) {
+            all.on(caller.line).offer(theirs, caller.line.isShared() && caller.node < self.id());
+        }
     }
 
     /** The main line is never idle, so it is the first to learn that a node is back. No hedge should then wait for a handshake. */
@@ -256,7 +275,8 @@ final class TcpTransport implements Transport, AutoCloseable {
                 linkTo(peer, Line.MAIN, self.id() < peer.id() ? questions::redial : () -> {}),
                 questions,
                 linkTo(peer, Line.LARGE, () -> {}),
-                linkTo(peer, Line.BACKGROUND, () -> {}));
+                linkTo(peer, Line.BACKGROUND, () -> {}),
+                new AtomicBoolean());
     }
 
     private PeerLink linkTo(Member peer, Line line, Runnable onConnected) {
@@ -267,7 +287,6 @@ final class TcpTransport implements Transport, AutoCloseable {
                 .remoteAddress(peer.host(), peer.meshPort())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, line.waterMark())
-                .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
                 .handler(initializer(channel -> {
                     tls.ifPresent(mutual -> mutual.secureDialled(channel, peer.host(), peer.meshPort()));
                     addFraming(channel, new Caller(peer.id(), line));
@@ -295,6 +314,11 @@ final class TcpTransport implements Transport, AutoCloseable {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                var config = channel.config();
+                config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+                config.setOption(ChannelOption.SO_KEEPALIVE, true);
+                config.setOption(EpollChannelOption.TCP_KEEPIDLE, IDLE_SECONDS);
+                config.setOption(EpollChannelOption.TCP_KEEPINTVL, IDLE_SECONDS);
                 setUp.accept(channel);
             }
         };
@@ -321,9 +345,12 @@ final class TcpTransport implements Transport, AutoCloseable {
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             // A new connection is still on the accepting thread.
-            var link = from != null && ticker(from.line).loop().inEventLoop() ? sharedWith(from) : null;
-            if (link != null) {
-                link.onHeard();
+            if (from != null && from.line.isShared() && ticker(from.line).loop().inEventLoop()) {
+                var all = links.get(from.node);
+                if (all != null) {
+                    all.on(from.line).onHeard();
+                    all.isHeard.setRelease(true);
+                }
             }
             context.fireChannelReadComplete();
         }
@@ -340,6 +367,7 @@ final class TcpTransport implements Transport, AutoCloseable {
             var caller = new Caller(hello.from, hello.line);
             from = caller;
             doorway.keep(channel);
+            channel.config().setWriteBufferWaterMark(hello.line.waterMark());
             channel.deregister()
                     .addListener(_ -> ticker(hello.line)
                             .loop()

@@ -71,6 +71,32 @@ class TcpTransportTest {
         }
     }
 
+    /** Nobody listens where the one calls the other, as if a firewall stood there. The other sends only on the main line. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void everyWayLeadsToANodeThatCanCallButNotBeCalled(boolean isLowerWalled) throws InterruptedException {
+        var walled = isLowerWalled ? lower : higher;
+        var open = isLowerWalled ? higher : lower;
+        var heard = ConcurrentHashMap.<Way>newKeySet();
+        try (var inside = new TcpTransport(CLUSTER, walled, Optional.empty());
+                var outside = new TcpTransport(CLUSTER, open, Optional.empty())) {
+            inside.meet(List.of(open));
+            outside.meet(List.of(member(walled.id(), 2)));
+            inside.listen(
+                    (_, frame) -> heard.add(Way.valueOf(new String(frame, 0, frame.length - Integer.BYTES, UTF_8))));
+
+            for (int tries = 0; tries < 2000 && heard.size() < Way.values().length; tries++) {
+                inside.send(open.id(), new byte[1]);
+                for (var way : Way.values()) {
+                    outside.send(walled.id(), (way + "held").getBytes(UTF_8), way);
+                }
+                Thread.sleep(10);
+            }
+
+            assertThat(heard).containsExactlyInAnyOrder(Way.values());
+        }
+    }
+
     @Test
     void twoNodesFindEachOtherAgainWhicheverRestarts() throws InterruptedException {
         for (var staying : List.of(lower, higher)) {
