@@ -36,7 +36,10 @@ final class GraphFiles {
         return FactFolder.open(graph.facts(), memoryBytes);
     }
 
-    /** If one store was away at an earlier start, as on a volume that was not mounted, it now finds the other again. */
+    /**
+     * If one store was away at an earlier start, as on a volume that was not mounted, it now finds the other again. Stores that were
+     * refused as a pair look for nothing, since any match would be the same checkpoint once more.
+     */
     void onDamaged(Damaged damage) throws IOException {
         int latest = aside.add();
         LOG.warn(
@@ -44,6 +47,9 @@ final class GraphFiles {
                 damage.getMessage(),
                 aside.edges(latest),
                 aside.facts(latest));
+        if (belongTogether(aside.edges(latest), aside.facts(latest))) {
+            return;
+        }
         for (int earlier : aside.numbers().headSet(latest).reversed()) {
             if (reunite(earlier, latest) || reunite(latest, earlier)) {
                 return;

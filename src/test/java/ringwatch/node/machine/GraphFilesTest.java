@@ -182,6 +182,18 @@ class GraphFilesTest {
     }
 
     @Test
+    void aCopyThatIsRefusedTwiceStaysAside() throws IOException {
+        for (int time = 0; time < 2; time++) {
+            spoil(Part.EDGES, Harm.OLDER);
+            spoil(Part.FACTS, Harm.OLDER);
+
+            graph.onDamaged(new Damaged("The log is trimmed past this node"));
+
+            assertThat(start()).isZero();
+        }
+    }
+
+    @Test
     void aLookThatFailsIsNoDamage(@TempDir Path elsewhere) throws IOException {
         var current = graph.folder.facts().resolve("CURRENT");
         Files.move(current, elsewhere.resolve("sound"));
