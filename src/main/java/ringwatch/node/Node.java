@@ -42,7 +42,7 @@ public final class Node implements Service {
         parts = relay.parts();
     }
 
-    /** Before the start: the members that were added since the cluster was created, as far as its folder knows. */
+    /** From any thread: the members that were added since the cluster was created, as far as its folder knows. */
     public void introduce(List<Member> added) {
         parts.machine.transport().meet(added);
         parts.presence.introduce(added);

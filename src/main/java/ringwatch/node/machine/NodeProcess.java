@@ -59,7 +59,6 @@ public final class NodeProcess {
 
     private final ClusterFolder folder;
     private final ClusterConfig config;
-    private final List<Member> added;
     private final Member self;
     private final List<Member> members;
 
@@ -70,6 +69,7 @@ public final class NodeProcess {
     private final Optional<Credentials> tls;
     private final CertificateWatch certificates;
     private volatile Runnable windDown = () -> {};
+    private volatile List<Member> added;
     private int unreadableLooks;
     private Set<Integer> declaredLost = Set.of();
 
@@ -205,9 +205,9 @@ public final class NodeProcess {
         };
         try (var machine = newMachine.apply(onFailure)) {
             var node = new Node(config, self.id(), machine);
-            followAdminToken(node);
+            followSettings(node);
             var settings = machine.loop("settings");
-            settings.every(SETTINGS_NANOS, () -> followAdminToken(node));
+            settings.every(SETTINGS_NANOS, () -> followSettings(node));
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());
             machine.measureSteal(settings);
@@ -248,18 +248,24 @@ public final class NodeProcess {
         }
     }
 
-    private void followAdminToken(Node node) {
+    /** A node that was away while all that it knew were replaced can catch up only from those that were added. */
+    private void followSettings(Node node) {
         try {
-            var now = new ClusterFolder(folder.dir()).config();
-            if (now.id().equals(config.id())) {
-                node.setAdminTokenHash(now.adminTokenHash());
+            var now = new ClusterFolder(folder.dir());
+            if (now.config().id().equals(config.id())) {
+                node.setAdminTokenHash(now.config().adminTokenHash());
+                var listed = now.added();
+                if (!listed.equals(added)) {
+                    added = listed;
+                    node.introduce(listed);
+                }
             }
             unreadableLooks = 0;
         } catch (IllegalArgumentException | UncheckedIOException e) {
             // They are unreadable for a moment while someone copies them here.
             if (++unreadableLooks == LOOKS_BEFORE_WARNING) {
                 LOG.warn(
-                        "Cannot read cluster.json. The old admin token stays, and this node could not start again: {}",
+                        "Cannot read cluster.json or nodes.json. The old settings stay, and this node could not start again: {}",
                         e.toString());
             }
         }

@@ -1,9 +1,13 @@
 package ringwatch.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
@@ -24,6 +28,26 @@ class ResizingIT {
                     .filteredOn(node -> node.pid() == null)
                     .map(NodeReport::id)
                     .containsExactly(4);
+        }
+    }
+
+    /** No other node runs, so only the file can tell it. The test's socket stands for the newcomer. */
+    @Test
+    void aRunningNodeThatHearsNobodyCallsThoseThatItsFolderGains(@TempDir Path scratch) throws Exception {
+        try (var cluster = new LocalCluster(scratch, 6)) {
+            var folder = cluster.folder();
+            folder.create(Blueprint.loopback(5, cluster.basePort()));
+            cluster.start(0);
+            cluster.await("node 0 to answer", () -> cluster.status().getFirst().version() != null);
+            var newcomer = new Member(5, Blueprint.LOOPBACK, cluster.basePort() + 5 * Blueprint.PORTS_PER_NODE, true);
+            try (var port = new ServerSocket(newcomer.meshPort(), 1, InetAddress.getLoopbackAddress())) {
+                port.setSoTimeout(60_000);
+
+                folder.setMembers(Stream.concat(folder.members().stream(), Stream.of(newcomer))
+                        .toList());
+
+                assertThatNoException().isThrownBy(() -> port.accept().close());
+            }
         }
     }
 
