@@ -127,6 +127,11 @@ public final class Sites {
         return !binds || !crowds(nodes, from, to, MOST_IN_ONE);
     }
 
+    /** Whether a seat that was lent may go back. Where some site must have more than two, it may be the heir's as well as the lender's. */
+    public boolean allowsReturn(Collection<Integer> seats, int from, int to) {
+        return allowsMove(seats, from, to) && !crowds(seats, from, to, Math.max(MOST_IN_ONE, count(seats, of(from))));
+    }
+
     /** The log goes to the seats that are named one step at a time. No step may crowd a site more than their end does. */
     public boolean allowsStep(Collection<Integer> seats, Collection<Integer> named, int from, int to) {
         return !crowds(seats, from, to, Math.max(MOST_IN_ONE, count(named, of(to))));

@@ -3,7 +3,6 @@ package ringwatch.cluster.leader;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import ringwatch.base.config.Sites;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
@@ -200,8 +199,7 @@ public final class HandOver {
                 || (placement
                                 .unseated()
                                 .filter(presence::isUp)
-                                .anyMatch(node ->
-                                        !placement.sites().crowds(placement.seats(), self, node, Sites.MOST_IN_ONE))
+                                .anyMatch(node -> placement.sites().allowsReturn(placement.seats(), self, node))
                         && placement.checkers().contains(self));
     }
 }

@@ -65,7 +65,7 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
         for (int lent : seats.stream().filter(current.checkers()::contains).toList()) {
             var heir = current.unseated()
                     .filter(node -> state.isUp(node) && !offers.failedLately(node))
-                    .filter(node -> !sites.crowds(seats, lent, node, Sites.MOST_IN_ONE))
+                    .filter(node -> sites.allowsReturn(seats, lent, node))
                     .findFirst();
             if (heir.isPresent()) {
                 seats.set(seats.indexOf(lent), heir.getAsInt());

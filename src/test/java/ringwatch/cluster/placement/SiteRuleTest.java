@@ -83,6 +83,20 @@ class SiteRuleTest {
         assertThat(cluster.placement.copies()).allMatch(nodes -> mostInASite(cluster, nodes) == 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void withTwoSitesEachLogOnlyNodeGetsItsSeatBack(int node) {
+        var cluster = new PaperCluster("ABABAbab", new Random(1));
+        cluster.down.add(node);
+        cluster.settle();
+        assertThat(cluster.seated).doesNotContain(node);
+
+        cluster.down.clear();
+        cluster.settle();
+
+        assertThat(cluster.seated).containsExactly(0, 1, 2, 3, 4);
+    }
+
     @Test
     void aNodeWithoutASiteCannotJoinNodesThatHaveOne() {
         var cluster = new PaperCluster("abcab", new Random(1));
