@@ -21,6 +21,6 @@ While the old files are in the way it fetches nothing, which `AsideWatchTest` ho
 | Never call off a node that is not ready | One that restarts in the middle of taking a copy would never get ready |
 | A smaller margin for all small disks | The most room that a node has had is forgotten at a restart, so each restart would give away half of what is left |
 
-**Left.** A leader that has never heard from a dead node takes it to hold its shards. Compactions below level 0 still rely on the reserve.
+**Left.** A leader that had never heard from a dead node took it to hold its shards, [until later](an-unheard-node-counted-as-a-copy.md). Compactions below level 0 still rely on the reserve.
 
 **Cost.** In an import a node refuses earlier, by what its facts still owe, and `free_disk_bytes` shows that much less than `df`. A node that is short of room lists its log's files four times a second.

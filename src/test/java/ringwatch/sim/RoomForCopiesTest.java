@@ -152,6 +152,35 @@ class RoomForCopiesTest {
     }
 
     @Test
+    void norWhenTheLeaderHasNeverHeardFromTheNodeThatWasToFetchIt() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(9, 5, 8, ofMillis(500), ofSeconds(1)));
+        cluster.openRing(6);
+        cluster.awaitTrim();
+        var emptied = cluster.hosts.get(5);
+        var own = cluster.witness.placement().shardsOf(emptied.id);
+        cluster.hosts.subList(0, 5).forEach(host -> host.drive.freeBytes = LITTLE_BYTES);
+        cluster.hosts.forEach(host -> host.drive.awaitsRoom = true);
+        cluster.faults.kill(cluster.hosts.get(8));
+        cluster.runUntil("shards move", () -> cluster.witness.placement().moving() > 0);
+        cluster.faults.kill(cluster.hosts.get(7));
+        for (var member : cluster.hosts.subList(0, 5)) {
+            cluster.faults.kill(member).run();
+            cluster.runUntil("it is back", member::isReady);
+        }
+
+        var start = cluster.faults.emptyDisk(emptied);
+        emptied.drive.freeBytes = LITTLE_BYTES;
+        start.run();
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(emptied.isReady()).isFalse();
+        assertThat(cluster.witness.placement().shardsOf(emptied.id).stream().toArray())
+                .contains(own.stream().toArray());
+        cluster.hosts.forEach(host -> host.drive.mend());
+        cluster.healAndCheck();
+    }
+
+    @Test
     void aGraphNodeHasNotLeftWhileItsCopiesAreOnlyLent() {
         var hub = SimulatedCluster.withSeed(1, THREE_GRAPH_NODES.withLatecomers(1));
         var operator = new Operator(hub);

@@ -246,7 +246,7 @@ public final class PlacementController {
             return presence.lastStatus(node)
                     .map(status ->
                             has(status.durableShards(), shard) && status.checkpointIndex() >= ledger.trimmedThrough())
-                    .orElse(true);
+                    .orElse(false);
         }
 
         @Override

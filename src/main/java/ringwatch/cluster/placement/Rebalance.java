@@ -65,7 +65,7 @@ final class Rebalance {
             return false;
         }
 
-        /** By its last word, if any, its disk and the log give the whole shard. */
+        /** By its last word, its disk and the log give the whole shard. One that was never heard may not have fetched it. */
         boolean mayHold(int node, int shard);
 
         /** It has just said so, which is more than not being known to have it. */
