@@ -3,6 +3,7 @@ package ringwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,10 +16,12 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Retention;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Approvals;
+import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ApprovalAnswer.Fate;
 
@@ -60,6 +63,21 @@ class SecondApprovalsTest {
                 .extracting(Signature::who, Signature::approvedBy)
                 .containsExactly("ana", "ben");
         cluster.healAndCheck();
+    }
+
+    @Test
+    void aClusterWithFullDisksTakesTheApprovalsThatFreeThem() {
+        var eve = staff.hire("eve", Grant.Role.ADMIN);
+        cluster.hosts.forEach(host -> host.drive.freeBytes = 1000);
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.submit(cluster.leader(), cluster.world.harmless()))
+                .isEqualTo(new Outcome.Refused("Disks are nearly full"));
+
+        var shorter = ask(ada, new Event.RetentionChanged(new Retention(7_000_000, Retention.FOREVER)));
+        var off = ask(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, Rules.NO_AMOUNT));
+
+        assertThat(staff.answer(eve, shorter, true)).isInstanceOf(Fate.Counted.class);
+        assertThat(staff.answer(eve, off, true)).isInstanceOf(Fate.Counted.class);
     }
 
     @Test

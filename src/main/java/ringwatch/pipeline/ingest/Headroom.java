@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Member;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
@@ -124,21 +125,29 @@ public final class Headroom {
     }
 
     /**
-     * Only lack of nodes or of disk stops an operator, and a change of the retention, which frees disks, or the sign-in before it, only the first. Rows of
-     * accounts and identifiers come in bulk, so they need memory too.
+     * Only lack of nodes or of disk stops an operator, and only the first stops what frees disks. Rows of accounts and
+     * identifiers come in bulk, so they need memory too.
      */
     Optional<String> refusalOfEvents(List<Event> events) {
         var own = presence.lastStatus(self).orElseThrow();
         if (!own.ready()) {
             return Optional.of(own.problem());
-        } else if (events.stream()
-                .allMatch(event -> event instanceof Event.RetentionChanged || event instanceof Event.SignedIn)) {
+        } else if (events.stream().allMatch(Headroom::helpsToFreeDisks)) {
             return Optional.empty();
         } else if (events.stream()
                 .anyMatch(event -> event instanceof Event.Account || event instanceof Event.Identifier)) {
             return HEAP_FULL.equals(refusal) ? Optional.of(HEAP_FULL) : shortage(own, cause -> !cause.isEmpty());
         }
         return shortage(own, DISKS_FULL::equals);
+    }
+
+    /** A shorter retention frees them. It may take a sign-in, and a second approval or the end of that rule. */
+    static boolean helpsToFreeDisks(Event event) {
+        return switch (event) {
+            case Event.RetentionChanged _, Event.SignedIn _, Event.Answered _ -> true;
+            case Event.RulesChanged change -> change.fields().contains(Rules.Field.SECOND_APPROVAL_FROM);
+            default -> false;
+        };
     }
 
     long loneImportLagNanos() {
