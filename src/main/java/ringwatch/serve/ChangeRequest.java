@@ -106,14 +106,15 @@ public final class ChangeRequest {
         var read = preconditionAt(through);
         return service.results()
                 .imports()
-                .unlinkedBy(rows, through)
+                .unlinkingAmong(rows, through)
                 .thenComposeAsync(
-                        unlinked -> unlinked instanceof Read.Found<List<Precondition.Thing>>(var things)
+                        found -> found instanceof Read.Found<List<Event.Account>>(var unlinking)
                                 ? service.intake()
                                         .save(new Amendment(
                                                 rows,
                                                 author,
-                                                Precondition.allOf(List.of(read, new Precondition(through, things))),
+                                                Precondition.allOf(List.of(
+                                                        read, new Precondition(through, unlinkedBy(unlinking)))),
                                                 true))
                                 : CompletableFuture.<Receipt>completedFuture(
                                         new Receipt.Refused("The accounts' rows cannot be read")),
@@ -158,5 +159,11 @@ public final class ChangeRequest {
 
     private CompletableFuture<Result> result() {
         return CompletableFuture.completedFuture(new Result(List.copyOf(fates), through));
+    }
+
+    private static List<Precondition.Thing> unlinkedBy(List<Event.Account> rows) {
+        return rows.stream()
+                .<Precondition.Thing>map(row -> new Precondition.Thing.Unlinked(row.account()))
+                .toList();
     }
 }

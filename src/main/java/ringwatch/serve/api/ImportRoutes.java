@@ -4,10 +4,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
@@ -153,7 +155,7 @@ final class ImportRoutes {
     /** The ledger saves what is left only if nothing has contradicted it since the shards were read. */
     private CompletionStage<Reply> sift(Call call, Chunk chunk, List<Event> events) {
         if (events.stream().noneMatch(Event::isReferenceData)) {
-            return save(call, chunk, new Amendment(packed(events), call.author()), List.of());
+            return save(call, chunk, new Amendment(packed(events), call.author()), List.of(), List.of());
         } else if (!events.stream().allMatch(Event::isReferenceData)) {
             throw new Problem(400, "body: got history and reference data in one chunk, expected one or the other");
         }
@@ -161,21 +163,34 @@ final class ImportRoutes {
                 .sift(chunk.fileDigest(), events)
                 .thenComposeAsync(
                         read -> switch (read) {
-                            case Read.Found(Imports.Sifted(long position, var rows, var overtaken)) ->
-                                call.read(
-                                                imports().unlinkedBy(rows, position),
-                                                things -> new Precondition(position, things))
-                                        .thenCompose(premise -> save(
-                                                call,
-                                                chunk,
-                                                new Amendment(packed(rows), call.author(), premise),
-                                                overtaken));
+                            case Read.Found(Imports.Sifted sifted) -> saveUnguarded(call, chunk, events, sifted);
                             case Read.Missing<?> _ ->
                                 throw new Problem(
                                         400, "digest: got reference data before the import of its file was begun");
                             case Read.Unavailable<?>(String cause) -> throw Problem.unavailable(cause);
                         },
                         call.executor());
+    }
+
+    /** The ledger would refuse the whole chunk for one row that needs a second approval. */
+    private CompletionStage<Reply> saveUnguarded(Call call, Chunk chunk, List<Event> events, Imports.Sifted sifted) {
+        var premise = new Precondition(sifted.position(), List.of());
+        return call.read(imports().unlinkingAmong(sifted.rows(), sifted.position()), Set::<Event>copyOf)
+                .thenCompose(unlinking -> {
+                    var rows = unlinking.isEmpty()
+                            ? sifted.rows()
+                            : sifted.rows().stream()
+                                    .filter(row -> !unlinking.contains(row))
+                                    .toList();
+                    var guarded = IntStream.range(0, events.size())
+                            .filter(i -> unlinking.contains(events.get(i)))
+                            .boxed()
+                            .toList();
+                    var leftOut = Stream.concat(sifted.overtaken().stream(), guarded.stream())
+                            .sorted()
+                            .toList();
+                    return save(call, chunk, new Amendment(packed(rows), call.author(), premise), leftOut, guarded);
+                });
     }
 
     /** On this thread, which spares the front loop. The collector then has a few arrays to copy while the chunk waits, and not its rows. */
@@ -195,13 +210,15 @@ final class ImportRoutes {
         return events;
     }
 
-    private CompletionStage<Reply> save(Call call, Chunk chunk, Amendment rows, List<Integer> overtaken) {
+    private CompletionStage<Reply> save(
+            Call call, Chunk chunk, Amendment rows, List<Integer> leftOut, List<Integer> guarded) {
         return call.after(service.intake().load(chunk, rows), receipt -> {
             if (receipt instanceof Receipt.Loaded(var conflicts, var absent, boolean isNew)) {
                 return Reply.ok(json -> {
                             write(json, "conflicts", conflicts);
                             write(json, "absent", absent);
-                            write(json, "overtaken", overtaken);
+                            write(json, "overtaken", leftOut);
+                            write(json, "guarded", guarded);
                             json.writeBooleanProperty("new", isNew);
                         })
                         .with(lags(service.status(), service.peers()) ? REST : Map.of());

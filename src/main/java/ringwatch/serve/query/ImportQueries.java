@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
-import ringwatch.base.model.Precondition;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.reads.Answers;
@@ -124,14 +123,14 @@ public final class ImportQueries implements Imports {
     }
 
     @Override
-    public CompletableFuture<Read<List<Precondition.Thing>>> unlinkedBy(List<Event> events, long position) {
+    public CompletableFuture<Read<List<Event.Account>>> unlinkingAmong(List<Event> events, long position) {
         if (events.stream().noneMatch(Event.Account.class::isInstance)) {
             return CompletableFuture.completedFuture(new Read.Found<>(List.of()));
         }
-        return inquiries.<Boolean, List<Precondition.Thing>>ofShards(
+        return inquiries.<Boolean, List<Event.Account>>ofShards(
                 ledger -> ledger.policy().rules().hasSecondApprovals(),
                 isGuarded -> (_, reads, done) -> new Rows(isGuarded ? events : List.of(), position, reads)
-                        .unlinked(found -> done.accept(new Read.Found<>(found))));
+                        .unlinking(found -> done.accept(new Read.Found<>(found))));
     }
 
     private <T> CompletableFuture<Read<T>> ofFile(String digest, List<Event> events, OfFile<T> query) {
@@ -161,17 +160,17 @@ public final class ImportQueries implements Imports {
             return IntStream.range(0, events.size()).boxed().toList();
         }
 
-        void unlinked(Consumer<List<Precondition.Thing>> then) {
+        void unlinking(Consumer<List<Event.Account>> then) {
             var accounts = events.stream()
                     .filter(Event.Account.class::isInstance)
                     .map(Event.Account.class::cast)
                     .toList();
-            var found = new ArrayList<Precondition.Thing>();
+            var found = new ArrayList<Event.Account>();
             int[] missing = {accounts.size()};
             for (var row : accounts) {
                 reads.ask(history.shardOf(row), new AccountLookup.StateOf(row.account(), position), state -> {
                     if (!state.rows().isEmpty() && row.unlinks(state.rows().getFirst())) {
-                        found.add(new Precondition.Thing.Unlinked(row.account()));
+                        found.add(row);
                     }
                     if (--missing[0] == 0) {
                         then.accept(found);

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
-import ringwatch.base.model.Precondition;
 
 /**
  * What an import needs to know, so that it undoes nothing. A file's rows count as of the position at which its import began:
@@ -43,8 +42,8 @@ public interface Imports {
     /** The indexes of the rows about things that others have changed since the import began. It is missing if that was never begun. */
     CompletableFuture<Read<List<Integer>>> changedAmong(String digest, List<Event> rows);
 
-    /** The accounts that would lose their customer or country by these rows. There are none without second approvals. */
-    CompletableFuture<Read<List<Precondition.Thing>>> unlinkedBy(List<Event> rows, long position);
+    /** The rows by which an account would lose its customer or country. There are none without second approvals. */
+    CompletableFuture<Read<List<Event.Account>>> unlinkingAmong(List<Event> rows, long position);
 
     /** The indexes of the rows that are not in force. */
     CompletableFuture<Read<List<Integer>>> notInForceAmong(List<Event> rows);

@@ -54,15 +54,21 @@ public final class ChunkLoader {
      * @param isNew this very request saved it. Any other may have left some of its reference data out
      * @param conflicts the indexes of the transfers that are not stored
      * @param absent those of them whose ids are free. Other transfers have the ids of the rest
-     * @param overtaken those that were left out, because others have changed their things since the import began
+     * @param overtaken the indexes of the other rows that were left out
+     * @param guarded those of them that need a second approval. Others have changed the things of the rest since the import began
      */
     public record Loaded(
-            boolean earlier, boolean isNew, List<Integer> conflicts, Set<Integer> absent, List<Integer> overtaken) {
+            boolean earlier,
+            boolean isNew,
+            List<Integer> conflicts,
+            Set<Integer> absent,
+            List<Integer> overtaken,
+            Set<Integer> guarded) {
         static Loaded notSent(boolean earlier) {
-            return new Loaded(earlier, false, List.of(), Set.of(), List.of());
+            return new Loaded(earlier, false, List.of(), Set.of(), List.of(), Set.of());
         }
 
-        /** A node of release 0.2.0 gives neither {@code new} nor {@code absent}. */
+        /** A node of release 0.2.0 gives no {@code new}, {@code absent} or {@code guarded}. */
         static Loaded of(Reply reply, boolean earlier) {
             var json = reply.orThrow().json();
             return new Loaded(
@@ -70,7 +76,8 @@ public final class ChunkLoader {
                     json.path("new").asBoolean(false),
                     numbers(reply, "conflicts"),
                     json.has("absent") ? Set.copyOf(numbers(reply, "absent")) : Set.of(),
-                    numbers(reply, "overtaken"));
+                    numbers(reply, "overtaken"),
+                    json.has("guarded") ? Set.copyOf(numbers(reply, "guarded")) : Set.of());
         }
     }
 

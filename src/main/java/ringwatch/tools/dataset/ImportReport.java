@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.List;
 import ringwatch.tools.dataset.Importer.Tally;
 
 /** Counts one file's rows, and names those that are not saved. Owned by the thread that runs the import. */
@@ -12,6 +11,8 @@ final class ImportReport {
     static final String ID_TAKEN = "id: another transfer already has this id";
     static final String ABSENT = "this is not stored: the retention has forgotten it, or the transfer that had its id"
             + " when it was sent. If it is still wanted, import it in a new file";
+    static final String UNCONFIRMED = "this is not in force, and the cluster did not say whether it was saved and then"
+            + " changed, as a node of 0.2.0 cannot. Run the command again once all nodes are upgraded and ready";
     static final String STALE = "this has been changed or removed since the cluster had this row, or since the"
             + " import of this file began. Take it out of the file, or give --overwrite to save it";
 
@@ -54,9 +55,12 @@ final class ImportReport {
     /** An overtaken row is named, unless it is {@code savedLater}. Those of a chunk that was saved earlier are among the stale. */
     void onLoaded(Parsed chunk, ChunkLoader.Loaded loaded, boolean savedLater, long readBytes) {
         var problems = chunk.problems();
-        var overtaken = loaded.earlier() ? List.<Integer>of() : loaded.overtaken();
+        var overtaken = loaded.overtaken().stream()
+                .filter(index -> !loaded.earlier() && !loaded.guarded().contains(index))
+                .toList();
         nameConflicts(chunk, loaded);
-        hasUnprovenRows |= !loaded.isNew() && !chunk.events().isEmpty();
+        hasUnprovenRows |= (!loaded.isNew() && !chunk.events().isEmpty())
+                || !loaded.guarded().isEmpty();
         if (savedLater) {
             count(0, overtaken.size(), 0);
         } else {

@@ -43,12 +43,16 @@ final class ImportedFile {
     Reading resume(ReadOptions given, EventParser parser) throws IOException {
         var options = dialects.isEmpty() ? given : given.over(dialects.getLast().stated());
         var stored = storedFor(given).or(() -> storedFor(options));
-        return stored.isPresent() ? readingOf(new Table(file, kind, stored.get(), parser)) : settle(options, parser);
+        return stored.isPresent()
+                ? readingOf(new Table(file, kind, stored.get(), parser), dialects.lastIndexOf(stored.get()))
+                : settle(options, parser);
     }
 
-    /** Goes by these options alone. */
+    /** Goes by these options alone. Reference data needs a new reading if a later one may have replaced its rows. */
     Reading settle(ReadOptions options, EventParser parser) throws IOException {
-        return readingOf(new Table(file, kind, options, parser));
+        var table = new Table(file, kind, options, parser);
+        int own = dialects.lastIndexOf(table.dialect());
+        return readingOf(table, kind == FileKind.HISTORY || own == dialects.size() - 1 ? own : -1);
     }
 
     private Optional<Dialect> storedFor(ReadOptions options) {
@@ -61,8 +65,7 @@ final class ImportedFile {
      * History that another reading has saved is not saved again, since a retention may have forgotten it. Reference data is,
      * since a row that was refused before must not be saved after a later one for the same thing.
      */
-    private Reading readingOf(Table table) throws IOException {
-        int own = dialects.indexOf(table.dialect());
+    private Reading readingOf(Table table, int own) throws IOException {
         var others = new ArrayList<OtherReading>();
         for (int index = 0; index < begun.size() && kind == FileKind.HISTORY; index++) {
             if (index != own && !begun.get(index).numbers().isEmpty()) {

@@ -1,11 +1,14 @@
 package ringwatch.tools.dataset;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -101,6 +104,7 @@ final class TableImport {
         if (hasVersions && (!run.overwrites || savesAgain)) {
             stale = find(loader.staleRows(), _ -> true);
         }
+        guarded.findIn(table);
         var stopped = load();
         if (hasVersions && stopped.isEmpty() && confirm()) {
             loader.end();
@@ -124,17 +128,25 @@ final class TableImport {
         long position = savesAgain ? run.position : ChunkLoader.position(run.client);
         var missing = find(StaleRows.notInForce(run.client), _ -> true).values().stream()
                 .filter(row -> !report.hasNamed(row.line()))
-                .collect(Collectors.partitioningBy(row -> guarded.has(row.line())));
-        var waiting = missing.getOrDefault(true, List.of());
-        var others = missing.getOrDefault(false, List.of());
+                .toList();
+        var byNeed = (savesAgain ? missing : unchangedAmong(missing))
+                .stream().collect(Collectors.partitioningBy(row -> guarded.has(row.event())));
+        var waiting = byNeed.getOrDefault(true, List.of());
         waiting.forEach(row -> report.onRefusedAfterAll(row.line(), GuardedRows.CAUSE, true));
-        saveAgain(savesAgain ? others : unchangedAmong(others), position);
-        return waiting.isEmpty();
+        var refused = saveAgain(byNeed.getOrDefault(false, List.of()), position);
+        refused.forEach(line -> report.onRefusedAfterAll(line, GuardedRows.CAUSE, false));
+        return waiting.isEmpty() && refused.isEmpty();
     }
 
     /** Of the rest, it names those that were never saved. */
     private List<StaleRows.LastRow> unchangedAmong(List<StaleRows.LastRow> rows) {
-        var changed = loader.changedRows().pick(rows);
+        Set<StaleRows.LastRow> changed;
+        try {
+            changed = loader.changedRows().pick(rows);
+        } catch (CompletionException _) {
+            rows.forEach(row -> report.onRefusedAfterAll(row.line(), ImportReport.UNCONFIRMED, true));
+            return List.of();
+        }
         var stale = loader.staleRows().pick(List.copyOf(changed));
         rows.stream()
                 .filter(stale::contains)
@@ -232,11 +244,15 @@ final class TableImport {
         }
     }
 
-    /** Under a name that no run has used, since the same rows may have been brought back before. They undo nothing above the position. */
-    private void saveAgain(List<StaleRows.LastRow> rows, long position) {
+    /**
+     * Under a name that no run has used, since the same rows may have been brought back before. They undo nothing above the
+     * position. Gives the lines of those that need a second approval.
+     */
+    private List<Long> saveAgain(List<StaleRows.LastRow> rows, long position) {
         if (rows.isEmpty()) {
-            return;
+            return List.of();
         }
+        var refused = new ArrayList<Long>();
         table.file().requireUnchanged();
         report.onSavingAgain(rows.size());
         var again = new ChunkLoader(run.client, "again-" + UUID.randomUUID()).named(fileName());
@@ -244,11 +260,13 @@ final class TableImport {
         rows.stream().gather(Gatherers.windowFixed(ROWS_AGAIN)).forEach(some -> {
             var chunk = new Parsed();
             some.forEach(row -> chunk.add(row.event(), row.line()));
-            again.add(() -> new ChunkLoader.Part(
-                    chunk.events(),
-                    loaded -> report.onLoaded(chunk, loaded, false, table.file().readBytes())));
+            again.add(() -> new ChunkLoader.Part(chunk.events(), loaded -> {
+                report.onLoaded(chunk, loaded, false, table.file().readBytes());
+                loaded.guarded().stream().sorted().map(chunk.lines()::get).forEach(refused::add);
+            }));
         });
         again.finish();
         again.end();
+        return refused;
     }
 }

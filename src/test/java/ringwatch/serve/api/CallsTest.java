@@ -173,7 +173,7 @@ class CallsTest {
         assertThat(node.saved).isEmpty();
 
         assertThat(put(chunk(new Event.HighRisk("IR", false))).ok())
-                .isEqualTo(tree("{'conflicts':[3],'absent':[3],'overtaken':[],'new':false}"));
+                .isEqualTo(tree("{'conflicts':[3],'absent':[3],'overtaken':[],'guarded':[],'new':false}"));
         assertThat(admin.get("/v1/imports/abc").ok()).isEqualTo(tree("{'chunks':[0,2],'began':5}"));
         assertThat(admin.send(
                                 "POST",
@@ -193,7 +193,7 @@ class CallsTest {
         assertThat(admin.post("/v1/imports/abc/begin?position=7", "").ok()).isEqualTo(tree("{'began':5}"));
         assertThat(put(Codec.of(ImportChunk.class).encode(new ImportChunk(rows)))
                         .ok())
-                .isEqualTo(tree("{'conflicts':[],'absent':[],'overtaken':[1],'new':true}"));
+                .isEqualTo(tree("{'conflicts':[],'absent':[],'overtaken':[1],'guarded':[],'new':true}"));
         admin.post("/v1/imports/abc/end", "").ok();
 
         assertThat(node.saved).containsExactly(rows.getFirst());

@@ -23,7 +23,6 @@ import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Policy;
-import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
@@ -340,7 +339,7 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
-    public CompletableFuture<Read<List<Precondition.Thing>>> unlinkedBy(List<Event> rows, long position) {
+    public CompletableFuture<Read<List<Event.Account>>> unlinkingAmong(List<Event> rows, long position) {
         return found(List.of());
     }
 

@@ -77,6 +77,20 @@ class RepeatedImportsIT extends CaseworkStory {
                 .allMatch(row -> admin.get("/v1/accounts/F" + row).body().contains("exempt"));
     }
 
+    @Test
+    void goingBackToTheFirstDialectNamesTheRowsThatAnotherHasReplaced() throws Exception {
+        var folder = dataSet("accounts.csv", "account,customer,contract", 1, _ -> "BACK,right,wrong");
+        cluster.run("import", folder).succeeded();
+        cluster.run("import", folder, "--column", "customer=contract").succeeded();
+
+        var result = cluster.run("import", folder, "--new-dialect");
+
+        assertThat(result.status()).isOne();
+        assertThat(result.err()).contains("accounts.csv:2: ", "--overwrite");
+        cluster.run("import", folder, "--new-dialect", "--overwrite").succeeded();
+        assertThat(admin.get("/v1/accounts/BACK").body()).contains("right");
+    }
+
     private static long position() {
         return admin.get("/v1/imports").ok().get("position").asLong();
     }
