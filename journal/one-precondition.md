@@ -52,7 +52,7 @@ Sending the value in force is allowed even so, since it undoes nothing.
 ### Actions without a view
 
 `seen` is optional, and programs clear flags without it. Refusing them all would break those. So an action with neither `seen` nor the header is refused only if it would bring back
-a value that the flag was given and has lost, which is what a late second copy looks like. A first copy that is held up, and has no view, still counts as of its arrival.
+a value that the flag was given and has lost, which is what a late second copy looks like. A first copy that was held up still counted as of its arrival, so [they were all refused later](bugs/casework/a-late-action-cleared-a-new-flag.md).
 
 ## Cost
 

@@ -37,6 +37,7 @@ class Bystanders:
         self._target, self._wire, self._prefix, self._ready, self._rng = target, wire, prefix, ready, rng
         self._calls = Tasks(OPEN_CALLS)
         self._banks: list[Wire] = []
+        self._flagged_at: dict[str, int] = {}
 
     async def set_up(self) -> None:
         self._banks = [await self._sign(f"{number}{CALM}", "bank") for number in range(BANKS)]
@@ -95,12 +96,16 @@ class Bystanders:
             account = f"{self._prefix}{STAFF}{number}"
             yield self._admin, "/v1/tokens", {"name": f"{self._prefix}LEAVER", "role": "bank"}
             yield self._admin, "/v1/flags", {"subject": f"{account}A", "flag": "mule"}
-            yield self._analyst, f"/v1/accounts/{account}A/actions", {"action": "unflag_mule", "why": "A test"}
+            seen = self._flagged_at.pop(f"{account}A", None)  # Only a flag that she has seen can be cleared.
+            action = {"action": "unflag_mule", "seen": seen} if seen else {"action": "unexempt"}
+            yield self._analyst, f"/v1/accounts/{account}A/actions", {**action, "why": "A test"}
             yield self._admin, "/v1/rules", {"flow_min_legs": 2}
             yield self._analyst, "/v1/queue?view=newest", None
 
     async def _do(self, wire: Wire, path: str, body: Json | None) -> None:
         call = await wire.call(self._node(), path, json.dumps(body) if body else "")
+        if path == "/v1/flags" and body and call.status == 200:
+            self._flagged_at[body["subject"]] = json.loads(call.reply)["position"]
         if path == "/v1/tokens" and call.status == 200:
             made = json.loads(call.reply)
             await self._pry(FRESH, made["token"], [self._node()])

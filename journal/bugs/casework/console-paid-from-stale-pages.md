@@ -17,6 +17,5 @@ and in `ConsoleIT`: `releasingAllNamesWhatItPaysAndEndsWithItsPage`, `aBulkActio
 **Cost.** The question before *Release all* reads the whole case first. A program that sends `seen` with a bulk action gets 409 in
 one more situation.
 
-**Not closed.** A colleague's resolution of a case's other transfer is checked at the read, not at the action's place in the log,
-so the two may cross within some milliseconds. The ledger could rule on it only by keeping more kinds of change, and old logs might then
-replay differently.
+**Closed later.** A colleague's resolution of a case's other transfer was checked only at the read, so the two could cross within some milliseconds.
+Since format 4 a resolution writes `CaseWork` for each of its cases, which a closing and a bulk action read. `PreconditionsTest` has that.

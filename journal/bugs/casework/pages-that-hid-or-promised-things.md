@@ -21,4 +21,4 @@ Ignoring clicks for a while after a redraw was turned down too. Any such time is
 **Tests.** `ResolutionRulesTest`, `ConsoleStalePagesIT.aReleasePassesNoNewNoteAndARejectionNoRemovedFlag`, `ConsoleIT` and `ConsoleRestoredIT`.
 
 **Left as it is.** An independent tester (a model) noted that `/v1/flags` and `flags.csv` still take `ann@mail.example` as a mule's account. There any id of 1 to 64 characters is an account,
-a flag may come before the account's first transfer, and a wallet's id may well be its owner's email. Refusing it would lose a true flag from a feed that nobody watches. The form `email:…` is refused.
+a flag may come before the account's first transfer, and a wallet's id may well be its owner's email. Refusing it would lose a true flag from a feed that nobody watches. The form `email:…` is refused, and [later](a-flagged-email-stopped-nothing.md) so was a known email.

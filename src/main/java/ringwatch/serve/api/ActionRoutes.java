@@ -10,7 +10,6 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
-import ringwatch.base.model.Conflict;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
@@ -61,7 +60,7 @@ final class ActionRoutes {
         return call.read(service.casework().caseFile(id, 0, 1), () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
                     var attempt = new Actions.Attempt(
-                            action.withAlertsThrough(alertsThrough(action, Actions.seenIfGiven(row), file)),
+                            action.withAlertsThrough(alertsThrough(action, seen, file)),
                             preconditionOf(action, row, file.readAt(), new Thing.CaseWork(action.subject())));
                     var history = file.state().history();
                     boolean isNew = history.originalOf(attempt.action()).isEmpty();
@@ -143,33 +142,26 @@ final class ActionRoutes {
                     action, preconditionOf(action, row, changes.readAt(), new Thing.Flags(action.subject())));
             return action.flag()
                     .filter(_ -> seen == Long.MAX_VALUE)
-                    .map(flag -> refuseIfUndone(call, flag, changes))
+                    .map(flag -> refuseIfUndoing(call, flag, changes))
                     .orElse(CompletableFuture.completedFuture(true))
                     .thenCompose(_ -> actions.act(call, attempt, changes.history()));
         });
     }
 
-    /** With no view, an action that brings back a value which the flag has lost cannot be told from a late copy. */
-    private CompletionStage<Boolean> refuseIfUndone(Call call, Event.Flagged wanted, AccountChanges changes) {
-        var opposite = new Event.Flagged(wanted.subject(), wanted.flag(), !wanted.remove());
-        return call.read(service.results().conflicts(List.of(wanted, opposite), SenderView.at(0)), conflicts -> {
-            long given = conflicts.of(opposite).map(Conflict::position).orElse(Long.MAX_VALUE);
-            if (conflicts.of(wanted).filter(lost -> lost.position() > given).isPresent()) {
-                throw Actions.refusal(
-                        "this was done before and has been undone since. If you mean it, send it again with seen "
-                                + changes.seen());
-            }
+    /** With no view, an action that would undo a change cannot be told from one that was sent before that change. */
+    private CompletionStage<Boolean> refuseIfUndoing(Call call, Event.Flagged wanted, AccountChanges changes) {
+        return call.read(service.results().conflicts(List.of(wanted), SenderView.at(0)), conflicts -> {
+            conflicts.of(wanted).ifPresent(undone -> {
+                throw Actions.refusal("it could undo a change of %s. If you mean it, send it again with seen %d"
+                        .formatted(undone.thing(), changes.seen()));
+            });
             return true;
         });
     }
 
-    /** The header stands in for {@code seen}. A note undoes nothing, so no view is too old for it. */
+    /** A note undoes nothing, so no view is too old for it. */
     private static long seenBy(Call call, Action action, JsonRow row) {
-        if (action.verb() == Action.Verb.NOTE) {
-            return Long.MAX_VALUE;
-        }
-        long seen = Actions.seenIfGiven(row);
-        return seen == Long.MAX_VALUE && call.view().isStated() ? call.view().through() : seen;
+        return action.verb() == Action.Verb.NOTE ? Long.MAX_VALUE : Actions.seenOrHeader(call, row);
     }
 
     private static long readAt(JsonRow row) {

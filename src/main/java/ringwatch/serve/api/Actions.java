@@ -167,6 +167,7 @@ final class Actions {
 
     Action parse(Call call, JsonRow row, Action.Target target, String subject) {
         var verb = Choices.one("action", row.get("action"), target.verbs());
+        long seen = target == Action.Target.TRANSFER ? seenIfGiven(row) : seenOrHeader(call, row);
         return new Action(
                 target,
                 Name.of(subject),
@@ -174,7 +175,7 @@ final class Actions {
                 call.caller().name(),
                 service.nowMicros(),
                 why(row, verb, MAX_WHY_CHARS),
-                CaseRoutes.number("seen", row.get("seen"), 0),
+                seen == Long.MAX_VALUE ? 0 : seen,
                 verb.closesCase() ? alertsThrough(row) : 0);
     }
 
@@ -185,6 +186,12 @@ final class Actions {
     /** For the calls on which {@code seen} is optional: without it, no view is claimed that could be stale. */
     static long seenIfGiven(JsonRow row) {
         return CaseRoutes.number("seen", row.get("seen"), Long.MAX_VALUE);
+    }
+
+    /** On a case or an account, the header stands in for {@code seen}. */
+    static long seenOrHeader(Call call, JsonRow row) {
+        long seen = seenIfGiven(row);
+        return seen == Long.MAX_VALUE && call.view().isStated() ? call.view().through() : seen;
     }
 
     static String why(JsonRow row, Action.Verb verb, int maxChars) {

@@ -40,11 +40,18 @@ final class ReferenceRoutes {
 
     private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
         var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
-        return names.ofRows(call, batch, events -> changes.save(call, events)).thenApply(fates -> {
-            refuseWholeIfNoneIsSaved(fates);
-            return batch.reply(
-                    fates.stream().map(fate -> changes.answer(call, fate)).toList());
-        });
+        return new FlaggedContacts(service, call)
+                .among(batch.values())
+                .thenCompose(faults -> {
+                    batch.refuse(faults);
+                    return names.ofRows(call, batch, events -> changes.save(call, events));
+                })
+                .thenApply(fates -> {
+                    refuseWholeIfNoneIsSaved(fates);
+                    return batch.reply(fates.stream()
+                            .map(fate -> changes.answer(call, fate))
+                            .toList());
+                });
     }
 
     private static void refuseWholeIfNoneIsSaved(List<Fate> fates) {

@@ -95,12 +95,7 @@ public final class ResolutionRules {
         } else if (rules.needsApprovalToRelease(transfer.amountMinor())) {
             return new Ruling.Refused("it needs a second approval");
         }
-        return standing.file().strongFindings().isEmpty()
-                        && standing.objections().isEmpty()
-                        && standing.cases().stream()
-                                .noneMatch(inCase -> inCase.status().isOpen())
-                ? allow(wish, standing)
-                : new Ruling.Spared(Cause.CHANGED_SINCE);
+        return standing.isUndisputed() ? allow(wish, standing) : new Ruling.Spared(Cause.CHANGED_SINCE);
     }
 
     /**

@@ -78,12 +78,19 @@ public record Standing(
                 .toList();
     }
 
-    /** Whether it may be paid without anybody reading its file. Only a person can tell whether a note is a warning. */
+    /** Whether it may be paid without anybody reading its file. */
     boolean isClean() {
-        return file.findings().isEmpty()
+        return file.findings().isEmpty() && isUndisputed();
+    }
+
+    /** The same, but a weak alert of its own may have been cleared. Only a person can tell whether a note is a warning. */
+    boolean isUndisputed() {
+        return file.strongFindings().isEmpty()
                 && objections.isEmpty()
                 && !file.history().hasOpenNote()
-                && cases.stream().noneMatch(inCase -> inCase.status.history().hasOpenNote());
+                && cases.stream()
+                        .noneMatch(inCase -> inCase.status.isOpen()
+                                || inCase.status.history().hasOpenNote());
     }
 
     private List<Name> caseIds(boolean open) {

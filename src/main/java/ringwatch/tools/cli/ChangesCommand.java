@@ -29,9 +29,12 @@ final class ChangesCommand extends Printing implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         try (var client = dir.connect()) {
-            while (!out().checkError()) {
+            while (true) {
                 var page = client.page("changes", after, PAGE).join().orThrow().json();
                 page.required("items").forEach(out()::println);
+                if (out().checkError()) {
+                    break;
+                }
                 after = page.required("next").asString();
                 if (page.required("items").isEmpty()) {
                     if (!follow) {

@@ -184,7 +184,7 @@ final class TableImport {
     private ChunkLoader.Part prepare(List<TableRow> rows, UnaryOperator<Parsed> onlyMissing) {
         var all = Parsed.of(rows);
         int read = all.size();
-        var missing = guarded.takeFrom(onlyMissing.apply(withoutStale(all)));
+        var missing = guarded.takeFrom(new ContactRows(run.client).takeFrom(onlyMissing.apply(withoutStale(all))));
         table.file().requireUnchanged();
         long readBytes = table.file().readBytes();
         return new ChunkLoader.Part(missing.events(), loaded -> {

@@ -120,7 +120,7 @@ class ConsoleStalePagesIT extends ConsoleStory {
         browser.press("Cancel");
         browser.sees("The police rang");
 
-        ben.post("/v1/accounts/NTM/actions", "{'action':'unflag_mule','why':'a mix-up'}")
+        ben.overwrite("/v1/accounts/NTM/actions", "{'action':'unflag_mule','why':'a mix-up'}")
                 .ok();
         browser.act("Reject", "a mule");
         browser.sees("Not done: NTM has lost its mule flag since.");
@@ -148,7 +148,7 @@ class ConsoleStalePagesIT extends ConsoleStory {
         browser.sees("Nothing has this id");
         ben.post("/v1/accounts/CLEAREDSINCE/actions", "{'action':'flag_mule','why':'a report'}")
                 .ok();
-        ben.post("/v1/accounts/CLEAREDSINCE/actions", "{'action':'unflag_mule','why':'withdrawn'}")
+        ben.overwrite("/v1/accounts/CLEAREDSINCE/actions", "{'action':'unflag_mule','why':'withdrawn'}")
                 .ok();
 
         browser.act("Flag as mule", "the same report");

@@ -2,6 +2,9 @@ package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PipedWriter;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +13,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.tools.cli.Main;
 
 /** Second approvals, the feed of changes and the end of holds, by every way in: the API, the commands and the console. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -173,6 +177,7 @@ class OversightIT extends ConsoleStory {
                 .containsOnlyOnce("admin import", "admin backup", "admin member");
         assertThat(feed.toString()).contains("\"file\":\"flags.csv\"").doesNotContain("former banks");
         assertThat(cluster.run("changes").succeeded().jsonLines()).isEqualTo(feed);
+        assertThat(errorsOfChangesThatCannotBeWritten()).doesNotContain("--after");
         assertThat(admin.get("/v1/changes?newest_first=true&limit=7").ok().get("items"))
                 .containsExactlyElementsOf(feed.reversed().subList(0, 7));
         assertThat(ana.get("/v1/changes").status()).isEqualTo(403);
@@ -194,5 +199,15 @@ class OversightIT extends ConsoleStory {
     private static String report(String id) {
         return north.send("GET", "/v1/transfers/" + id, new byte[0], request -> request.header("Accept", Reply.XML))
                 .body();
+    }
+
+    private String errorsOfChangesThatCannotBeWritten() {
+        var errors = new StringWriter();
+        int status = Main.commandLine()
+                .setOut(new PrintWriter(new PipedWriter()))
+                .setErr(new PrintWriter(errors))
+                .execute("changes", "--dir", cluster.folder().dir().toString());
+        assertThat(status).isEqualTo(1);
+        return errors.toString();
     }
 }

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.tree;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,7 +64,7 @@ class StaleViewsIT extends CaseworkStory {
         admin.post("/v1/flags", "{'subject':'ANEW','flag':'mule'}").ok();
         assertThat(ana.get("/v1/transfers/anew1/file").ok().get("objections")).isEmpty();
 
-        ana.post("/v1/accounts/ANEW/actions", "{'action':'unflag_mule','why':'a mix-up'}")
+        ana.overwrite("/v1/accounts/ANEW/actions", "{'action':'unflag_mule','why':'a mix-up'}")
                 .ok();
         ben.post(
                         "/v1/accounts/ANEW/actions",
@@ -204,23 +207,25 @@ class StaleViewsIT extends CaseworkStory {
     void clearingAFlagThatWasAllThatWasKnownOfAnAccountCanBeSentAgain() {
         var clear = "{'action':'unflag_mule','why':'a slip'}";
         ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).isProblem(404, "account");
-        admin.post("/v1/flags", "{'subject':'ONLY-FLAGGED','flag':'mule'}").ok();
+        var flagged = admin.post("/v1/flags", "{'subject':'ONLY-FLAGGED','flag':'mule'}");
 
-        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
-        ana.post("/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
+        ana.postAfter(flagged, "/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
+        ana.postAfter(flagged, "/v1/accounts/ONLY-FLAGGED/actions", clear).ok();
     }
 
     @Test
-    void aCopyOfAnActionWithNoViewBringsBackNothingThatWasUndone() {
+    void anActionWithNoViewUndoesNoChangeOfAFlag() {
         var path = "/v1/accounts/NO-VIEW/actions";
         var flag = "{'action':'flag_mule','why':'a report'}";
         var clear = "{'action':'unflag_mule','why':'a mix-up'}";
         ana.post(path, flag).ok();
-        var seen = ben.post(path, clear).ok().get("position");
+        ana.post(path, flag).ok();
+        ben.post(path, clear).isProblem(409, "could undo");
+        var seen = ben.overwrite(path, clear).ok().get("position");
 
         ana.post(path, flag).isProblem(409, "with seen " + seen);
         ana.post(path, action("flag_mule", seen)).ok();
-        ben.post(path, clear).isProblem(409, "undone since");
+        ben.post(path, clear).isProblem(409, "could undo");
     }
 
     @Test
@@ -232,6 +237,35 @@ class StaleViewsIT extends CaseworkStory {
 
         ana.postAfter(before, path, clear).isProblem(409, "ben chose flag_mule");
         ana.postAfter(flagged, path, clear).ok();
+    }
+
+    @Test
+    void theHeaderStandsInForSeenOnACase() throws Exception {
+        var path = "/v1/cases/" + muleCase("CASE-BY-HEADER", "by-header", "10") + "/actions";
+        var before = ben.get("/v1/rules");
+        ana.post(path, action("take", 0)).ok();
+
+        ben.postAfter(before, path, "{'action':'confirm','why':'a mule'}").isProblem(409, "ana chose take");
+        ben.overwrite(path, "{'action':'confirm','why':'a mule'}").ok();
+    }
+
+    @Test
+    void aKnownEmailOrPhoneIsNoMuleUnlessItIsAnAccountToo(@TempDir Path data) throws Exception {
+        Files.writeString(data.resolve("accounts.csv"), "account,customer\nwallet@mail.de,CW\n");
+        Files.writeString(
+                data.resolve("identifiers.csv"),
+                "customer,kind,value\nCW,email,wallet@mail.de\nCS,email,scam@mail.de\nCS,phone,+4917012340987\n");
+        Files.writeString(
+                data.resolve("flags.csv"), "subject,flag\nScam@mail.de,mule\nwallet@mail.de,mule\nnew@mail.de,mule\n");
+
+        for (int run = 0; run < 2; run++) {
+            var result = cluster.run("import", data);
+            assertThat(result.status()).isEqualTo(1);
+            assertThat(result.err()).contains("flags.csv:2: subject").containsOnlyOnce("cannot be a mule");
+        }
+        admin.post("/v1/flags", "{'subject':'scam@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
+        admin.post("/v1/flags", "{'subject':'+4917012340987','flag':'mule'}").isProblem(400, "cannot be a mule");
+        admin.post("/v1/flags", "{'subject':'wallet@mail.de','flag':'mule'}").ok();
     }
 
     @Test

@@ -56,6 +56,9 @@ class ResolutionRulesTest {
         office.act(Target.CASE, opened, Verb.REOPEN);
         office.act(Target.CASE, opened, Verb.FALSE_ALARM);
         assertThat(expiry.get()).isInstanceOf(Ruling.Allowed.class);
+
+        office.act(Target.CASE, opened, Verb.NOTE);
+        assertThat(expiry.get()).isInstanceOf(Ruling.Spared.class);
     }
 
     @Test
