@@ -277,7 +277,8 @@ final class Parts {
                 shards.background(),
                 this::awaitsRoom,
                 rebuildPace);
-        var writerEvents = new WriterEvents(reporter, checks, lists, shards, stores.cutoffs(), this::onHoldingsChanged);
+        var writerEvents = new WriterEvents(
+                reporter, checks, lists, shards, stores.cutoffs(), this::onHoldingsChanged, readers::onCaseChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         ListQuestions.serve(questions, stores.edges(), rings.thinner());
         var listHost = new ListHost(machine, storage, writer, !onlyKeepsLog);

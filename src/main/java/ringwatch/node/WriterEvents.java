@@ -22,6 +22,7 @@ final class WriterEvents implements GraphWriter.Listener {
     private final Shards shards;
     private final Cutoffs cutoffs;
     private final Runnable holdingsChanged;
+    private final Consumer<String> caseChanged;
     private long forgottenThrough;
 
     WriterEvents(
@@ -30,13 +31,15 @@ final class WriterEvents implements GraphWriter.Listener {
             ListCache lists,
             Shards shards,
             Cutoffs cutoffs,
-            Runnable holdingsChanged) {
+            Runnable holdingsChanged,
+            Consumer<String> caseChanged) {
         this.reporter = reporter;
         this.checks = checks;
         this.lists = lists;
         this.shards = shards;
         this.cutoffs = cutoffs;
         this.holdingsChanged = holdingsChanged;
+        this.caseChanged = caseChanged;
     }
 
     @Override
@@ -64,5 +67,10 @@ final class WriterEvents implements GraphWriter.Listener {
     @Override
     public void onHoldingsChanged() {
         holdingsChanged.run();
+    }
+
+    @Override
+    public void onCaseChanged(String caseId) {
+        caseChanged.accept(caseId);
     }
 }

@@ -56,6 +56,9 @@ public final class GraphWriter {
 
         /** Comes before the entry that gave or took a shard is known to be written, and when a shard has become whole. */
         void onHoldingsChanged();
+
+        /** An action has opened, closed or reopened a case. Comes after it is stored, and before its entry is known to be written. */
+        default void onCaseChanged(String caseId) {}
     }
 
     private final int self;
@@ -72,6 +75,7 @@ public final class GraphWriter {
     private final RuleVersions ruleVersions = new RuleVersions();
     private final Unannounced unannounced = new Unannounced();
     private final List<FactStore.Fact> batch = new ArrayList<>();
+    private final List<String> changedCases = new ArrayList<>();
     private final SavedEvents.Sieve ownRows = new OwnRows();
     private long heldThrough;
     private long announcedThrough;
@@ -233,10 +237,14 @@ public final class GraphWriter {
         int shard = keys.shard(action.subject());
         if (holdings.holds(shard)) {
             batch.addAll(Indexes.factsOf(keys, position, action.asKept()));
+            if (action.verb().closesCase() || action.verb() == Action.Verb.REOPEN) {
+                changedCases.add(action.subject().toString());
+            }
         }
         var opened = action.opened();
         if (opened != null && opened.evidence().weak() && holdings.holds(OpenedCases.shardOf(keys, opened))) {
             batch.addAll(OpenedCases.factsOf(keys, position, opened));
+            changedCases.add(OpenedCases.idOf(opened));
         }
         var cutoff = cutoffs.at(position);
         if (holdings.isWhole(shard) && UnnamedResolutions.needsFact(action, cutoff)) {
@@ -325,6 +333,8 @@ public final class GraphWriter {
 
     private void finish(long index) {
         writeFacts();
+        changedCases.forEach(listener::onCaseChanged);
+        changedCases.clear();
         copies.setWrittenIndex(index);
         rebuilder.onWritten(index, announcedThrough);
     }

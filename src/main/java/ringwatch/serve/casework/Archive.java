@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.cluster.reads.WhileHeld;
 import ringwatch.pipeline.legacy.UnnamedResolutions;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
@@ -75,8 +77,10 @@ final class Archive {
     final Keys keys;
     final Facts facts;
     final ReferenceData reference;
+    private final WhileHeld<FormerBanks> formerBanks;
 
-    Archive(Keys keys, Facts facts) {
+    Archive(Keys keys, Facts facts, Supplier<Object> holdings) {
+        this.formerBanks = new WhileHeld<>(holdings, () -> new FormerBanks(keys, facts));
         this.keys = keys;
         this.facts = facts;
         this.reference = new ReferenceData(keys, facts);
@@ -163,7 +167,9 @@ final class Archive {
 
     /** A transfer's id stands for the transfer that has it now, or if that is forgotten, for the one last resolved. */
     History history(Action.Target target, Name subject) {
-        if (target != Action.Target.TRANSFER) {
+        if (FormerBanks.isSubject(target, subject)) {
+            return formerBanks.get().firstNotes();
+        } else if (target != Action.Target.TRANSFER) {
             return fold(target, subject, 0, _ -> true);
         }
         return historyOfTransfer(

@@ -1,14 +1,9 @@
 package ringwatch.serve.casework;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
@@ -21,7 +16,6 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
-import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
@@ -30,9 +24,6 @@ import ringwatch.store.Table;
  * So a new alert moves a case, or brings a closed one back, without anything being rewritten.
  */
 public final class CaseQueue {
-    /** There are no reverse scans, so the newest come from a stretch of the feed with about this many on each shard. */
-    private static final int STRETCH_PER_SHARD = 64;
-
     /** Most closed cases have no waiting transfer, so many are asked for to find a few. */
     private static final int MIN_CLOSED_PER_QUESTION = 100;
 
@@ -72,15 +63,21 @@ public final class CaseQueue {
 
     private final Archive archive;
     private final WaitingTransfers waiting;
+    private final ShardMemory<ClosedAlerts> closedAlerts;
 
-    CaseQueue(Archive archive) {
+    CaseQueue(Archive archive, Supplier<Object> holdings) {
+        this.closedAlerts = new ShardMemory<>(holdings, shard -> new ClosedAlerts(archive, shard));
         this.archive = archive;
         this.waiting = new WaitingTransfers(archive);
     }
 
     void serve(Answers answers) {
-        answers.serve(Scan.class, Hits.class, (shard, scan) -> new Scanner(shard, scan).run());
+        answers.serve(Scan.class, Hits.class, this::scan);
         answers.serve(RowOf.class, Row.class, this::row);
+    }
+
+    void onChanged(String caseId) {
+        closedAlerts.of(AlertSink.shardOf(archive.keys, caseId)).onChanged(caseId);
     }
 
     private Row row(int shard, RowOf ask) {
@@ -119,126 +116,44 @@ public final class CaseQueue {
                 .gather(sources, Rank.FIRST);
     }
 
-    /** Answers one question. */
-    private final class Scanner {
-        private final int shard;
-        private final Scan scan;
-        private final BoundedScan<Hit> boundedScan;
-
-        /** For each case met so far, the number up to which its alerts are passed over. */
-        private final Map<String, Long> passedThrough = new HashMap<>();
-
-        Scanner(int shard, Scan scan) {
-            this.shard = shard;
-            this.scan = scan;
-            this.boundedScan = new BoundedScan<>(
-                    scan.filter.view == View.UNRESOLVED ? Math.max(scan.wanted, MIN_CLOSED_PER_QUESTION) : scan.wanted);
-        }
-
-        Hits run() {
-            switch (scan.filter.view) {
-                case LARGEST -> largest();
-                case OLDEST ->
-                    archive.alerts(
-                            shard,
-                            Math.max(0, scan.from.major() - 1),
-                            scan.through,
-                            alert -> step(Rank.of(alert.number()), alert));
-                case NEWEST -> newest();
-                case MINE, CLOSED, UNRESOLVED -> worked();
-            }
-            return new Hits(boundedScan.items(), boundedScan.next());
-        }
-
-        private void largest() {
-            var prefix = new Indexes.Worklist.ByValue(scan.filter.reasons.getFirst()).prefix();
-            var from = FactKey.of(FactKey.of(prefix, scan.from.major()), scan.from.minor());
-            archive.facts.scan(shard, Table.WORKLISTS, prefix, from, (key, value) -> {
-                var rank = new Rank(ByteBuffer.wrap(key).getLong(prefix.length), FactKey.number(key));
-                return Indexes.falling(rank.major()) >= scan.filter.minAmountMinor
-                        && boundedScan.step(rank, () -> ifOpen(rank, new String(value, UTF_8), rank.minor()));
-            });
-        }
-
-        /** Weak alerts leave gaps of any length, so a stretch grows while it has few and shrinks if it has too many. */
-        private void newest() {
-            long stretch = (long) STRETCH_PER_SHARD * archive.keys.shards();
-            long end = Math.min(scan.through, Indexes.falling(scan.from.major()));
-            // Moving on to a stretch is a step too, so a shard with few alerts is not searched without end.
-            while (end > 0 && boundedScan.step(Rank.of(Indexes.falling(end)), Optional::empty)) {
-                var alerts = new ArrayList<Alert>();
-                archive.alerts(
-                        shard,
-                        Math.max(0, end - stretch),
-                        end,
-                        alert -> alerts.add(alert) && alerts.size() < ListMerge.MAX_STEPS);
-                if (alerts.size() == ListMerge.MAX_STEPS) {
-                    stretch /= 4;
-                    continue;
-                }
-                for (var alert : alerts.reversed()) {
-                    if (!step(Rank.of(Indexes.falling(alert.number())), alert)) {
-                        return;
-                    }
-                }
-                end -= stretch;
-                stretch *= alerts.size() < STRETCH_PER_SHARD ? 2 : 1;
+    private Hits scan(int shard, Scan scan) {
+        var view = scan.filter.view;
+        var hits = new BoundedScan<Hit>(
+                view == View.UNRESOLVED ? Math.max(scan.wanted, MIN_CLOSED_PER_QUESTION) : scan.wanted);
+        switch (view) {
+            case LARGEST, OLDEST, NEWEST ->
+                closedAlerts
+                        .of(shard)
+                        .lend(
+                                scan.filter,
+                                scan.through,
+                                closed -> new OpenAlertScan(archive, shard, scan, closed, hits).run());
+            case MINE, CLOSED, UNRESOLVED -> {
+                var prefix = new Indexes.Worklist.Worked().prefix();
+                archive.facts.scan(
+                        shard, Table.WORKLISTS, prefix, FactKey.of(prefix, scan.from.major()), (key, value) -> {
+                            var rank = Rank.of(FactKey.number(key));
+                            return hits.step(rank, () -> ifInView(shard, scan, rank, new Name(value).toString()));
+                        });
             }
         }
+        return new Hits(hits.items(), hits.next());
+    }
 
-        private void worked() {
-            var prefix = new Indexes.Worklist.Worked().prefix();
-            archive.facts.scan(shard, Table.WORKLISTS, prefix, FactKey.of(prefix, scan.from.major()), (key, value) -> {
-                var rank = Rank.of(FactKey.number(key));
-                return boundedScan.step(rank, () -> ifInView(rank, new Name(value).toString()));
-            });
+    private Optional<Hit> ifInView(int shard, Scan scan, Rank rank, String caseId) {
+        var history = archive.history(Action.Target.CASE, Name.of(caseId));
+        long closed = CaseState.closedThrough(archive, shard, caseId, history, scan.through);
+        var open = archive.alertNumbers(shard, caseId, closed, scan.through, 1);
+        boolean inView =
+                scan.filter.view == View.MINE ? history.owner().equals(Optional.of(scan.filter.asker)) : open.isEmpty();
+        if (!inView) {
+            return Optional.empty();
         }
-
-        private boolean step(Rank rank, Alert alert) {
-            boolean passes = alert.amountMinor() >= scan.filter.minAmountMinor
-                    && scan.filter.reasons.contains(alert.evidence().kind());
-            return boundedScan.step(
-                    rank,
-                    () -> passes
-                            ? ifOpen(
-                                    rank,
-                                    alert.evidence().weak() ? OpenedCases.idOf(alert) : alert.caseId(),
-                                    alert.number())
-                            : Optional.empty());
+        if (scan.filter.view == View.UNRESOLVED) {
+            // No alert of the case is above this number.
+            return Optional.of(new Hit(rank, caseId, closed));
         }
-
-        private Optional<Hit> ifOpen(Rank rank, String caseId, long number) {
-            long passed = passedThrough.computeIfAbsent(
-                    caseId, _ -> closedThrough(caseId, archive.history(Action.Target.CASE, Name.of(caseId))));
-            boolean isUnopened = OpenedCases.isId(caseId)
-                    && OpenedCases.alertOf(archive.facts, shard, caseId).isEmpty();
-            if (number <= passed || number > scan.through || isUnopened) {
-                return Optional.empty();
-            }
-            passedThrough.put(caseId, Long.MAX_VALUE);
-            return Optional.of(new Hit(rank, caseId, number));
-        }
-
-        private long closedThrough(String caseId, History history) {
-            return CaseState.closedThrough(archive, shard, caseId, history, scan.through);
-        }
-
-        private Optional<Hit> ifInView(Rank rank, String caseId) {
-            var history = archive.history(Action.Target.CASE, Name.of(caseId));
-            long closed = closedThrough(caseId, history);
-            var open = archive.alertNumbers(shard, caseId, closed, scan.through, 1);
-            boolean inView = scan.filter.view == View.MINE
-                    ? history.owner().equals(Optional.of(scan.filter.asker))
-                    : open.isEmpty();
-            if (!inView) {
-                return Optional.empty();
-            }
-            if (scan.filter.view == View.UNRESOLVED) {
-                // No alert of the case is above this number.
-                return Optional.of(new Hit(rank, caseId, closed));
-            }
-            var shown = open.isEmpty() ? archive.alertNumbers(shard, caseId, 0, scan.through, 1) : open;
-            return shown.stream().findFirst().map(number -> new Hit(rank, caseId, number));
-        }
+        var shown = open.isEmpty() ? archive.alertNumbers(shard, caseId, 0, scan.through, 1) : open;
+        return shown.stream().findFirst().map(number -> new Hit(rank, caseId, number));
     }
 }

@@ -23,8 +23,8 @@ public final class Readers {
     private final Gradings gradings;
 
     public Readers(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings) {
-        archive = new Archive(keys, facts);
-        cases = new CaseQueue(archive);
+        archive = new Archive(keys, facts, holdings);
+        cases = new CaseQueue(archive, holdings);
         citingCases = new CitingCases(archive);
         standings = new Standings(archive, citingCases);
         timeouts = new TimeoutQueue(archive, standings, holdings);
@@ -35,6 +35,11 @@ public final class Readers {
         gradings = new Gradings(archive, edges);
         exhibits = new Exhibits(archive, gradings);
         accountAlerts = new AccountAlerts(archive, exhibits);
+    }
+
+    /** From the writer, once a change of a case is stored. */
+    public void onCaseChanged(String caseId) {
+        cases.onChanged(caseId);
     }
 
     public void serve(Answers answers) {

@@ -50,12 +50,14 @@ public final class TimeoutQueue {
 
     private final Archive archive;
     private final Standings standings;
-    private final ShardMemory<ResolvedRuns> resolved;
+
+    /** In the feed of decisions. A resolution is final, as is forgetting, and the feed grows only at its end. So they stay true. */
+    private final ShardMemory<Runs<Long>> resolved;
 
     TimeoutQueue(Archive archive, Standings standings, Supplier<Object> holdings) {
         this.standings = standings;
         this.archive = archive;
-        this.resolved = new ShardMemory<>(holdings, _ -> new ResolvedRuns());
+        this.resolved = new ShardMemory<>(holdings, _ -> new Runs<>());
     }
 
     void serve(Answers answers) {

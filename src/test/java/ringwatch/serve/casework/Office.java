@@ -106,6 +106,7 @@ final class Office {
         facts.write(Indexes.factsOf(
                 keys, ++position, Action.opening(weak, "ana", 1, "why").asKept()));
         facts.write(OpenedCases.factsOf(keys, position, weak));
+        readers.onCaseChanged(OpenedCases.idOf(weak));
         return Name.of(OpenedCases.idOf(weak));
     }
 
@@ -162,6 +163,9 @@ final class Office {
     long act(Action.Target target, Name subject, Action.Verb verb) {
         var action = new Action(target, subject, verb, "ana", 1, "why", position, verb.closesCase() ? alerts : 0);
         facts.write(Indexes.factsOf(keys, ++position, action));
+        if (target == Action.Target.CASE) {
+            readers.onCaseChanged(subject.toString());
+        }
         return position;
     }
 

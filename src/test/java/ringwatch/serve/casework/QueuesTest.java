@@ -68,6 +68,61 @@ class QueuesTest {
     }
 
     @Test
+    void closedAlertsAreWalkedOverOnlyOnce() {
+        var office = new Office(1, 1, new MemoryFacts());
+        IntStream.range(0, 5000)
+                .mapToObj(i -> office.alert(SOME, Reason.MULE, "OLD" + i, 9).caseId())
+                .forEach(id -> office.act(Target.CASE, Name.of(id), Verb.CONFIRM));
+        var open = office.alert(SOME, Reason.MULE, "NEW", 1);
+
+        for (var view : ORDERS.keySet()) {
+            office.queue(view, List.of(Reason.MULE), 0, 50);
+            long before = office.reads.questions();
+
+            assertThat(office.queue(view, List.of(Reason.MULE), 0, 50).items())
+                    .map(CaseQueue.Row::alert)
+                    .containsExactly(open);
+            assertThat(office.reads.questions() - before)
+                    .as("one scan and one row")
+                    .isEqualTo(2);
+        }
+    }
+
+    @Test
+    void whatIsRememberedAsClosedHidesNothingThatIsOpenedLater() {
+        for (int seed = 0; seed < 10; seed++) {
+            var random = new SplittableRandom(seed);
+            var facts = new MemoryFacts();
+            var office = new Office(seed, 2, facts);
+            var cases = new ArrayList<>(List.of(office.ring("A")));
+            var weak = new ArrayList<>(List.of(office.weakRing(SOME)));
+            for (int step = 0; step < 600; step++) {
+                var someCase = cases.get(random.nextInt(cases.size()));
+                switch (random.nextInt(16)) {
+                    case 0 -> weak.add(office.weakRing(SOME));
+                    case 1 -> cases.add(office.open(weak.get(random.nextInt(weak.size()))));
+                    case 2 -> office.act(Target.CASE, someCase, Verb.REOPEN);
+                    case 3, 4, 5 ->
+                        cases.add(Name.of(office.alert(
+                                        SOME,
+                                        Office.ALL.get(random.nextInt(2)),
+                                        "A" + random.nextInt(9),
+                                        1 + random.nextInt(9))
+                                .caseId()));
+                    default -> office.act(Target.CASE, someCase, Verb.FALSE_ALARM);
+                }
+                var view = View.values()[random.nextInt(3)];
+                var afresh = new Office(seed, 2, facts);
+                afresh.alerts = office.alerts;
+
+                assertThat(office.queue(view, Office.ALL, 0, 200))
+                        .as("seed %d, step %d", seed, step)
+                        .isEqualTo(afresh.queue(view, Office.ALL, 0, 200));
+            }
+        }
+    }
+
+    @Test
     void aHugeCaseHidesNoOtherAndOpensWithOneQuestion() {
         var office = new Office(1, 1, new MemoryFacts());
         var small = office.alert(SOME, Reason.MULE, "SMALL", 1);

@@ -1,0 +1,49 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Transfer;
+import ringwatch.serve.casework.CaseQueue;
+
+class ReopenedCasesTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final Staff staff = new Staff(cluster);
+
+    @Test
+    void aCaseThatTheCopiesRememberAsClosedReturnsToItsPlaceInTheQueue() {
+        var mule = Name.of("MULE");
+        staff.save(null, new Event.Flagged(mule, Flag.MULE, false));
+        cluster.save(IntStream.range(0, 5)
+                .mapToObj(i -> new Transfer(Name.of("T" + i), Name.of("A" + i), mule, 100, 0, true, null))
+                .toList());
+        cluster.runFor(ofSeconds(1));
+        var first = oldest().getFirst().alert();
+
+        act(Action.Verb.CONFIRM, first.caseId(), 5);
+        IntStream.range(0, 30).forEach(_ -> assertThat(oldest()).isEmpty());
+        act(Action.Verb.REOPEN, first.caseId(), 0);
+
+        assertThat(oldest()).map(CaseQueue.Row::alert).containsExactly(first);
+    }
+
+    private void act(Action.Verb verb, String caseId, long alertsThrough) {
+        staff.save(
+                null,
+                new Event.Acted(
+                        new Action(Action.Target.CASE, Name.of(caseId), verb, "ana", 1, "why", 0, alertsThrough)));
+    }
+
+    private List<CaseQueue.Row> oldest() {
+        var filter = new CaseQueue.Filter(CaseQueue.View.OLDEST, List.of(Reason.MULE), 0, "ana");
+        return staff.read(node -> node.casework().queue(filter, 10)).items();
+    }
+}
