@@ -13,6 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Signature;
 import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
@@ -74,7 +75,10 @@ final class TokenCommand extends Printing {
     @Command(name = "enable", description = "Lets tokens that came with a backup work again.")
     void enable(
             @Mixin DirOption dir,
-            @Option(names = "--all", description = "All that are disabled. Revoke those that must not work first.")
+            @Option(
+                            names = "--all",
+                            description =
+                                    "All that are disabled, but for a former admin.token. Revoke those that must not work first.")
                     boolean all,
             @Parameters(paramLabel = "ID", arity = "0..*", description = "As `token list` shows.") @Nullable
                     List<String> ids) {
@@ -83,7 +87,9 @@ final class TokenCommand extends Printing {
         }
         var tokens = tokens(dir);
         var known = idsOf(tokens.stream());
-        var chosen = ids != null ? ids : idsOf(tokens.stream().filter(TokenCommand::isDisabled));
+        var disabled = tokens.stream().filter(TokenCommand::isDisabled).toList();
+        var leftOut = all ? idsOf(disabled.stream().filter(TokenCommand::wasOfFolder)) : List.<String>of();
+        var chosen = ids != null ? ids : idsOf(disabled.stream().filter(token -> !wasOfFolder(token)));
         var unknown = chosen.stream().filter(id -> !known.contains(id)).toList();
         if (!unknown.isEmpty()) {
             throw new Failure("No token has the id " + String.join(", ", unknown) + ". None was enabled");
@@ -94,6 +100,14 @@ final class TokenCommand extends Printing {
                 out().println("Enabled " + id);
             }
         }
+        leftOut.forEach(id -> out().println("Left " + id
+                + " disabled: it may be a former admin.token that was rotated. Give its id to enable it"));
+    }
+
+    /** The log never hears of a rotation, so not even an archive tells whether such a token was still in force. */
+    private static boolean wasOfFolder(JsonNode token) {
+        return token.required("name").asString().equals(Signature.FOLDER)
+                && token.required("role").asString().equals("admin");
     }
 
     @Command(name = "revoke", description = "Revokes a token on all nodes.")

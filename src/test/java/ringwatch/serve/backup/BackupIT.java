@@ -76,6 +76,10 @@ class BackupIT {
             var lost = rows.getLast().path("id").asString();
             assertThat(cluster.client().transfer(lost).join().status()).isEqualTo(404);
             cluster.run("token enable", "--all").succeeded();
+            assertThat(answersTo(adminToken, cluster))
+                    .as("it may have been rotated")
+                    .containsOnly(401);
+            cluster.run("token enable", idOf(adminToken)).succeeded();
             for (var token : List.of(adminToken, analystToken)) {
                 var client = cluster.client(ClientSettings.of(cluster.folder()).withToken(token));
                 assertThat(client.page("decisions", cursor, 1).join().json().at("/items/0"))
