@@ -2,8 +2,11 @@ package ringwatch.tools.audit;
 
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
@@ -11,8 +14,10 @@ import ringwatch.base.model.Reason;
 /** Takes every alert of the feed, and holds them against the rows and against the transfers that they cite. */
 final class AlertAudit {
     private final Object2IntMap<Name> alerted = new Object2IntOpenHashMap<>();
-    /** No row has a reason for these. */
-    private final Set<Name> reported = new HashSet<>();
+    /** The last report of each id. No row has a reason for these. */
+    private final Map<Name, ShownAlert> reported = new HashMap<>();
+
+    private final List<ShownAlert> reportedAgain = new ArrayList<>();
 
     private final Faults unmatched = new Faults();
     private final Sample<ShownAlert> sample;
@@ -25,7 +30,7 @@ final class AlertAudit {
 
     void onAlert(ShownAlert alert) {
         if (alert.kind() == Reason.REPORT) {
-            unmatched.unless(reported.add(alert.transfer()), () -> "alert " + alert.id() + " was raised twice");
+            Optional.ofNullable(reported.put(alert.transfer(), alert)).ifPresent(reportedAgain::add);
             alerts++;
             return;
         }
@@ -44,6 +49,11 @@ final class AlertAudit {
 
     Stream<Finding> findings(Records records, RowAudit rows, Totals totals, Forgotten forgotten) {
         matchRows(rows, totals.settled(), forgotten.any());
+        for (var report : reportedAgain) {
+            unmatched.unless(
+                    forgotten.any() && hasOutlivedItsTransfer(report, records),
+                    () -> "alert " + report.id() + " was raised twice");
+        }
         var unsound = new Faults();
         var evidence = EvidenceCheck.ofAnyAlert(records);
         Records.checkEach(sample.items(), alert -> evidence.fault(alert).ifPresent(unsound::add));
@@ -53,6 +63,13 @@ final class AlertAudit {
                         "Evidence proves its alert, and was announced before it",
                         (sample.items().size() - evidence.unchecked()) + " of " + alerts + " alerts",
                         unsound));
+    }
+
+    /** A report ages from its own time, so its id may have passed to another transfer. */
+    private static boolean hasOutlivedItsTransfer(ShownAlert report, Records records) {
+        return records.transfer(report.transfer())
+                .filter(saved -> saved.position() <= report.announcedThrough())
+                .isEmpty();
     }
 
     /** While checks are under way, an alert may be ahead of its row, and a row that timed out ahead of its alerts. */

@@ -133,6 +133,25 @@ final class AuditTest {
         assertFails("lists 2 alerts, which are not the 1 that name it", "is missing");
     }
 
+    @Test
+    void anIdThatARetentionHasFreedMayBeReportedAgain() throws IOException {
+        records.forgottenThrough = 1;
+        records.report("T5", List.of("Y", "Z"), 1);
+        records.report("T5", List.of("D", "K"), 5);
+
+        var audit = audit();
+
+        assertThat(audit.status()).as(audit.text()).isZero();
+    }
+
+    @Test
+    void twoReportsOfOneTransferFailUnderARetentionToo() throws IOException {
+        records.forgottenThrough = 1;
+        records.report("T5", List.of("D", "K"), 5);
+        records.report("T5", List.of("D", "K"), 5);
+        assertFails("alert T5/report was raised twice");
+    }
+
     private void assertFails(String... faults) throws IOException {
         var audit = audit();
         assertThat(audit.text()).contains(faults).contains("BROKEN");

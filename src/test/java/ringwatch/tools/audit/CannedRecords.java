@@ -24,6 +24,7 @@ final class CannedRecords {
             JSON.valueToTree(Map.of("live_transfers", 5, "decisions", 5, "alerts", 3, "owed_checks", 0));
     List<ObjectNode> rowsOfLastNode = rows;
     long announcedThrough = 5;
+    long forgottenThrough;
 
     CannedRecords() {
         transfer(1, "A", "B", "100.00", "approve");
@@ -40,6 +41,12 @@ final class CannedRecords {
         alert("T5", Reason.HIGH_RISK_FLOW, List.of("T4", "T5"), List.of("M", "D", "K"), List.of());
     }
 
+    void report(String transfer, List<String> accounts, long announcedThen) {
+        alert(transfer, Reason.REPORT, List.of(transfer), accounts, List.of());
+        alerts.getLast().put("announced_through", announcedThen);
+        totals.put("alerts", alerts.size());
+    }
+
     void answer(HttpServerRequest request, int node) {
         Object body = switch (request.path()) {
             case "/readyz", "/healthz" -> "ok";
@@ -49,11 +56,17 @@ final class CannedRecords {
                         .putNull("records")
                         .put("decisions_forgotten", 0)
                         .put("alerts_forgotten", 0)
-                        .put("records_forgotten_through", 0);
+                        .put("records_forgotten_through", forgottenThrough);
             case "/v1/committed" -> Map.of("announced_through", announcedThrough);
             case "/v1/decisions" -> page(request, node == 4 ? rowsOfLastNode : rows);
             case "/v1/alerts" -> page(request, alerts);
             case "/v1/cases" -> page(request, cases);
+            case String path
+            when path.startsWith("/v1/cases/") ->
+                cases.stream()
+                        .filter(it -> path.endsWith(it.required("id").asString()))
+                        .findFirst()
+                        .orElse(null);
             default -> transfers.get(request.path().substring("/v1/transfers/".length()));
         };
         request.response().setStatusCode(body == null ? 404 : 200).end(JSON.writeValueAsString(body));
@@ -89,8 +102,12 @@ final class CannedRecords {
     }
 
     private void alert(String transfer, Reason kind, List<String> legs, List<String> accounts, List<String> links) {
-        var evidence =
-                new Evidence(kind, List.of(), accounts.stream().map(Name::of).toList(), links, 0);
+        var evidence = new Evidence(
+                kind,
+                legs.stream().map(Name::of).toList(),
+                accounts.stream().map(Name::of).toList(),
+                links,
+                0);
         var alert = new Alert(0, Name.of(transfer), 0, 0, evidence, 5, 0);
         ObjectNode shown = JSON.valueToTree(Map.of("transfers", legs, "accounts", accounts, "links", links));
         alerts.add(shown.put("id", alert.id())
@@ -99,6 +116,11 @@ final class CannedRecords {
                 .put("strength", "strong")
                 .put("case", alert.caseId())
                 .put("announced_through", 5));
-        cases.add(JSON.valueToTree(Map.of("id", alert.caseId(), "alerts", List.of(alert.id()))));
+        cases.stream()
+                .filter(it -> it.required("id").asString().equals(alert.caseId()))
+                .findFirst()
+                .ifPresentOrElse(
+                        known -> known.withArray("alerts").add(alert.id()),
+                        () -> cases.add(JSON.valueToTree(Map.of("id", alert.caseId(), "alerts", List.of(alert.id())))));
     }
 }
