@@ -22,6 +22,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.OldNames;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Keys;
@@ -37,6 +38,7 @@ import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.GraphWriter;
 import ringwatch.pipeline.write.Writes;
+import ringwatch.store.Aliases;
 import ringwatch.store.Direction;
 import ringwatch.store.Disk;
 import ringwatch.store.FactKey;
@@ -347,6 +349,30 @@ class RespellingTest {
         assertThat(findings.pages().stream().flatMap(page -> page.get().stream()))
                 .isNotEmpty()
                 .allMatch(saved -> saved.position() <= 100);
+    }
+
+    @Test
+    void aPaymentThatKeptItsTxIdDoesNotPutItsBanksTxIdsInDoubt() {
+        var events = new ArrayList<>(events(1));
+        events.set(50, new Event.Live(underUetr("old:")));
+        var print = new Fingerprint(Fingerprint.Kind.UETR, 0, 0, 0, 0, Fingerprint.longDigest("new:TX1"));
+        events.set(150, new Event.Live(underUetr("new:").with(print, null)));
+        var stored = Stored.of(events, 100);
+
+        assertThat(stored.upgrade(Long.MAX_VALUE)).isTrue();
+
+        assertThat(List.of("old:", "new:"))
+                .filteredOn(bank -> {
+                    var doubt = Aliases.ofUnknownTxId(bank);
+                    return !Aliases.of(stored.facts, KEYS.shard(doubt), doubt, events.size())
+                            .isEmpty();
+                })
+                .containsExactly("old:");
+    }
+
+    private static Transfer underUetr(String bank) {
+        var id = Name.of(bank + "8a562c67-ca16-48ba-b074-65581be6f011");
+        return new Transfer(id, Name.of("A"), Name.of("B"), 1, 1, false, null);
     }
 
     @Test
