@@ -1,5 +1,6 @@
 package ringwatch.cluster.parcel;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,8 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -71,8 +72,11 @@ public final class Keeper {
     private final ParcelFiles files;
     private final AtomicLong waitingBytes = new AtomicLong();
 
-    /** Those that this start has written or verified, the longest ago first. */
-    private final SequencedSet<String> sound = new LinkedHashSet<>();
+    /** Those that this start has written or verified. */
+    private final Set<String> sound = new HashSet<>();
+
+    /** What is left of this pass. */
+    private final Queue<Parcel> unscrubbed = new ArrayDeque<>();
 
     /** The one that was asked for longest ago comes first. */
     private final SequencedMap<Parcel, Fetch> missing = new LinkedHashMap<>();
@@ -169,16 +173,29 @@ public final class Keeper {
                         || next.succession.keepersOf(parcel).contains(mesh.self()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         missing.keySet().retainAll(own);
-        if (loop.nowNanos() - scrubbedNanos >= SCRUB_NANOS && !sound.isEmpty()) {
-            scrubbedNanos = loop.nowNanos();
-            sound.removeFirst();
-        }
+        scrubOneOf(own);
         own.stream()
                 .filter(parcel -> !missing.containsKey(parcel) && !isSound(parcel))
                 .forEach(parcel -> missing.put(parcel, new Fetch()));
         takeStock(next);
         fetchMissing();
         isReviewing = false;
+    }
+
+    private void scrubOneOf(Set<Parcel> own) {
+        if (loop.nowNanos() - scrubbedNanos < SCRUB_NANOS) {
+            return;
+        }
+        scrubbedNanos = loop.nowNanos();
+        unscrubbed.retainAll(own);
+        var parcel = unscrubbed.poll();
+        if (parcel == null) {
+            unscrubbed.addAll(own);
+        } else if (!missing.containsKey(parcel) && !files.isSoundOnDevice(parcel)) {
+            LOG.warn("The file {} is damaged. Fetching it from another node", ParcelFiles.nameOf(parcel));
+            sound.remove(ParcelFiles.nameOf(parcel));
+            missing.put(parcel, new Fetch());
+        }
     }
 
     private boolean isFirstKeeperOf(Parcel parcel) {

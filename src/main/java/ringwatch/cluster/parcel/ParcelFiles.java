@@ -1,6 +1,7 @@
 package ringwatch.cluster.parcel;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import ringwatch.base.files.Volume;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Parcel;
+import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 
 /** The parcels on one node's disk. One thread writes and deletes, and any may read. */
@@ -64,6 +66,19 @@ public final class ParcelFiles {
         return files.containsKey(nameOf(parcel))
                 ? disk.read(nameOf(parcel)).flatMap(bytes -> open(parcel, bytes))
                 : Optional.empty();
+    }
+
+    /** Reads it from the device, since a cached copy hides a rotten block. */
+    boolean isSoundOnDevice(Parcel parcel) {
+        var name = nameOf(parcel);
+        try {
+            return disk.read(name)
+                    .map(cached -> disk.readUncached(name, 0, cached.length).toArray(ValueLayout.JAVA_BYTE))
+                    .flatMap(bytes -> open(parcel, bytes))
+                    .isPresent();
+        } catch (Damaged _) {
+            return false;
+        }
     }
 
     /** Returns whether it is now on disk. A node stops at a write that fails, so it takes none when that is near. */

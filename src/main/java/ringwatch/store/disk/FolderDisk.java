@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.StoredFile;
+import ringwatch.base.files.Uncached;
 import ringwatch.base.files.Unreadable;
 import ringwatch.base.files.Volume;
 import ringwatch.store.Damaged;

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.StoredFile;
+import ringwatch.base.files.Uncached;
 import ringwatch.store.FileBytes;
 
 /**

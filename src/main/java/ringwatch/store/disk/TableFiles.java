@@ -6,6 +6,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import ringwatch.base.files.Uncached;
 
 /** The sorted files of an open store, for the scrub. */
 record TableFiles(RocksDB db) {

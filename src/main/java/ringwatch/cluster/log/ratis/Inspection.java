@@ -142,11 +142,8 @@ final class Inspection {
 
     /** Reads a segment through its checksums, and returns its last good entry. */
     private Place check(Segment segment) throws IOException {
-        var content = SegmentContent.of(StoredFile.readAll(segment.file()));
+        var content = segment.read();
         long last = segment.first() + content.entries().size() - 1;
-        if (segment.last() != Segment.OPEN && (content.torn() || last != segment.last())) {
-            throw new Damage(segment.file(), "fails its checksum after entry " + last);
-        }
         if (content.torn()) {
             LOG.warn(
                     "{} is torn after entry {}. Cutting it there, with a copy in {}",

@@ -31,6 +31,7 @@ final class ReplicaKeeper {
     private final Gate gate;
     private final MemberLinks peers;
     private final Guard guard;
+    private final LogScrub scrub;
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile @Nullable Replica replica;
     private volatile @Nullable Port asSpare;
@@ -42,6 +43,7 @@ final class ReplicaKeeper {
         this.gate = gate;
         this.peers = peers;
         this.guard = guard;
+        scrub = new LogScrub(context.folder());
     }
 
     @Nullable
@@ -78,6 +80,7 @@ final class ReplicaKeeper {
             dropDamagedLogs(running);
             running.dropOldIndexes();
             trimOneStep(running);
+            scrub.step(running.log().getSnapshotIndex(), running.log().getLastCommittedIndex());
         } catch (IllegalStateException | RaftException e) {
             // A server that is closing refuses these, and is dealt with once it has closed.
             if (running.info().isAlive()) {

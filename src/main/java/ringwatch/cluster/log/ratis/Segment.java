@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import ringwatch.base.files.StoredFile;
+import ringwatch.base.files.Uncached;
 
 /** One of Ratis's files of entries, and the indexes that its name gives. */
 record Segment(Path file, long first, long last) {
@@ -25,6 +27,19 @@ record Segment(Path file, long first, long last) {
         }
         segments.sort(Comparator.comparingLong(Segment::first).thenComparingLong(Segment::last));
         return segments;
+    }
+
+    /** A closed one is read from the device, since a cached copy hides a rotten block, and must be whole. */
+    SegmentContent read() throws IOException {
+        if (last == OPEN) {
+            return SegmentContent.of(StoredFile.readAll(file));
+        }
+        var content = SegmentContent.of(Uncached.readAll(file));
+        long end = first + content.entries().size() - 1;
+        if (content.torn() || end != last) {
+            throw new Inspection.Damage(file, "fails its checksum after entry " + end);
+        }
+        return content;
     }
 
     /** Where the first segments above an index end that have so many bytes together, or {@link #OPEN} if the closed ones have fewer. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -129,16 +130,34 @@ class BadDisksTest extends OnMembers {
         members.fill(FIVE);
         members.commit("saved", FIVE);
         members.stop(c);
-        var largest = members.segments(c).stream()
-                .max(Comparator.comparingLong(
-                        file -> isOpen(file) ? 0 : file.toFile().length()))
-                .orElseThrow();
+        var largest = largestClosedSegment(c);
         overwrite(largest, Files.size(largest) / 2);
         members.start(c);
 
         assertLogHolds(FIVE, "first", "saved");
         assertThat(members.folder(c).resolve("damaged/current").resolve(largest.getFileName()))
                 .exists();
+    }
+
+    @Test
+    void damageInAnOldSegmentIsFoundThoughNothingReadsIt() throws IOException {
+        members.fill(FIVE);
+        members.commit("saved", FIVE);
+        var largest = largestClosedSegment(c);
+        overwrite(largest, Files.size(largest) / 2);
+        for (int node : List.of(b, c)) {
+            for (var segment : members.segments(node)) {
+                Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+            }
+        }
+
+        members.await("c stops", () -> !members.failures().isEmpty());
+        assertThat(members.failures().removeFirst()).hasMessageContaining(largest + " fails its checksum");
+        members.stop(c);
+        members.start(c);
+
+        assertLogHolds(FIVE, "first", "saved");
+        assertThat(members.failures()).isEmpty();
     }
 
     @Test
@@ -154,6 +173,13 @@ class BadDisksTest extends OnMembers {
         members.start(FIVE);
 
         assertLogHolds(FIVE, "first");
+    }
+
+    private Path largestClosedSegment(int node) throws IOException {
+        return members.segments(node).stream()
+                .max(Comparator.comparingLong(
+                        file -> isOpen(file) ? 0 : file.toFile().length()))
+                .orElseThrow();
     }
 
     private static boolean isOpen(Path segment) {

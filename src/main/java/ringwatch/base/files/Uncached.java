@@ -1,4 +1,4 @@
-package ringwatch.store.disk;
+package ringwatch.base.files;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -10,19 +10,18 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
-import ringwatch.base.files.StoredFile;
 
 /** Reads that go to the device, and push nothing out of the page cache. */
-final class Uncached {
+public final class Uncached {
     /** A multiple of any file system's block. */
-    static final int ALIGNMENT = 64 << 10;
+    public static final int ALIGNMENT = 64 << 10;
 
     private static final OpenOption DIRECT = direct();
 
     private Uncached() {}
 
     /** Some file systems have no direct reads. Those mostly live in memory. */
-    static boolean works(Path file) {
+    public static boolean works(Path file) {
         try (var _ = FileChannel.open(file, StandardOpenOption.READ, DIRECT)) {
             return Files.getFileStore(file).getBlockSize() <= ALIGNMENT;
         } catch (IOException | UnsupportedOperationException _) {
@@ -30,17 +29,23 @@ final class Uncached {
         }
     }
 
-    static OpenOption[] options(Path file) {
+    public static OpenOption[] options(Path file) {
         return works(file) ? new OpenOption[] {DIRECT} : new OpenOption[0];
     }
 
     /** From a file that was opened with its {@link #options}. */
-    static MemorySegment read(StoredFile file, long offset, int length) throws IOException {
+    public static MemorySegment read(StoredFile file, long offset, int length) throws IOException {
         int before = (int) (offset % ALIGNMENT);
         try (var arena = Arena.ofConfined()) {
             var bytes = arena.allocate((long) Math.ceilDiv(before + length, ALIGNMENT) * ALIGNMENT, ALIGNMENT);
             file.read(offset - before, before + length, bytes.asByteBuffer());
             return MemorySegment.ofArray(bytes.asSlice(before, length).toArray(ValueLayout.JAVA_BYTE));
+        }
+    }
+
+    public static byte[] readAll(Path path) throws IOException {
+        try (var file = new StoredFile(path, options(path))) {
+            return read(file, 0, Math.toIntExact(file.size())).asByteBuffer().array();
         }
     }
 
