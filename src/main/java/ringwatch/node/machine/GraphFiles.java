@@ -28,7 +28,7 @@ final class GraphFiles {
     /** A look that fails is no damage, and stops the node with its cause. */
     static FactFolder openFacts(GraphFolder graph, long memoryBytes) {
         var edges = new FolderDisk(graph.edges());
-        if (hasFacts(graph.facts())) {
+        if (FactFolder.existsIn(graph.facts())) {
             new CheckpointFile(edges).verify(FactFolder.labelIn(graph.facts()));
         } else if (edges.read(Checkpoint.FILE).isPresent()) {
             throw new Damaged("There is a checkpoint, but its facts are missing from " + graph.facts());
@@ -68,13 +68,10 @@ final class GraphFiles {
 
     private static boolean belongTogether(Path edges, Path facts) {
         try {
-            return hasFacts(facts) && new CheckpointFile(new FolderDisk(edges)).goesWith(FactFolder.labelIn(facts));
+            return FactFolder.existsIn(facts)
+                    && new CheckpointFile(new FolderDisk(edges)).goesWith(FactFolder.labelIn(facts));
         } catch (Damaged _) {
             return false;
         }
-    }
-
-    private static boolean hasFacts(Path folder) {
-        return new FolderDisk(folder).read("CURRENT").isPresent();
     }
 }

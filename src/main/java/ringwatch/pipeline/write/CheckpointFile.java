@@ -36,12 +36,17 @@ public record CheckpointFile(Disk disk) {
     /** Throws {@link Damaged} if there is a checkpoint that does not go with this label, or a label that needs one. */
     public void verify(Optional<byte[]> label) {
         if (disk.read(Checkpoint.FILE).isEmpty()) {
-            if (label.isPresent() && !names(label.get(), Optional.empty())) {
+            if (label.isPresent() && !needsNone(label.get())) {
                 throw new Damaged(MISSING);
             }
         } else if (!goesWith(label)) {
             throw new Damaged("The facts are not the ones that the checkpoint was written with");
         }
+    }
+
+    /** Whether facts with this label are those of a node before its first checkpoint. */
+    public static boolean needsNone(byte[] label) {
+        return names(label, Optional.empty());
     }
 
     Optional<Checkpoint> read() {

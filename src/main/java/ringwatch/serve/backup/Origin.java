@@ -17,6 +17,7 @@ import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.pipeline.write.Checkpoint;
+import ringwatch.pipeline.write.CheckpointFile;
 import ringwatch.serve.archive.FolderShelf;
 import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.FolderDisk;
@@ -129,7 +130,7 @@ public record Origin(Backup backup, @Nullable Path archive) {
         boolean isDue = !hasRun || !lacking.isEmpty();
         if (isDue) {
             backup.verify(Placement.first(config).shardsOf(node).stream().toArray());
-            clear(graph, hasRun || Files.exists(marker));
+            clear(graph, hasRun || Files.exists(marker) || isOfFirstStart(graph));
             layOut(config, end, node, graph, 1);
         }
         Files.deleteIfExists(marker);
@@ -142,6 +143,14 @@ public record Origin(Backup backup, @Nullable Path archive) {
         lacking.and(checkpoint.ledger().placement().shardsOf(node));
         lacking.andNot(checkpoint.whole());
         return lacking;
+    }
+
+    /** A node that could fetch nothing has no checkpoint, and the label of its facts says that it never had one. */
+    private static boolean isOfFirstStart(GraphFolder graph) {
+        return FactFolder.existsIn(graph.facts())
+                && FactFolder.labelIn(graph.facts())
+                        .filter(CheckpointFile::needsNone)
+                        .isPresent();
     }
 
     private Checkpoint layOut(
@@ -178,10 +187,10 @@ public record Origin(Backup backup, @Nullable Path archive) {
     }
 
     /** The checkpoint goes first, so that no crash leaves one without its files. */
-    private static void clear(GraphFolder graph, boolean isOfThisCluster) throws IOException {
+    private static void clear(GraphFolder graph, boolean isReplaceable) throws IOException {
         var stores = List.of(graph.edges(), graph.facts());
         for (var store : stores) {
-            if (!isOfThisCluster && !new FolderDisk(store).list().isEmpty()) {
+            if (!isReplaceable && !new FolderDisk(store).list().isEmpty()) {
                 throw new IOException(store + " has files that no restore wrote. Move them away, and run this again");
             }
         }

@@ -48,6 +48,10 @@ public final class FactFolder extends SplitFactStore implements AutoCloseable {
         }
     }
 
+    public static boolean existsIn(Path folder) {
+        return new FolderDisk(folder).read("CURRENT").isPresent();
+    }
+
     /** Changes no file, whereas {@link #open} deletes every one that an old or torn manifest does not name. */
     public static Optional<byte[]> labelIn(Path folder) {
         return RocksFactStore.labelIn(folder);

@@ -108,6 +108,26 @@ class RestoreCommandsTest {
     }
 
     @Test
+    void soIsOneThatCameToNoCheckpoint() throws Exception {
+        init(remains.whole());
+        try (var facts = FactFolder.open(graph().facts(), FACT_MEMORY_BYTES)) {
+            var _ = Checkpoint.open(new FolderDisk(graph().edges()), facts, folder().config(), NODE);
+        }
+
+        assertThat(restore(NODE)).isTrue();
+        assertThat(contents()).hasSizeGreaterThan(30);
+    }
+
+    @Test
+    void factsThatHaveLostTheirCheckpointAreLeftAsTheyAre() throws Exception {
+        init(remains.whole());
+        restore(NODE);
+        Files.delete(graph().edges().resolve(Checkpoint.FILE));
+
+        assertThatThrownBy(() -> restore(NODE)).hasMessageContaining("Move them away");
+    }
+
+    @Test
     void aNodeThatLacksShardsAndHasNewerEventsIsLeftAsItIs() throws Exception {
         init(remains.whole());
         restore(NODE);
