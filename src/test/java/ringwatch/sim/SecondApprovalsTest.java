@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -194,6 +195,32 @@ class SecondApprovalsTest {
         assertThat(staff.waiting()).isEmpty();
         assertThat(List.of(staff.answer(ada, release, true), staff.answer(ada, unflag, true)))
                 .hasOnlyElementsOfType(Fate.Refused.class);
+    }
+
+    @Test
+    void askingAgainTakesNoFurtherRoom() {
+        var many = IntStream.range(0, Approvals.MAX_WAITING)
+                .mapToObj(i -> new Event.Flagged(Name.of("A" + i), Flag.EXEMPT_ACCOUNT, false))
+                .toArray(Event[]::new);
+        staff.save(ana, many);
+
+        assertThat(staff.save(ana, many)).isInstanceOf(Receipt.Requested.class);
+        assertThat(staff.waiting()).hasSize(Approvals.MAX_WAITING);
+    }
+
+    @Test
+    void aReleaseIsAskedForAnewOnlyByWhoeverHasSeenItsFirstRequest() {
+        var large = hold("large", 1000);
+        LongFunction<Event> release = seen -> new Event.Acted(
+                new Action(Action.Target.TRANSFER, large.id(), Action.Verb.RELEASE, "ben", 1, "why", seen, 0)
+                        .ofAmount(1000));
+        var first = ask(ben, release.apply(0));
+
+        ask(ben, release.apply(first.position() - 1));
+        assertThat(staff.waiting()).containsExactly(first);
+
+        var anew = ask(ben, release.apply(first.position()));
+        assertThat(staff.waiting()).containsExactly(anew);
     }
 
     @Test

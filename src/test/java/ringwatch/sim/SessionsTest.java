@@ -103,6 +103,19 @@ class SessionsTest {
     }
 
     @Test
+    void theFeedHasTheEndOfEachSessionThatAnotherChangeEnds() {
+        Stream.generate(() -> signIn("s1", "ana", Grant.Role.ADMIN)).limit(9).forEach(_ -> {});
+        signIn("s1", "ana");
+        set(PROVIDER);
+
+        assertThat(staff.changes())
+                .map(change -> change.event())
+                .filteredOn(Event.SignedOut.class::isInstance)
+                .hasSize(10)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void aSessionEndsWithItsRoleItsProviderAndItsNinthSuccessor() {
         var all = Stream.generate(() -> signIn("s1", "ana", Grant.Role.ADMIN))
                 .limit(9)

@@ -96,18 +96,21 @@ public final class Approvals {
             return objectionTo(answer, events, grants.of(tokenHash));
         }
         var signature = grants.sign(tokenHash, 0);
-        long asked = events.stream()
-                .filter(event -> guard.of(event, signature).isPresent())
-                .count();
-        if (asked > 0 && isChunk) {
+        var asked = events.stream()
+                .flatMap(event -> guard.of(event, signature).stream())
+                .toList();
+        if (asked.isEmpty()) {
+            return Optional.empty();
+        } else if (isChunk) {
             return Optional.of("an import cannot save what needs a second approval");
         }
-        return asked > 0
-                        && asked
-                                        + waiting()
-                                                .filter(it -> it.signature().isBy(signature.who()))
-                                                .count()
-                                > MAX_WAITING
+        var hers = waiting().filter(it -> it.signature().isBy(signature.who())).toList();
+        long further = asked.stream()
+                .map(change -> new ApprovalRequest("", 0, 0, signature, change))
+                .filter(request -> guard.format() < 5 || hers.stream().noneMatch(request::repeats))
+                .limit(MAX_WAITING + 1)
+                .count();
+        return hers.size() + further > MAX_WAITING
                 ? Optional.of("at most " + MAX_WAITING + " changes of one name can wait for a second approval")
                 : Optional.empty();
     }
@@ -149,10 +152,13 @@ public final class Approvals {
                 .toList();
     }
 
-    void note(Saved saved) {
+    void note(Saved saved, int format) {
         long position = saved.position();
         switch (saved.event()) {
-            case Event.Requested(var request) when request.isResend() && !vouchesForAllBefore(request.change()) -> {}
+            case Event.Requested(var request)
+            when request.isResend()
+                    && !vouchesForAllBefore(request.change())
+                    && !(format >= 5 && isAskedAnew(request)) -> {}
             case Event.Requested(var request) ->
                 waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
             case Event.Answered(var id, boolean approves, var by, long _) ->
@@ -265,6 +271,15 @@ public final class Approvals {
                     Event.ProviderChanged _,
                     Guarded.Data _ -> true;
         };
+    }
+
+    /** A release whose author has seen its first request is no late copy of that. */
+    private boolean isAskedAnew(ApprovalRequest request) {
+        return request.change() instanceof Event.Acted(var action)
+                && action.verb() == Action.Verb.RELEASE
+                && find(request.id())
+                        .filter(first -> first.request.position() <= action.seen())
+                        .isPresent();
     }
 
     private static boolean isFor(ApprovalRequest request, long transferPosition) {

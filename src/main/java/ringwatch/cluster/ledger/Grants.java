@@ -1,5 +1,6 @@
 package ringwatch.cluster.ledger;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,17 @@ final class Grants {
             case Event.ProviderChanged _ -> set(all().stream().filter(grant -> !grant.isSession()));
             default -> {}
         }
+    }
+
+    /** Of the tokens from before a batch, the sessions that a sign-in or a change of the provider has ended. */
+    List<Grant> displacedBy(List<Saved> batch, Collection<Grant> before) {
+        return batch.stream()
+                        .map(Saved::event)
+                        .anyMatch(event -> event instanceof Event.SignedIn || event instanceof Event.ProviderChanged)
+                ? before.stream()
+                        .filter(grant -> grant.isSession() && !byHash.containsKey(grant.tokenHash()))
+                        .toList()
+                : List.of();
     }
 
     private boolean isNoPersons(String name) {

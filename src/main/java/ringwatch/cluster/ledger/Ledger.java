@@ -450,6 +450,7 @@ public final class Ledger {
         preconditions.endConditions();
         var rules = policy.rules();
         var provider = provider();
+        var tokens = grants.byHash();
         var chunk = batch.chunk();
         boolean isOfNewFile = chunk != null && !repeats.hasChunkOf(chunk.fileDigest());
         var saved = save(
@@ -461,8 +462,16 @@ public final class Ledger {
                 events -> WriteSet.of(events, precondition),
                 changes);
         if (chunk == null && !saved.isEmpty()) {
-            changes.add(new Change.Signed(approvals.sign(saved, signature), rules));
+            var signed = approvals.sign(saved, signature);
+            changes.add(new Change.Signed(signed, rules));
             saved.forEach(each -> raiseIfReport(each.event(), signature.atMicros(), changes));
+            if (format >= 5) {
+                grants.displacedBy(saved, tokens.values())
+                        .forEach(session -> saveOwn(
+                                new Event.SignedOut(session.tokenHash()),
+                                signed.getFirst().signature(),
+                                changes));
+            }
         } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
             saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
         }
@@ -551,7 +560,7 @@ public final class Ledger {
 
     private void takeEffect(Saved saved, BatchId batch) {
         grants.note(saved);
-        approvals.note(saved);
+        approvals.note(saved, format);
         switch (saved.event()) {
             case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);
             case Event.BackupBegan(var id) -> {

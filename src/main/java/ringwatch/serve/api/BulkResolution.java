@@ -35,6 +35,7 @@ final class BulkResolution {
     private final Call call;
     private final Action.Verb verb;
     private final String why;
+    private final long seen;
     private final BiFunction<Action, Standing, Ruling> rule;
     private final Map<String, Integer> spared = new TreeMap<>();
 
@@ -51,6 +52,7 @@ final class BulkResolution {
         this.call = call;
         this.verb = verb;
         this.why = Actions.why(row, verb, MAX_WHY_CHARS);
+        this.seen = CaseRoutes.number("seen", row.get("seen"), 0);
         this.rule = rule;
     }
 
@@ -122,7 +124,8 @@ final class BulkResolution {
 
     private Stream<Actions.Attempt> attempt(Standing standing) {
         var id = standing.file().transfer().id();
-        var wish = new Action(Action.Target.TRANSFER, id, verb, call.caller().name(), service.nowMicros(), why, 0, 0);
+        var wish =
+                new Action(Action.Target.TRANSFER, id, verb, call.caller().name(), service.nowMicros(), why, seen, 0);
         return switch (rule.apply(wish, standing)) {
             case Ruling.Allowed(var action) ->
                 Stream.of(new Actions.Attempt(

@@ -2,7 +2,9 @@ package ringwatch.serve.api;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +14,13 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Precondition;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.ReadMark;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TimeoutQueue;
+import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.casework.Viewpoint;
 
 /**
@@ -127,20 +131,37 @@ final class ResolutionRoutes {
                 row,
                 (wish, standing) -> ResolutionRules.forCleanTimeout(wish, view, standing));
         long through = CaseRoutes.number("checked_through", row.get("checked_through"), Long.MAX_VALUE);
-        int limit = BulkResolution.MAX_PER_BATCH;
-        var clean = service.casework().timeouts(List.of(TimeoutQueue.LateCheck.CLEAN), through, limit);
-        return call.read(clean, TimeoutQueue.Page::rows).thenCompose(listing -> {
-            var files =
-                    listing.items().stream().map(timeout -> timeout.standing().file());
-            return bulk.resolve(
-                            files.filter(file -> isMeant.test(file.position())).toList())
-                    .thenApply(_ -> bulk.reply(json -> {
-                        json.writeNumberProperty("released", bulk.resolved());
-                        bulk.spared(Ruling.Cause.CHANGED_SINCE).write(json);
-                        json.writeBooleanProperty(
-                                "more", (listing.items().size() == limit || !listing.complete()) && !bulk.onlyAsked());
-                    }));
-        });
+        var rules = service.casework().rules();
+        Predicate<TransferFile> mustAsk =
+                file -> rules.needsApprovalToRelease(file.transfer().amountMinor());
+        Function<Predicate<TransferFile>, CompletionStage<Listing<TimeoutQueue.Row>>> release = among -> call.read(
+                        service.casework()
+                                .timeouts(
+                                        List.of(TimeoutQueue.LateCheck.CLEAN),
+                                        among,
+                                        through,
+                                        BulkResolution.MAX_PER_BATCH),
+                        TimeoutQueue.Page::rows)
+                .thenCompose(listing -> bulk.resolve(listing.items().stream()
+                                .map(timeout -> timeout.standing().file())
+                                .filter(file -> isMeant.test(file.position()))
+                                .toList())
+                        .thenApply(_ -> listing));
+        // Those that need a second name stay in the list while they wait for it, so they come last.
+        return release.apply(mustAsk.negate())
+                .thenCompose(paid -> isFull(paid) || !rules.hasSecondApprovals()
+                        ? CompletableFuture.completedFuture(isFull(paid) || !paid.complete())
+                        : release.apply(mustAsk)
+                                .thenApply(asked -> isFull(asked) || !asked.complete() || !paid.complete()))
+                .thenApply(more -> bulk.reply(json -> {
+                    json.writeNumberProperty("released", bulk.resolved());
+                    bulk.spared(Ruling.Cause.CHANGED_SINCE).write(json);
+                    json.writeBooleanProperty("more", more && !bulk.onlyAsked());
+                }));
+    }
+
+    private static boolean isFull(Listing<?> listing) {
+        return listing.items().size() == BulkResolution.MAX_PER_BATCH;
     }
 
     /** @param positions with commas between, or null for all */

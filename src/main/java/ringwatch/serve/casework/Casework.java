@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
@@ -69,8 +70,13 @@ public final class Casework {
     /** A transfer above {@code checkedThrough} counts as still being checked, even if its check has ended. */
     public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
             List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
+        return timeouts(checks, _ -> true, checkedThrough, limit);
+    }
+
+    public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
+            List<TimeoutQueue.LateCheck> checks, Predicate<TransferFile> among, long checkedThrough, int limit) {
         return afterChecks(checked -> (moment, reads, done) -> readers.timeouts.list(
-                reads, checks, checked.atMost(checkedThrough), ReadMark.of(moment), limit, found(done)));
+                reads, checks, among, checked.atMost(checkedThrough), ReadMark.of(moment), limit, found(done)));
     }
 
     /** The rules as far as this node has followed the log. Does not wait. */

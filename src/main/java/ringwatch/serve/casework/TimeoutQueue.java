@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.WireId;
@@ -64,7 +65,14 @@ public final class TimeoutQueue {
         answers.serve(Scan.class, Hits.class, this::scan);
     }
 
-    void list(Reads reads, List<LateCheck> checks, Checked checked, ReadMark mark, int limit, Consumer<Page> done) {
+    void list(
+            Reads reads,
+            List<LateCheck> checks,
+            Predicate<TransferFile> among,
+            Checked checked,
+            ReadMark mark,
+            int limit,
+            Consumer<Page> done) {
         long checkedThrough = checked.through();
         var onShards = checks.stream()
                 .map(check -> check == LateCheck.FLAGGED ? LateCheck.CLEAN : check)
@@ -76,7 +84,7 @@ public final class TimeoutQueue {
                 standings.read(reads, hits.stream().map(Hit::file).toList(), checked, mark, found -> {
                     for (int i = 0; i < hits.size(); i++) {
                         var row = rowOf(found.get(i), checkedThrough);
-                        if (checks.contains(row.check)) {
+                        if (checks.contains(row.check) && among.test(row.standing.file())) {
                             rows.put(hits.get(i).rank, row);
                         }
                     }

@@ -194,7 +194,7 @@ final class Office {
 
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return await(done -> readers.timeouts.list(
-                reads, checks, checked(checkedThrough), mark(), limit, page -> done.accept(page.rows())));
+                reads, checks, _ -> true, checked(checkedThrough), mark(), limit, page -> done.accept(page.rows())));
     }
 
     private static Checked checked(long through) {
