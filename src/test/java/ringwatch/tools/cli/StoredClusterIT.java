@@ -79,8 +79,11 @@ class StoredClusterIT {
                         .doesNotContain("Looking for names");
             }
             var answers = read("answers.json");
-            // The second backup took a position, and these feeds' cursors are positions.
+            // The second backup took a position, which shows in a file's `read_at` and in two feeds' cursors.
             answers.forEachEntry((path, then) -> {
+                if (then.has("read_at")) {
+                    ((ObjectNode) then).put("read_at", then.required("read_at").asInt() + 1);
+                }
                 if (Set.of("/v1/resolutions", "/v1/outcomes").contains(path)) {
                     long position =
                             Long.parseLong(((ObjectNode) then).remove("next").asString()) + 1;
