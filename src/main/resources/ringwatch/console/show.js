@@ -8,6 +8,7 @@ const WORDS = {
   near_mule: ["Near a mule", "amber"],
   high_risk_flow: ["High-risk trail", "amber"],
   report: ["Reported", "red"],
+  forgotten: ["May have gone on", "amber"],
   went_on: ["Some went on", "amber"],
   strong: ["Strong", "red"],
   weak: ["Weak", ""],

@@ -8,6 +8,8 @@ const MAX_DRAWN = 24;
 const MAX_LISTED = 100;
 const COLUMN = 240;
 const ROW = 70;
+const CUT_SHORT = "The trace stopped at a limit, and some of the money went on.";
+const FORGOTTEN = "Payments of that time may have outlived the retention, so it is not known where the money rests.";
 
 /** @param {Visit} visit */
 export async function tracePage(visit) {
@@ -62,7 +64,7 @@ function cardsOf(trace, signal) {
   const resting = table(trace.resting.slice(0, MAX_LISTED), {
     Account: ({ account }) => link("account", account),
     "Amount#": ({ amount }) => el("b", {}, money(amount)),
-    "#": ({ ended }) => ended && chip(ended === "exempt" ? "exempt" : "went_on"),
+    "#": ({ ended }) => ended && chip(["exempt", "forgotten"].includes(ended) ? ended : "went_on"),
   });
   return [
     card(
@@ -72,7 +74,8 @@ function cardsOf(trace, signal) {
     ),
     card(
       firstOf("Where it rests", trace.resting.length),
-      !trace.complete && el("p", "notice", "The trace stopped at a limit, and some of the money went on."),
+      !trace.complete &&
+        el("p", "notice", trace.resting.some(({ ended }) => ended === "forgotten") ? FORGOTTEN : CUT_SHORT),
       resting,
     ),
   ];

@@ -25,7 +25,9 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Retention;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.casework.Casework;
@@ -119,6 +121,41 @@ class TraceTest {
     }
 
     @Test
+    void isIncompleteWhereARetentionMayHaveForgottenALaterPayment() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        var old = transfer("old", "V", "A", 100, 1);
+        load(cluster, List.of(old, transfer("1", "A", "B", 95, 3)));
+        cluster.runFor(ofSeconds(12));
+        cluster.retain(new Retention(10_000_000, Retention.FOREVER));
+        cluster.runUntil("both have left the graph", () -> cluster.witness.cutoff.edges() >= 2);
+        var late = transfer("late", "W", "A", 100, 2);
+        var fresh = transfer("fresh", "X", "C", 100, cluster.leader().wallMicros());
+        load(cluster, List.of(late, fresh));
+
+        assertThat(List.of(old, late))
+                .map(origin -> trace(staff, origin, 5, WEEK_MICROS))
+                .containsOnly(
+                        new Trace(List.of(), List.of(new Trace.Rest(Name.of("A"), 100, Trace.End.FORGOTTEN)), false));
+        assertThat(trace(staff, fresh, 5, WEEK_MICROS).complete()).isTrue();
+    }
+
+    @Test
+    void whatWasReturnedRestsWithItsPayer() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        var origin = transfer("in", "V", "A", 100, 1);
+        var onward = transfer("on", "A", "B", 80, 2);
+        load(cluster, List.of(origin, onward));
+        returnPart(staff, origin, 10);
+        returnPart(staff, onward, 50);
+
+        assertThat(trace(staff, origin, 5, WEEK_MICROS).resting())
+                .map(rest -> rest.account() + " " + rest.amountMinor())
+                .containsExactly("A 60", "B 30", "V 10");
+    }
+
+    @Test
     void endsAtTenThousandLegsOfAHubAndSaysSo() {
         var cluster = SimulatedCluster.withSeed(1);
         var origin = transfer("in", "VICTIM", "HUB", 20_000, 1);
@@ -184,6 +221,22 @@ class TraceTest {
     private static Trace trace(Staff staff, Transfer origin, int hops, long withinMicros) {
         Casework.Files files = staff.read(node -> node.casework().files(List.of(origin.id())));
         return staff.read(node -> node.casework().trace(files.items().getFirst(), hops, withinMicros));
+    }
+
+    private static void returnPart(Staff staff, Transfer transfer, long minor) {
+        Casework.Files files = staff.read(node -> node.casework().files(List.of(transfer.id())));
+        staff.save(
+                null,
+                new Event.OutcomeTold(new PaymentOutcome(
+                        transfer.id(),
+                        files.items().getFirst().position(),
+                        PaymentOutcome.Kind.RETURNED,
+                        "R1",
+                        minor,
+                        "",
+                        false,
+                        "north",
+                        0)));
     }
 
     private static void load(SimulatedCluster cluster, List<Transfer> history) {

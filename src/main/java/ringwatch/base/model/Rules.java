@@ -36,6 +36,9 @@ public record Rules(
     /** The most customers with an identifier that is a strong step. */
     public static final int MAX_HOLDERS = 10;
 
+    /** The most time between the legs of a strong ring's one busy account. */
+    public static final long BUSY_SPAN_MICROS = TimeUnit.HOURS.toMicros(1);
+
     /** Every finding is strong, and no setting narrows a check. Clusters from before graded decisions began with these. */
     public static final Rules DEFAULT = new Rules(0, NO_WINDOW, NO_WINDOW, 2, false);
 

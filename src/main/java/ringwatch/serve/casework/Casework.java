@@ -195,8 +195,15 @@ public final class Casework {
 
     /** Where a transfer's money went. */
     public CompletableFuture<Read<Trace>> trace(TransferFile origin, int hops, long withinMicros) {
-        return inquiries.ofShards((moment, reads, done) ->
-                readers.tracer.trace(reads, origin, new Tracer.Bounds(hops, withinMicros), moment, found(done)));
+        CompletableFuture<Read<Trace>> traced = inquiries.ofShards(
+                ledger -> new Tracer.Bounds(hops, withinMicros, ledger.format() >= 5),
+                bounds -> (moment, reads, done) -> readers.tracer.trace(reads, origin, bounds, moment, found(done)));
+        // The ledger is asked last, since a cutoff may come while the edges are read.
+        return after(
+                traced,
+                trace -> inquiries.ofLedger(ledger -> !origin.isUndone() && Tracer.mayHaveForgotten(ledger, origin)
+                        ? trace.overForgottenEdges()
+                        : trace));
     }
 
     /** A page of the strong alerts on one bank's accounts. Its cursors are those of the feed of alerts. */
@@ -227,8 +234,7 @@ public final class Casework {
     public CompletableFuture<Read<AccountAlerts.Page>> alertsOfAccount(Name account) {
         return next(
                 around(new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account), null),
-                around -> (moment, reads, done) ->
-                        readers.accountAlerts.find(reads, around, moment.alerts(), found(done)));
+                around -> (moment, reads, done) -> readers.accountAlerts.find(reads, around, moment, found(done)));
     }
 
     public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {
@@ -314,8 +320,13 @@ public final class Casework {
 
     private <A, T> CompletableFuture<Read<T>> next(
             CompletableFuture<Read<A>> first, Function<A, Inquiries.OfShards<T>> query) {
+        return after(first, value -> inquiries.ofShards(query.apply(value)));
+    }
+
+    private static <A, T> CompletableFuture<Read<T>> after(
+            CompletableFuture<Read<A>> first, Function<A, CompletableFuture<Read<T>>> second) {
         return first.thenCompose(read -> switch (read) {
-            case Read.Found<A>(A value) -> inquiries.ofShards(query.apply(value));
+            case Read.Found<A>(A value) -> second.apply(value);
             case Read.Missing<A> _ -> CompletableFuture.<Read<T>>completedFuture(new Read.Missing<>());
             case Read.Unavailable<A>(String cause) ->
                 CompletableFuture.<Read<T>>completedFuture(new Read.Unavailable<>(cause));

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
@@ -112,10 +113,8 @@ final class Gradings {
         return switch (evidence.kind()) {
             case RING ->
                 IntStream.range(0, legs.size()).mapToObj(i -> {
-                    var earlier = legs.get(Math.max(0, i - 1));
                     var later = i == 0 ? legs.getLast() : legs.get(i);
-                    var between = new Times(earlier.timeMicros(), later.timeMicros());
-                    return isBusy(exhibit, rules, legs.get(i).payer(), between, later.amountMinor());
+                    return isBusy(exhibit, rules, legs.get(i).payer(), betweenLegs(legs, i), later.amountMinor());
                 });
             case HIGH_RISK_FLOW ->
                 legs.stream().skip(1).map(leg -> isBusy(exhibit, rules, leg.payer(), period, leg.amountMinor()));
@@ -134,6 +133,24 @@ final class Gradings {
                                         Name.of(link), exhibit.alert().position())));
             case MULE, TIMEOUT, REPORT -> Stream.of();
         };
+    }
+
+    /** For the payer of one of a ring's legs. */
+    private static Times betweenLegs(List<Transfer> ring, int leg) {
+        return new Times(
+                ring.get(Math.max(0, leg - 1)).timeMicros(), (leg == 0 ? ring.getLast() : ring.get(leg)).timeMicros());
+    }
+
+    /** A strong ring may have one busy account. A retention can leave just that one, of several that made a ring weak. */
+    static boolean busyAccountsExplain(Exhibit exhibit) {
+        var busy = exhibit.grading().busy();
+        if (exhibit.alert().evidence().kind() != Reason.RING || busy.size() != 1) {
+            return !busy.isEmpty();
+        }
+        var ring = exhibit.legs().stream().map(TransferFile::transfer).toList();
+        var between =
+                betweenLegs(ring, ring.stream().map(Transfer::payer).toList().indexOf(busy.getFirst()));
+        return between.toMicros - between.fromMicros > Rules.BUSY_SPAN_MICROS;
     }
 
     private static Suspicion isBusy(Exhibit exhibit, Rules rules, Name account, Times times, long amountMinor) {

@@ -4,12 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Transfer;
 import ringwatch.serve.casework.Payments.Account;
 import ringwatch.serve.casework.Payments.Detailed;
 import ringwatch.serve.casework.Payments.Next;
@@ -67,12 +65,12 @@ final class MoneyFlow {
     private final List<Trace.Leg> legs = new ArrayList<>();
 
     /** If it {@code guesses}, it goes on past what it lacks, as if that led nowhere. That finds more to read at once, but no answer. */
-    MoneyFlow(Transfer origin, Place place, int hops, Payments payments, boolean guesses) {
-        var first = payments.account(origin.payee());
+    MoneyFlow(Tracer.Leg origin, Place place, int hops, Payments payments, boolean guesses) {
+        var first = payments.account(origin.transfer().payee());
         this.payments = payments;
         this.hops = hops;
         this.holdersByNumber = new Holder[payments.accountsMet()];
-        holder(first).add(0, origin.amountMinor());
+        holder(first).add(0, origin.keptMinor());
         expect(holder(first), payments.next(first, place));
         for (int carried = 0; carried < MAX_LEGS && !due.isEmpty() && (guesses || isNextSure()); carried++) {
             carry(due.remove());
@@ -90,12 +88,8 @@ final class MoneyFlow {
 
     Trace trace() {
         var all = holders.stream().map(Holder::rest).toList();
-        var resting = all.stream()
-                .filter(rest -> rest.amountMinor() > 0)
-                .sorted(Comparator.comparingLong(Trace.Rest::amountMinor).reversed())
-                .toList();
         return new Trace(
-                legs, resting, all.stream().allMatch(rest -> rest.end() == null || rest.end() == Trace.End.EXEMPT));
+                legs, all, all.stream().allMatch(rest -> rest.end() == null || rest.end() == Trace.End.EXEMPT));
     }
 
     private boolean isNextSure() {

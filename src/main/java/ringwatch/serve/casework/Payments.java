@@ -130,15 +130,13 @@ final class Payments {
     static final class Detailed extends Paid {
         final Transfer transfer;
         final Account payee;
-        private final boolean isUndone;
         private @Nullable Next payersNext;
         private @Nullable Next payeesNext;
 
-        private Detailed(long ref, Transfer transfer, Account payer, Account payee, boolean isUndone) {
-            super(payer, transfer.timeMicros(), ref, transfer.amountMinor());
+        private Detailed(long ref, Transfer transfer, Account payer, Account payee, long keptMinor) {
+            super(payer, transfer.timeMicros(), ref, keptMinor);
             this.transfer = transfer;
             this.payee = payee;
-            this.isUndone = isUndone;
         }
     }
 
@@ -149,8 +147,9 @@ final class Payments {
         return accounts.computeIfAbsent(name, _ -> new Account(name, accounts.size()));
     }
 
-    void add(long ref, Transfer transfer, boolean isUndone) {
-        byRef.put(ref, new Detailed(ref, transfer, account(transfer.payer()), account(transfer.payee()), isUndone));
+    /** @param keptMinor how much of it stayed with its payee */
+    void add(long ref, Transfer transfer, long keptMinor) {
+        byRef.put(ref, new Detailed(ref, transfer, account(transfer.payer()), account(transfer.payee()), keptMinor));
     }
 
     int accountsMet() {
@@ -203,7 +202,7 @@ final class Payments {
             var detailed = byRef.get(place.ref);
             if (detailed == null) {
                 return new Paid(account, place.timeMicros, place.ref, stretch.edges[i * STRIDE + 1]);
-            } else if (!detailed.isUndone && detailed.payer.number == account.number) {
+            } else if (detailed.amountMinor > 0 && detailed.payer.number == account.number) {
                 return detailed;
             }
         }

@@ -34,7 +34,7 @@ public final class Readers {
         bankAlerts = new BankAlerts(archive);
         gradings = new Gradings(archive, edges);
         exhibits = new Exhibits(archive, gradings);
-        accountAlerts = new AccountAlerts(archive, exhibits);
+        accountAlerts = new AccountAlerts(archive, exhibits, citingCases);
     }
 
     /** From the writer, once a change of a case is stored. */

@@ -63,6 +63,8 @@ public final class StrengthSentence {
         if (carriesMuleMoney()) {
             return "at least %s went from the mule to the payee, and no account that got it was busy with such sums before"
                     .formatted(money(rules.muleMoneyMinor(), currency));
+        } else if (!exhibit.isWhole()) {
+            return "of a path whose transfers are no longer all kept";
         } else if (evidence.transfers().isEmpty() || evidence.links().isEmpty()) {
             return "each step is " + (evidence.links().isEmpty() ? transfer : link);
         }
@@ -117,7 +119,7 @@ public final class StrengthSentence {
 
     private Optional<String> busyAccounts() {
         var busy = exhibit.grading().busy();
-        if (busy.isEmpty()) {
+        if (!Gradings.busyAccountsExplain(exhibit)) {
             return Optional.empty();
         }
         var size = evidence.kind() == Reason.NEAR_MULE ? "" : " of half that size or more";

@@ -1,5 +1,7 @@
 package ringwatch.serve.casework;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
@@ -10,9 +12,16 @@ import ringwatch.base.model.Transfer;
  *
  * @param legs the later payments that carry some, by time and then position
  * @param resting largest first
- * @param complete false if some of the money went on, beyond a bound
+ * @param complete false if some of the money went on beyond a bound, or may have by a payment that is forgotten
  */
 public record Trace(List<Leg> legs, List<Rest> resting, boolean complete) {
+    public Trace {
+        resting = resting.stream()
+                .filter(rest -> rest.amountMinor > 0)
+                .sorted(Comparator.comparingLong(Rest::amountMinor).reversed())
+                .toList();
+    }
+
     /** Its hop is the fewest payments by which any of its money came, itself included. */
     public record Leg(Transfer transfer, long position, long tracedMinor, int hop) {}
 
@@ -24,6 +33,29 @@ public record Trace(List<Leg> legs, List<Rest> resting, boolean complete) {
     public enum End {
         EXEMPT,
         HOPS,
-        LIMIT
+        LIMIT,
+        /** A retention may have taken some of the account's later payments out of the graph. */
+        FORGOTTEN
+    }
+
+    /** With a part of the transfer that has gone back to its payer, and is not followed from there. */
+    Trace withReturn(Name payer, long returnedMinor) {
+        var all = new LinkedHashMap<Name, Rest>();
+        resting.forEach(rest -> all.put(rest.account, rest));
+        all.merge(
+                payer,
+                new Rest(payer, returnedMinor, null),
+                (had, _) -> new Rest(payer, had.amountMinor + returnedMinor, had.end));
+        return new Trace(legs, List.copyOf(all.values()), complete);
+    }
+
+    /** A missing payment changes what every later one carries, so no account's sum is sure. */
+    Trace overForgottenEdges() {
+        return new Trace(
+                legs,
+                resting.stream()
+                        .map(rest -> new Rest(rest.account, rest.amountMinor, End.FORGOTTEN))
+                        .toList(),
+                false);
     }
 }

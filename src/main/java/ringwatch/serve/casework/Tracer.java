@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
+import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.Undoings;
 import ringwatch.serve.casework.Payments.Place;
 import ringwatch.serve.casework.Payments.Stretch;
@@ -36,16 +39,22 @@ final class Tracer {
     private static final int MAX_TRANSFERS = 50_000;
     private static final int MAX_EDGES = 500_000;
 
-    record Bounds(int hops, long withinMicros) {}
+    /** @param lessReturns whether partial returns can be asked for, which takes format 5 */
+    record Bounds(int hops, long withinMicros, boolean lessReturns) {}
 
     @WireId(744)
     record PaidAfter(Name account, Place after, long untilMicros, int most, long announcedThrough, long position)
             implements Question.Query<Stretch> {}
 
     @WireId(745)
-    record LegAt(long savedAt, long position) implements Question.Query<Leg> {}
+    record LegAt(long savedAt, long position, @Since(5) boolean withReturns) implements Question.Query<Leg> {}
 
-    record Leg(Transfer transfer, boolean isUndone) {}
+    record Leg(
+            Transfer transfer, boolean isUndone, @Since(5) long returnedMinor) {
+        long keptMinor() {
+            return isUndone ? 0 : transfer.amountMinor() - returnedMinor;
+        }
+    }
 
     private final Archive archive;
     private final Edges edges;
@@ -60,23 +69,47 @@ final class Tracer {
         answers.serve(LegAt.class, Leg.class, (shard, ask) -> {
             var transfer = Transfers.at(archive.facts, shard, ask.savedAt).transfer();
             return new Leg(
-                    transfer, Undoings.isUndone(archive.keys, archive.facts, transfer.id(), ask.savedAt, ask.position));
+                    transfer,
+                    Undoings.isUndone(archive.keys, archive.facts, transfer.id(), ask.savedAt, ask.position),
+                    ask.withReturns
+                            ? new OutcomeHistory(OutcomeSink.of(archive.facts, shard, ask.savedAt, ask.position))
+                                    .returnedMinor()
+                            : 0);
         });
     }
 
-    /** The money of an undone transfer rests with its payer. */
+    /** What was rejected or returned rests with its payer. */
     void trace(Reads reads, TransferFile origin, Bounds bounds, Inquiries.Moment moment, Consumer<Trace> done) {
         var transfer = origin.transfer();
         int shard = archive.keys.shard(transfer.id());
-        reads.ask(shard, new LegAt(origin.position(), moment.lastPosition()), leg -> {
+        reads.ask(shard, new LegAt(origin.position(), moment.lastPosition(), bounds.lessReturns), leg -> {
+            Consumer<Trace> then =
+                    trace -> done.accept(trace.withReturn(transfer.payer(), transfer.amountMinor() - leg.keptMinor()));
             if (leg.isUndone) {
-                done.accept(new Trace(
-                        List.of(), List.of(new Trace.Rest(transfer.payer(), transfer.amountMinor(), null)), true));
+                then.accept(new Trace(List.of(), List.of(), true));
+            } else if (origin.position() <= moment.cutoff().edges()) {
+                then.accept(new Trace(
+                        List.of(),
+                        List.of(new Trace.Rest(transfer.payee(), leg.keptMinor(), Trace.End.FORGOTTEN)),
+                        false));
             } else {
                 var start = new Place(transfer.timeMicros(), Ref.of(origin.position(), shard));
-                new Search(reads, transfer, start, bounds, moment, done).goOn();
+                new Search(reads, leg, start, bounds, moment, then).goOn();
             }
         });
+    }
+
+    /**
+     * Whether a payment that was made after a transfer may have left the graph. None has if all that have left were saved before the
+     * transfer was saved, and before it was made. Running time is never more than the wall's, so an outage errs towards doubt.
+     */
+    static boolean mayHaveForgotten(Ledger ledger, TransferFile origin) {
+        long ageMicros = Math.max(
+                0, ledger.stamps().standing().timeMicros() - origin.transfer().timeMicros());
+        return ledger.policy().cutoff().edges()
+                > Math.min(
+                        origin.position() - 1,
+                        ledger.aging().progressAtAge(ageMicros).position());
     }
 
     private Stretch stretch(PaidAfter ask) {
@@ -102,7 +135,7 @@ final class Tracer {
 
     private final class Search {
         private final Reads reads;
-        private final Transfer origin;
+        private final Leg origin;
         private final Place start;
         private final Bounds bounds;
         private final Inquiries.Moment moment;
@@ -112,13 +145,7 @@ final class Tracer {
         private int edgesRead;
         private int awaited;
 
-        Search(
-                Reads reads,
-                Transfer origin,
-                Place start,
-                Bounds bounds,
-                Inquiries.Moment moment,
-                Consumer<Trace> done) {
+        Search(Reads reads, Leg origin, Place start, Bounds bounds, Inquiries.Moment moment, Consumer<Trace> done) {
             this.reads = reads;
             this.origin = origin;
             this.start = start;
@@ -141,9 +168,15 @@ final class Tracer {
             awaited = 2;
             readStretches(flow.unread());
             reads.<Long, Leg>askAll(
-                    refs, Ref::idShard, ref -> new LegAt(Ref.position(ref), moment.lastPosition()), legs -> {
+                    refs,
+                    Ref::idShard,
+                    ref -> new LegAt(Ref.position(ref), moment.lastPosition(), bounds.lessReturns),
+                    legs -> {
                         IntStream.range(0, refs.size())
-                                .forEach(i -> payments.add(refs.get(i), legs.get(i).transfer, legs.get(i).isUndone));
+                                .forEach(i -> payments.add(
+                                        refs.get(i),
+                                        legs.get(i).transfer,
+                                        legs.get(i).keptMinor()));
                         onRead();
                     });
         }

@@ -2,6 +2,7 @@ package ringwatch.serve.casework;
 
 import java.util.List;
 import java.util.Optional;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
@@ -66,6 +67,14 @@ public record TransferFile(
     /** The checks of all transfers through the position have ended, and their alerts are stored. */
     boolean isBeingChecked(long checkedThrough) {
         return findings.isEmpty() && stored.position() > checkedThrough;
+    }
+
+    /** Rejected, here or by a bank, or returned in full. */
+    boolean isUndone() {
+        return outcomes.undoing().isPresent()
+                || history.resolution()
+                        .filter(entry -> entry.action().verb() == Action.Verb.REJECT)
+                        .isPresent();
     }
 
     public boolean lacksRow() {

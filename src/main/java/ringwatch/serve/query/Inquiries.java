@@ -69,7 +69,7 @@ public final class Inquiries {
     }
 
     /** With something more that the ledger has at that moment. */
-    <L, T> CompletableFuture<Read<T>> ofShards(Function<Ledger, L> look, Function<L, OfShards<T>> queryOf) {
+    public <L, T> CompletableFuture<Read<T>> ofShards(Function<Ledger, L> look, Function<L, OfShards<T>> queryOf) {
         return start((job, done) -> afterBarrier(done, () -> {
             var query = queryOf.apply(look.apply(ledger));
             var moment = new Moment(

@@ -65,7 +65,11 @@ final class Office {
     }
 
     Name timeout(String id, String payer, String payee) {
-        var transfer = new Transfer(Name.of(id), Name.of(payer), Name.of(payee), 1, 1, false, null);
+        return timeout(id, payer, payee, 1);
+    }
+
+    Name timeout(String id, String payer, String payee, long timeMicros) {
+        var transfer = new Transfer(Name.of(id), Name.of(payer), Name.of(payee), 1, timeMicros, false, null);
         int shard = keys.shard(transfer.id());
         var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, List.of(Reason.TIMEOUT), 1, 0));
         facts.write(Transfers.factsOf(shard, position, new Event.Live(transfer)));

@@ -49,8 +49,7 @@ final class GradingCues {
     /** Slow legs that were found in a crowd are nearly always an accident. */
     void onFound(List<Leg> legs, long judgedMicros) {
         if (!hasMetCrowd
-                || legs.stream()
-                        .allMatch(leg -> Math.abs(leg.timeMicros() - judgedMicros) <= QuietWalk.BUSY_SPAN_MICROS)) {
+                || legs.stream().allMatch(leg -> Math.abs(leg.timeMicros() - judgedMicros) <= Rules.BUSY_SPAN_MICROS)) {
             unweighed = legs;
         }
     }

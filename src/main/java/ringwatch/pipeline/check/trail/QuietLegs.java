@@ -3,6 +3,7 @@ package ringwatch.pipeline.check.trail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import ringwatch.base.model.Rules;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.grade.Activity;
@@ -67,7 +68,7 @@ record QuietLegs(long amount, long time, List<Edges.Band> bands, int busyLimit, 
     }
 
     private boolean isWithinTheHour(Edge edge) {
-        return Math.abs(edge.timeMicros() - time) <= QuietWalk.BUSY_SPAN_MICROS;
+        return Math.abs(edge.timeMicros() - time) <= Rules.BUSY_SPAN_MICROS;
     }
 
     private boolean isBusyUpTo(Function<Selection, List<Edge>> selector, long account, Edge edge) {

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
@@ -26,9 +25,6 @@ import ringwatch.store.Edges;
  * without coming to the transfer's other account, or to a busy one with a fitting leg within the hour.
  */
 final class QuietWalk {
-    /** The most time between the legs of a ring's one busy account. */
-    static final long BUSY_SPAN_MICROS = TimeUnit.HOURS.toMicros(1);
-
     /** Trying so many pairs of trails takes about as long as a move. */
     private static final int PAIRS_IN_A_MOVE = 32;
 
@@ -197,7 +193,7 @@ final class QuietWalk {
                 other != null && join.isEmpty();
                 other = other.sameAccount) {
             // The two trail times have opposite signs.
-            join = Math.abs(trail.time + other.time) <= BUSY_SPAN_MICROS ? Join.of(trail, other, scope) : join;
+            join = Math.abs(trail.time + other.time) <= Rules.BUSY_SPAN_MICROS ? Join.of(trail, other, scope) : join;
             pairs++;
         }
         agenda.charge(pairs / PAIRS_IN_A_MOVE);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Agenda;
@@ -83,7 +84,7 @@ final class Weighing {
                 subject.position());
         agenda.ask(keys.shard(in.payee()), between, activity -> {
             if (activity.edges().size() > mostIfQuiet) {
-                hasFailed |= ++busyAccounts > 1 || between.maxTime() - between.minTime() > QuietWalk.BUSY_SPAN_MICROS;
+                hasFailed |= ++busyAccounts > 1 || between.maxTime() - between.minTime() > Rules.BUSY_SPAN_MICROS;
             }
         });
         if (rules.ringSkipsExempt()) {
