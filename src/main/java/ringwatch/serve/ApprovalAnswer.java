@@ -49,6 +49,15 @@ public record ApprovalAnswer(
         record Failed(Receipt receipt) implements Fate {}
     }
 
+    private interface IfSound {
+        CompletableFuture<Fate> on(Precondition precondition);
+    }
+
+    /** What approving a waiting request would come to, for anybody who may. It saves nothing. */
+    public CompletableFuture<Fate> rehearse(Approvals.Entry entry) {
+        return weigh(entry.request(), 1, _ -> completedFuture(new Fate.Counted(entry)));
+    }
+
     /** Its steps run on the executor, one after another. */
     public CompletableFuture<Fate> give(String id) {
         return give(id, MAX_TRIES);
@@ -72,19 +81,26 @@ public record ApprovalAnswer(
         } else if (!approves) {
             return offer(request, Precondition.NONE, triesLeft);
         }
+        return weigh(request, triesLeft, precondition -> offer(request, precondition, triesLeft));
+    }
+
+    private CompletableFuture<Fate> weigh(ApprovalRequest request, int triesLeft, IfSound then) {
         return switch (request.change()) {
             case Event.Acted(var action) ->
                 action.flag()
-                        .map(flag -> judgeFlag(request, flag, triesLeft))
-                        .orElseGet(() -> judgeRelease(request, action, triesLeft));
-            case Event.Flagged flag -> judgeFlag(request, flag, triesLeft);
+                        .map(flag -> judgeFlag(request, flag, then))
+                        .orElseGet(() -> judgeRelease(request, action, triesLeft, then));
+            case Event.Flagged flag -> judgeFlag(request, flag, then);
             case Event.RulesChanged _, Event.ProviderChanged _, Guarded.Data _ ->
-                judgeChange(request, List.of(request.change().event()), List.of(), triesLeft);
-            case Event.TokenGranted _, Event.TokenEnabled _ -> offer(request, Precondition.NONE, triesLeft);
+                judgeChange(request, List.of(request.change().event()), List.of(), then);
+            case Event.TokenGranted(var grant)
+            when grant.expiresMicros() != 0 && grant.expiresMicros() <= service.nowMicros() ->
+                completedFuture(new Fate.Refused("the token that it asks for has expired"));
+            case Event.TokenGranted _, Event.TokenEnabled _ -> then.on(Precondition.NONE);
         };
     }
 
-    private CompletableFuture<Fate> judgeRelease(ApprovalRequest request, Action release, int triesLeft) {
+    private CompletableFuture<Fate> judgeRelease(ApprovalRequest request, Action release, int triesLeft, IfSound then) {
         return after(service.casework().standings(List.of(release.subject())), found -> {
             if (found.isEmpty()) {
                 return completedFuture(new Fate.Refused("the transfer has outlived the retention"));
@@ -96,27 +112,27 @@ public record ApprovalAnswer(
             }
             return ResolutionRules.barToApproval(request, release, sender.name(), seen, standing)
                     .map(cause -> CompletableFuture.<Fate>completedFuture(new Fate.Refused(cause)))
-                    .orElseGet(() -> offer(request, standing.precondition(release.verb()), triesLeft));
+                    .orElseGet(() -> then.on(standing.precondition(release.verb())));
         });
     }
 
     /** An account that has been flagged as a mule since is not exempted either. */
-    private CompletableFuture<Fate> judgeFlag(ApprovalRequest request, Event.Flagged flag, int triesLeft) {
+    private CompletableFuture<Fate> judgeFlag(ApprovalRequest request, Event.Flagged flag, IfSound then) {
         var wanted = flag.flag() == Flag.EXEMPT_ACCOUNT
                 ? List.<Event>of(flag, new Event.Flagged(flag.subject(), Flag.MULE, true))
                 : List.<Event>of(flag);
-        return judgeChange(request, wanted, List.of(new Precondition.Thing.Flags(flag.subject())), triesLeft);
+        return judgeChange(request, wanted, List.of(new Precondition.Thing.Flags(flag.subject())), then);
     }
 
     private CompletableFuture<Fate> judgeChange(
-            ApprovalRequest request, List<Event> wanted, List<Precondition.Thing> reads, int triesLeft) {
+            ApprovalRequest request, List<Event> wanted, List<Precondition.Thing> reads, IfSound then) {
         return after(
                 service.results().conflicts(wanted, SenderView.at(request.position())),
                 conflicts -> wanted.stream()
                         .flatMap(event -> conflicts.of(event).stream())
                         .findFirst()
                         .map(conflict -> CompletableFuture.<Fate>completedFuture(new Fate.InConflict(conflict)))
-                        .orElseGet(() -> offer(request, new Precondition(conflicts.readAt(), reads), triesLeft)));
+                        .orElseGet(() -> then.on(new Precondition(conflicts.readAt(), reads))));
     }
 
     private CompletableFuture<Fate> offer(ApprovalRequest request, Precondition precondition, int triesLeft) {

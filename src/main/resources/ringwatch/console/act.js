@@ -11,7 +11,7 @@ import {
   link,
   money,
   short,
-  stateOf,
+  stateChips,
   time,
   timeLeft,
 } from "./show.js";
@@ -37,6 +37,8 @@ const VERBS = {
     "Opens a case with the trace of its money, and tells the banks of its two accounts.",
   ],
   release: ["Release", "released the transfer", "Tells the payment switch to pay. This cannot be undone."],
+  ask_release: ["Release", "asked to release the transfer"],
+  decline_release: ["Decline", "declined the release"],
   reject: ["Reject", "rejected the transfer", "Tells the payment switch not to pay. This cannot be undone."],
   flag_mule: [
     "Flag as mule",
@@ -135,7 +137,7 @@ export function closeDialogs() {
  */
 export async function act({ kind, id, name, details, ...seen }, action, why = "", despite = undefined) {
   /** @type {{ open_alert_count?: number, approval?: string }} */
-  const done = await json(pathOf(kind, id, action === "report" ? "report" : "actions"), {
+  const done = await json(pathOf(kind, id, "actions"), {
     action,
     why,
     despite,
@@ -174,13 +176,36 @@ export function actionButton(subject, action, refresh, className = "", warning =
 }
 
 /**
+ * Only a transfer's first report is saved, and the node answers a later one alike.
+ * @param {string} id of the transfer
+ * @param {Visit} visit
+ */
+export function reportButton(id, visit) {
+  const [title = "", done, about = ""] = VERBS.report ?? [];
+  /** @param {string} why */
+  async function report(why) {
+    await json(pathOf("transfer", id, "report"), { why });
+    /** @type {Transfer} */
+    const { actions } = await json(pathOf("transfer", id, "file"));
+    const first = actions.find(({ action }) => action === "report");
+    if (first && (first.by !== visit.me.name || first.why.trim() !== why.trim())) {
+      throw new Problem(409, `${first.by} ${done} already (“${first.why}”). Add your reason as a note`);
+    }
+    toast(`You ${done}.`);
+  }
+  return button(title, () =>
+    askWhy({ title, subject: `transfer ${id}`, about, maxLength: 2000 }, report, visit.reload),
+  );
+}
+
+/**
  * Newest first. One that is not about the page's own subject names its case or transfer.
  * @param {Action[]} actions
  * @param {...Child} controls
  */
 export function activity(actions, ...controls) {
   const entries = actions
-    .toSorted((one, other) => other.at.localeCompare(one.at))
+    .toSorted((one, other) => other.position - one.position)
     .map((entry) =>
       el(
         "li",
@@ -192,7 +217,7 @@ export function activity(actions, ...controls) {
         el(
           "small",
           "soft",
-          `${time(entry.at)} UTC `,
+          entry.at && `${time(entry.at)} UTC `,
           entry.case && link("case", entry.case, short(entry.case, 21)),
           entry.transfer && link("transfer", entry.transfer, short(entry.transfer, 21)),
         ),
@@ -231,6 +256,26 @@ export const remarks = (actions) =>
       .map(remark),
   );
 
+/**
+ * A request that was not approved left no action, and is told as one here.
+ * @param {Transfer | Standing} transfer
+ * @returns {Action[]}
+ */
+export const deedsOn = (transfer) => [
+  ...transfer.actions,
+  ...requestsFor(transfer)
+    .filter(({ approval }) => approval !== "approved")
+    .flatMap(({ position, at, who, what, approval, ended_by = "", ended_position = 0 }) => [
+      { position, at, by: who, action: "ask_release", why: `${what.why}`, counts: true },
+      ...(approval === "declined"
+        ? [{ position: ended_position, by: ended_by, action: "decline_release", why: "", counts: true }]
+        : []),
+    ]),
+];
+
+/** @param {Transfer | Standing} transfer */
+const requestsFor = (transfer) => ("requests" in transfer ? transfer.requests : []);
+
 /** @param {Standing} transfer */
 export const objectionsTo = ({ objections }) =>
   objections.map(({ text }) => el("p", "notice", `Objection to a release: ${text}.`));
@@ -241,7 +286,7 @@ export const objectionsTo = ({ objections }) =>
  */
 export const briefOn = (transfer) => [
   ...objectionsTo(transfer),
-  remarks([...transfer.actions, ...transfer.case_actions]),
+  remarks([...deedsOn(transfer), ...transfer.case_actions]),
 ];
 
 /**
@@ -304,7 +349,7 @@ export const transferCard = (title, transfer, refresh, read) =>
       "div",
       "row apart",
       el("span", "figure", `${money(transfer.amount)} ${transfer.currency}`),
-      chip(stateOf(transfer)),
+      stateChips(transfer),
     ),
     facts({
       From: endLink(transfer, "payer"),
@@ -330,6 +375,8 @@ export const transferCard = (title, transfer, refresh, read) =>
       Alerts: alertLinks(transfer),
       Id: link("transfer", transfer.id),
     }),
+    requestsFor(transfer).some(({ approval }) => approval === "waiting") &&
+      el("p", "notice", "Its release waits for a ", el("a", { href: "#/approvals" }, "second approval"), "."),
     resolveButtons(transfer, refresh, read),
   );
 

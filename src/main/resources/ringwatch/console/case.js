@@ -1,5 +1,5 @@
 // A case: what happened, the evidence, and what to do about it.
-import { actionButton, activity, objectionsTo, transferCard } from "./act.js";
+import { actionButton, activity, deedsOn, objectionsTo, reportButton, transferCard } from "./act.js";
 import { alertCards } from "./alerts.js";
 import { call, json, messageOf, Problem, pathOf } from "./api.js";
 import { resolveAllButton } from "./bulk.js";
@@ -16,7 +16,7 @@ import {
   isWaiting,
   lastPosition,
   money,
-  stateOf,
+  stateChips,
 } from "./show.js";
 
 const ALERTS_PER_PAGE = 10;
@@ -58,7 +58,9 @@ export async function casePage(visit) {
     withStanding(alert.subject),
     ...otherLegs.filter(isWaiting).map(withStanding),
   ]);
-  const onLegs = otherLegs.flatMap((leg) => leg.actions.map((entry) => ({ ...entry, transfer: leg.id })));
+  const onLegs = [...waitingLegs, ...otherLegs.filter((leg) => !isWaiting(leg))].flatMap((leg) =>
+    deedsOn(leg).map((entry) => ({ ...entry, transfer: leg.id })),
+  );
   return [
     el(
       "div",
@@ -101,7 +103,7 @@ export async function casePage(visit) {
           file,
         ),
         ...waitingLegs.map((leg) => transferCard("A cited transfer that waits too", leg, visit.reload, file)),
-        activity([...file.actions, ...alert.subject.actions, ...onLegs], control("note")),
+        activity([...file.actions, ...deedsOn(own), ...onLegs], control("note")),
       ),
     ),
   ];
@@ -170,8 +172,7 @@ export async function transferPage(visit) {
       transfer.id,
       "Transfer",
       el("a", { href: `#/trace/${encodeURIComponent(transfer.id)}` }, "Follow the money"),
-      !transfer.alerts.some(({ kind }) => kind === "report") &&
-        actionButton({ kind: "transfer", id: transfer.id }, "report", visit.reload),
+      !transfer.alerts.some(({ kind }) => kind === "report") && reportButton(transfer.id, visit),
     ),
     ...objectionsTo(transfer),
     el(
@@ -184,7 +185,7 @@ export async function transferPage(visit) {
         citingCases(transfer),
         ...alerts.flatMap((alert) => alertCards(alert, visit)),
       ),
-      activity([...transfer.actions, ...transfer.case_actions], note),
+      activity([...deedsOn(transfer), ...transfer.case_actions], note),
     ),
   ];
 }
@@ -224,7 +225,7 @@ function alertList(visit, file, shown) {
         el(
           "span",
           {},
-          chip(stateOf(subject)),
+          stateChips(subject),
           legs.some((leg) => leg.position !== subject.position && isWaiting(leg)) && chip("leg_waits"),
         ),
     },

@@ -97,10 +97,10 @@ export function hrefWith(visit, name, value) {
  * Links that set a parameter.
  * @param {Visit} visit
  * @param {string} name
- * @param {Record<string, string>} labels by value
+ * @param {Record<string, string> | [string, string][]} labels by value. An object would put numbers first
  */
 export function tabs(visit, name, labels) {
-  const links = Object.entries(labels).map(([value, label]) =>
+  const links = (Array.isArray(labels) ? labels : Object.entries(labels)).map(([value, label]) =>
     el(
       "a",
       { href: hrefWith(visit, name, value), ariaCurrent: value === (visit.query.get(name) ?? "") ? "true" : null },

@@ -1,7 +1,7 @@
 // One alert's evidence: a picture in time order, and the same as a table.
 import { card, el, table } from "./dom.js";
 import { drawGraph } from "./graph.js";
-import { accountHref, chip, endLink, link, money, short, span, stateOf, time } from "./show.js";
+import { accountHref, endLink, link, money, short, span, stateChips, time } from "./show.js";
 import { traceCards } from "./trace.js";
 
 /**
@@ -142,7 +142,7 @@ function legTable(legs) {
       (leg, before) => `${((100 * Number(leg.amount)) / Number(before.amount)).toFixed(1)}%`,
     ),
     "Gap#": sinceLast((leg, before) => span(Date.parse(leg.time) - Date.parse(before.time))),
-    Status: (leg) => chip(stateOf(leg)),
+    Status: (leg) => stateChips(leg),
   });
 }
 
@@ -156,5 +156,5 @@ const stepTable = (steps) =>
         ? link("transfer", leg.id, `a transfer at ${time(leg.time)}`)
         : link(shared.startsWith("customer:") ? "customer" : "identifier", shared.replace(/^customer:/, ""), shared),
     "Amount#": ({ leg }) => leg && el("b", {}, money(leg.amount)),
-    Status: ({ leg }) => leg && chip(stateOf(leg)),
+    Status: ({ leg }) => leg && stateChips(leg),
   });

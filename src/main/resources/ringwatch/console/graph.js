@@ -63,10 +63,8 @@ const STYLE = [
     style: { "line-opacity": 0.55, "source-endpoint": "50% 0%", "target-endpoint": "-50% 0%" },
   },
   { selector: "edge.leftward", style: { "source-endpoint": "-50% 0%", "target-endpoint": "50% 0%" } },
-  {
-    selector: "edge.upright[label != '']",
-    style: { "curve-style": "unbundled-bezier", "control-point-distances": 230 },
-  },
+  { selector: "edge.bent", style: { "curve-style": "unbundled-bezier", "control-point-distances": "data(bend)" } },
+  { selector: "edge.over", style: { "z-compound-depth": "top" } },
   { selector: "edge.loop", style: { "loop-direction": "180deg", "loop-sweep": "60deg" } },
   { selector: "edge.faint", style: { label: "", opacity: 0.35 } },
   { selector: "edge.both", style: { "source-arrow-shape": "triangle", "source-arrow-color": "#8b95a6" } },

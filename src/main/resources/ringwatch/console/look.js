@@ -4,7 +4,7 @@ import { accountAlerts } from "./alerts.js";
 import { json, messageOf, Problem } from "./api.js";
 import { byId, card, el, facts, heading, table, toast } from "./dom.js";
 import { drawGraph } from "./graph.js";
-import { accountHref, chip, chips, count, hrefOf, link, money, stateOf, time } from "./show.js";
+import { accountHref, chip, chips, count, hrefOf, link, money, stateChips, time } from "./show.js";
 import { counted, expand, TIES } from "./web.js";
 
 /** @typedef {Thing & { via?: string }} Step a thing, and the transfer that led to it */
@@ -219,7 +219,7 @@ function groupCard(group) {
       [group.tie === "paid" ? "To" : "From"]: name,
       "Time (UTC)": ({ transfer }) => transfer && link("transfer", transfer.id, time(transfer.time)),
       "Amount#": ({ transfer }) => transfer && el("b", {}, money(transfer.amount)),
-      Status: ({ transfer }) => transfer && el("span", "row", chip(stateOf(transfer)), alertLinks(transfer)),
+      Status: ({ transfer }) => transfer && el("span", "row", stateChips(transfer), alertLinks(transfer)),
     }),
   );
 }

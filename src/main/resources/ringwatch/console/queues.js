@@ -1,5 +1,5 @@
 // The queue of cases, and that of timeouts.
-import { act, alertLinks, explain, remark, resolveButtons } from "./act.js";
+import { act, alertLinks, deedsOn, explain, remark, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
@@ -140,8 +140,8 @@ export async function timeoutsPage(visit) {
  * The question before a release has them all.
  * @param {Standing} transfer
  */
-function lastRemarks({ actions, case_actions }) {
-  const all = [...actions, ...case_actions]
+function lastRemarks(transfer) {
+  const all = [...deedsOn(transfer), ...transfer.case_actions]
     .filter(({ counts }) => counts)
     .toSorted((one, other) => other.position - one.position);
   return el(

@@ -2,8 +2,9 @@
 import { WAITS } from "./act.js";
 import { call, messageOf, POSITION_HEADER, Problem } from "./api.js";
 import { button, card, el, heading, toast } from "./dom.js";
+import { money } from "./show.js";
 
-/** @typedef {string | number | boolean | null} Value */
+/** @typedef {RuleValue} Value */
 /** @typedef {{ fields: (HTMLInputElement | HTMLSelectElement)[], unit?: string, read: () => Value }} Control */
 /** @typedef {(value: Value, me: Me) => Control} Editor */
 
@@ -39,13 +40,22 @@ const amount = (value, me) => {
 };
 
 /**
+ * With the longest unit that divides it.
+ * @param {Value} value
+ */
+function durationOf(value) {
+  const [, hours = 0, minutes = 0, rest = 0] = /^PT(?:(\d+)H)?(?:(\d+)M)?(?:([\d.]+)S)?$/.exec(`${value}`) ?? [];
+  const seconds = +hours * UNITS.hours + +minutes * UNITS.minutes + +rest;
+  const [unit, size] = Object.entries(UNITS).find(([, each]) => seconds % each === 0) ?? ["seconds", 1];
+  return { seconds, unit, size };
+}
+
+/**
  * @param {{ required: boolean }} how
  * @returns {Editor}
  */
 const duration = (how) => (value, me) => {
-  const [, hours = 0, minutes = 0, rest = 0] = /^PT(?:(\d+)H)?(?:(\d+)M)?(?:([\d.]+)S)?$/.exec(`${value}`) ?? [];
-  const seconds = +hours * UNITS.hours + +minutes * UNITS.minutes + +rest;
-  const size = Object.values(UNITS).find((each) => seconds % each === 0) ?? UNITS.seconds;
+  const { seconds, size } = durationOf(value);
   const field = el("input", { ...how, type: "number", min: "0.000001", step: "any", value: `${seconds / size || ""}` });
   field.placeholder = how.required ? "" : "no limit";
   const unit = choice(UNITS)(size, me);
@@ -117,6 +127,26 @@ const SETTINGS = {
     ],
   },
 };
+
+/**
+ * A change of a rule, in this page's words.
+ * @param {string} name
+ * @param {Value} value
+ * @param {Value | undefined} before
+ * @param {Me} me
+ */
+export function ruleInWords(name, value, before, me) {
+  const [title = name, , editor] = Object.values(SETTINGS).find((group) => name in group)?.[name] ?? [];
+  /** @param {Value} each */
+  const inWords = (each) => {
+    const { seconds, unit, size } = durationOf(each);
+    if (seconds) return `${seconds / size} ${seconds === size ? unit.slice(0, -1) : unit}`;
+    if (editor === amount && each) return `${money(`${each}`)} ${me.currency}`;
+    const [field] = editor?.(each, me).fields ?? [];
+    return field?.value || field?.getAttribute("placeholder") || `${each}`;
+  };
+  return `${title}: ${before === undefined ? "" : `from ${inWords(before)} to `}${inWords(value)}`;
+}
 
 /** @param {Visit} visit */
 export async function rulesPage(visit) {

@@ -37,7 +37,9 @@ const WORDS = {
   asked: ["Asked for", "blue"],
   overdue: ["Overdue", "red"],
   settled: ["Settled", "green"],
-  rejected: ["Rejected", "red"],
+  rejected: ["Rejected by a bank", "red"],
+  partly_returned: ["Partly returned", "amber"],
+  none_waits: ["None waits", ""],
   returned: ["Returned", "amber"],
 };
 
@@ -62,8 +64,21 @@ export const chip = (word) => el("span", `chip ${WORDS[word]?.[1] ?? ""}`, label
 export const chips = (words) => words.length > 0 && el("span", {}, ...words.map(chip));
 
 /** @param {Transfer} transfer */
-export const stateOf = (transfer) =>
-  transfer.resolution ?? transfer.decision ?? (transfer.history ? "history" : "undecided");
+const stateOf = (transfer) => transfer.resolution ?? transfer.decision ?? (transfer.history ? "history" : "undecided");
+
+/**
+ * What Ringwatch made of it, and what its bank has told since.
+ * @param {Transfer} transfer
+ */
+export function stateChips(transfer) {
+  const { outcome, returned = transfer.amount } = transfer;
+  return el(
+    "span",
+    {},
+    chip(stateOf(transfer)),
+    outcome && chip(returned === transfer.amount ? outcome : "partly_returned"),
+  );
+}
 
 /** @param {Transfer} transfer */
 export const isWaiting = (transfer) => ["hold", "review"].includes(stateOf(transfer));
@@ -114,15 +129,29 @@ export function span(millis) {
 /** @param {string} instant */
 export const age = (instant) => span(Math.max(0, Date.now() - Date.parse(instant))).replace(/.* ms/, "now");
 
-/** @param {Deadline} waiting */
-export const timeLeft = ({ overdue, seconds_left }) =>
-  overdue ? chip("overdue") : seconds_left !== undefined && (seconds_left < 2 ? "1 s" : span(seconds_left * 1000));
+/**
+ * Counts down for as long as it is on the page.
+ * @param {Deadline} waiting
+ */
+export function timeLeft({ seconds_left, none_waits }) {
+  if (seconds_left === undefined) return none_waits && chip("none_waits");
+  const end = performance.now() + seconds_left * 1000;
+  const clock = el("span");
+  const tick = () => {
+    const seconds = Math.ceil((end - performance.now()) / 1000);
+    clock.replaceChildren(seconds <= 0 ? chip("overdue") : seconds < 2 ? "1 s" : span(seconds * 1000));
+    if (seconds > 0) setTimeout(() => clock.isConnected && tick(), 1000);
+  };
+  tick();
+  return clock;
+}
 
 /**
  * A table's column, if any of its rows has a deadline.
  * @param {Deadline[]} rows
  */
-export const timeLeftColumn = (rows) => rows.some((row) => row.expires_at) && { "Time left#": timeLeft };
+export const timeLeftColumn = (rows) =>
+  rows.some((row) => row.expires_at || row.none_waits) && { "Time left#": timeLeft };
 
 /**
  * Both ends of a long id.

@@ -1,15 +1,20 @@
 // Where a transfer's money went: a picture of the flow, the accounts where it rests, and the payments.
 import { json, messageOf, pathOf } from "./api.js";
+import { routeArrows } from "./arrows.js";
 import { card, el, heading, table, tabs } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { chip, count, hrefOf, link, money, short, time } from "./show.js";
 
 const MAX_DRAWN = 24;
+const MAX_PER_COLUMN = 8;
 const MAX_LISTED = 100;
 const COLUMN = 240;
 const ROW = 70;
 const CUT_SHORT = "The trace stopped at a limit, and some of the money went on.";
 const FORGOTTEN = "Payments of that time may have outlived the retention, so it is not known where the money rests.";
+
+/** @type {Record<string, string>} */
+const WINDOWS = { P1D: "A day", "": "A week", P30D: "30 days" };
 
 /** @param {Visit} visit */
 export async function tracePage(visit) {
@@ -25,10 +30,14 @@ export async function tracePage(visit) {
     el(
       "div",
       "row apart",
-      tabs(visit, "hops", { 2: "2 hops", "": "5 hops", 8: "8 hops" }),
-      tabs(visit, "within", { P1D: "A day", "": "A week", P30D: "30 days" }),
+      tabs(visit, "hops", [
+        ["2", "2 hops"],
+        ["", "5 hops"],
+        ["8", "8 hops"],
+      ]),
+      tabs(visit, "within", WINDOWS),
     ),
-    ...cardsOf(trace, visit.signal),
+    ...cardsOf(trace, query.within, visit.signal),
     trace.legs.length > 0 && card(firstOf("Payments that carry it", trace.legs.length), legTable(trace)),
   ];
 }
@@ -42,7 +51,7 @@ export function traceCards(id, signal) {
   const place = el("div", "stack", card("Where the money went", el("p", "soft", "Following it…")));
   const more = el("a", { href: `#/trace/${encodeURIComponent(id)}` }, "All payments, more hops or a longer time");
   json(pathOf("transfer", id, "trace")).then(
-    (/** @type {Trace} */ trace) => signal.aborted || place.replaceChildren(...cardsOf(trace, signal), more),
+    (/** @type {Trace} */ trace) => signal.aborted || place.replaceChildren(...cardsOf(trace, "", signal), more),
     (failure) => place.replaceChildren(card("Where the money went", el("p", "error", messageOf(failure))), more),
   );
   return place;
@@ -50,17 +59,24 @@ export function traceCards(id, signal) {
 
 /**
  * @param {Trace} trace
+ * @param {string} within as it was asked for
  * @param {AbortSignal} signal
  */
-function cardsOf(trace, signal) {
+function cardsOf(trace, within, signal) {
+  const { columns, legs } = partToDraw(trace);
   const picture = el("div", { className: "graph", role: "img", ariaLabel: "The flow of the money" });
+  picture.style.minHeight = `${(Math.max(...columns.map((column) => column.length)) + 0.5) * ROW}px`;
   drawGraph(picture, signal, (graph) => {
-    graph.add(elementsOf(trace));
+    graph.add(elementsOf(trace, columns, legs));
+    routeArrows(graph, COLUMN);
     graph.on("tap", "node", (event) => {
       location.hash = hrefOf("account", event.target.id());
     });
   });
-  const drawn = trace.legs.length > MAX_DRAWN ? ` Of ${count(trace.legs.length)} payments, the largest are drawn.` : "";
+  const drawn =
+    legs.length < trace.legs.length
+      ? ` Of ${count(trace.legs.length)} payments, ${legs.length} are drawn, on the ways to the largest sums.`
+      : "";
   const resting = table(trace.resting.slice(0, MAX_LISTED), {
     Account: ({ account }) => link("account", account),
     "Amount#": ({ amount }) => el("b", {}, money(amount)),
@@ -77,42 +93,87 @@ function cardsOf(trace, signal) {
       !trace.complete &&
         el("p", "notice", trace.resting.some(({ ended }) => ended === "forgotten") ? FORGOTTEN : CUT_SHORT),
       resting,
+      el(
+        "small",
+        "soft",
+        `Only payments within ${WINDOWS[within]?.toLowerCase() ?? within} of the transfer are followed. The money may have gone on later.`,
+      ),
     ),
   ];
 }
 
 /**
- * A payment is drawn only if its payer is, so the picture has no loose parts.
+ * A whole way to each of the accounts where most rests, and then the largest other payments among the accounts on those ways.
  * @param {Trace} trace
+ */
+function partToDraw(trace) {
+  const ways = waysOf(trace);
+  const columns = [...new Set([trace.payer, trace.payee])].map((account) => [account]);
+  const first = columns.length;
+  /** @type {Set<Trace["legs"][0]>} */
+  const legs = new Set();
+  for (const { account } of trace.resting) {
+    const steps = (ways.get(account) ?? [])
+      .map((leg, hop) => ({ leg, column: first + hop }))
+      .filter(({ leg }) => !legs.has(leg));
+    const fits = steps.every(({ column }) => (columns[column]?.length ?? 0) < MAX_PER_COLUMN);
+    if (!fits || legs.size + steps.length > MAX_DRAWN) continue;
+    for (const { leg, column } of steps) {
+      legs.add(leg);
+      if (!columns[column]?.includes(leg.payee)) columns[column] = [...(columns[column] ?? []), leg.payee];
+    }
+  }
+  const drawn = new Set(columns.flat());
+  const largest = trace.legs.toSorted((one, other) => +other.traced - +one.traced);
+  const isSmall = trace.legs.length <= MAX_DRAWN;
+  for (const leg of isSmall ? trace.legs : largest) {
+    if (isSmall && !drawn.has(leg.payee)) {
+      const column = first + (ways.get(leg.payee)?.length ?? 1) - 1;
+      columns[column] = [...(columns[column] ?? []), leg.payee];
+      drawn.add(leg.payee);
+    }
+    if (legs.size < MAX_DRAWN && drawn.has(leg.payer) && drawn.has(leg.payee)) legs.add(leg);
+  }
+  return { columns, legs: [...legs] };
+}
+
+/**
+ * For each account, the payments by which the money first reached it. Among ways of that length, the last payment is the largest.
+ * @param {Trace} trace
+ */
+function waysOf(trace) {
+  /** @type {Map<string, Trace["legs"]>} */
+  const ways = new Map([trace.payer, trace.payee].map((account) => [account, []]));
+  for (const leg of trace.legs) {
+    const known = ways.get(leg.payee);
+    const way = [...(ways.get(leg.payer) ?? []), leg];
+    if (!known || (known.length === way.length && +leg.traced > Number(known.at(-1)?.traced))) ways.set(leg.payee, way);
+  }
+  return ways;
+}
+
+/**
+ * @param {Trace} trace
+ * @param {string[][]} columns of accounts
+ * @param {Trace["legs"]} legs
  * @returns {import("cytoscape").ElementDefinition[]}
  */
-function elementsOf(trace) {
-  const largest = new Set(trace.legs.toSorted((one, other) => +other.traced - +one.traced).slice(0, MAX_DRAWN));
-  const columns = new Map([
-    [trace.payer, 0],
-    [trace.payee, 1],
-  ]);
-  const legs = [{ ...trace, traced: trace.amount }];
-  for (const leg of trace.legs.filter((each) => largest.has(each))) {
-    const from = columns.get(leg.payer);
-    if (from === undefined) continue;
-    columns.set(leg.payee, columns.get(leg.payee) ?? from + 1);
-    legs.push({ ...trace, ...leg });
-  }
+function elementsOf(trace, columns, legs) {
   const resting = new Map(trace.resting.map(({ account, amount }) => [account, amount]));
-  const nodes = [...columns].map(([id, column]) => {
-    const beside = [...columns.keys()].filter((other) => columns.get(other) === column);
-    const rest = resting.get(id);
-    return {
-      data: { id, label: short(id) + (rest ? `\n${money(rest)}` : "") },
-      position: { x: column * COLUMN, y: (beside.indexOf(id) - (beside.length - 1) / 2) * ROW },
-      classes: rest ? "danger" : column === 0 ? "start" : "",
-    };
-  });
-  return [
-    ...nodes,
-    ...legs.map(({ payer, payee, traced }) => ({ data: { source: payer, target: payee, label: money(traced) } })),
-  ];
+  const nodes = columns.flatMap((accounts, column) =>
+    accounts.map((id, row) => {
+      const rest = resting.get(id);
+      return {
+        data: { id, label: short(id) + (rest ? `\n${money(rest)}` : "") },
+        position: { x: column * COLUMN, y: (row - (accounts.length - 1) / 2) * ROW },
+        classes: rest ? "danger" : column === 0 ? "start" : "",
+      };
+    }),
+  );
+  const arrows = [{ ...trace, traced: trace.amount }, ...legs].map(({ payer, payee, traced }) => ({
+    data: { source: payer, target: payee, label: money(traced) },
+  }));
+  return [...nodes, ...arrows];
 }
 
 /** @param {Trace} trace */

@@ -8,7 +8,7 @@ type Me = { name: string; role: string; currency: string; cluster: string };
 type Action = {
   position: number;
   action: string;
-  at: string;
+  at?: string;
   by: string;
   why: string;
   counts: boolean;
@@ -17,7 +17,7 @@ type Action = {
   approved_by?: string;
 };
 type Page<T> = { items: T[]; next: string };
-type Deadline = { expires_at?: string; seconds_left?: number; overdue?: boolean };
+type Deadline = { expires_at?: string; seconds_left?: number; overdue?: boolean; none_waits?: boolean };
 
 interface Change {
   position: number;
@@ -28,6 +28,11 @@ interface Change {
   what: Record<string, unknown>;
 }
 
+type RuleValue = string | number | boolean | null;
+
+/** The rules that a request would replace, and the tokens and requests that changes name by id. */
+type ChangeContext = { me: Me; rules?: Record<string, RuleValue>; origins: Map<string, Change["what"]> };
+
 type Payment = Pick<Transfer, "id" | "payer" | "payee" | "amount" | "time">;
 
 interface Trace extends Payment {
@@ -36,7 +41,14 @@ interface Trace extends Payment {
   complete: boolean;
 }
 
-type Approval = Change & { id: string; role: string };
+type Approval = Change & {
+  id: string;
+  role: string;
+  approval: string;
+  ended_by?: string;
+  ended_position?: number;
+  obstacle?: string;
+};
 
 interface Transfer extends Deadline {
   id: string;
@@ -68,6 +80,7 @@ type ReadMark = { read_at: number; alerts_through: number };
 interface Standing extends Transfer, ReadMark {
   cited_by: { case: string; status: string; number: number }[];
   objections: { ground: Ground; text: string }[];
+  requests: Approval[];
   case_actions: Action[];
 }
 

@@ -1,4 +1,5 @@
 // The graph that grows as someone looks around: payers to the left, payees to the right, and other ties above.
+import { routeArrows } from "./arrows.js";
 import { fit } from "./graph.js";
 import { atLeast, count, counting, money, short } from "./show.js";
 
@@ -70,6 +71,7 @@ export function expand(graph, around, via) {
       join(graph, centre.id(), data.id, group.tie, arrow);
     }
   }
+  routeArrows(graph, COLUMN);
   graph.edges().addClass("faint");
   centre.connectedEdges().removeClass("faint");
   const height = Math.max(
@@ -188,9 +190,7 @@ function join(graph, centre, other, tie, arrow) {
   } else if (drawn.nonempty()) {
     if (!drawn.hasClass("both") && (arrow.isWhole || arrow.listed > drawn.data("listed"))) drawn.data(arrow);
   } else {
-    const [from = 0, to = 0] = [source, target].map((end = "") => graph.getElementById(end).position("x"));
-    const heading = from < to ? "rightward" : from > to ? "leftward" : "upright";
-    graph.add({ data: { id, source, target, ...arrow }, classes: isPayment ? heading : `${heading} tie` });
+    graph.add({ data: { id, source, target, ...arrow }, classes: isPayment ? "" : "tie" });
   }
 }
 

@@ -45,13 +45,23 @@ public final class RuleValues {
         var given = String.valueOf(text);
         return switch (unit) {
             case WINDOW, DURATION, DEADLINE -> micros(name, given, unit);
-            case AMOUNT -> Amounts.parse(name, given, currency);
+            case AMOUNT -> amount(name, given, currency);
             case LEGS -> within(2, number(given), Rules.MAX_LEGS, field, given);
             case TRANSFERS -> within(0, number(given), Rules.MAX_BUSY_LIMIT, field, given);
             case SWITCH -> EventParser.bool(name, given) ? 1 : 0;
             case POLICY -> within(0, POLICIES.indexOf(given), 1, field, given);
             case RESOLUTION -> within(1, RESOLUTIONS.indexOf(given) + 1, 2, field, given);
         };
+    }
+
+    /** People type these, and to many 10.000 is ten thousand. */
+    private static long amount(String name, String given, Currency currency) {
+        int decimals = currency.getDefaultFractionDigits();
+        if (decimals < 3 && given.strip().matches(".*\\.\\d{3}")) {
+            throw new BadInput(
+                    name, given, "an amount with at most " + decimals + " decimals, and no mark between thousands");
+        }
+        return Amounts.parse(name, given, currency);
     }
 
     /** As JSON has it: a text, a number, a truth value or null. */

@@ -80,7 +80,8 @@ public final class Approvals {
         return Optional.ofNullable(waiting.getOrDefault(id, ended.get(id)));
     }
 
-    List<Entry> state() {
+    /** Those that wait, and then those that have lately ended. */
+    public List<Entry> state() {
         return Stream.concat(waiting.values().stream(), ended.values().stream()).toList();
     }
 

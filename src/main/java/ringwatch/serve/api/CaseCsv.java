@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
@@ -108,8 +109,7 @@ final class CaseCsv {
         exhibit.transfers()
                 .filter(transfer -> told.add(transfer.position()))
                 .flatMap(transfer -> transfer.history().entries().stream())
-                .forEach(entry ->
-                        addAction(entry).put("transfer", asName(entry.action().subject())));
+                .forEach(this::addAction);
     }
 
     private Map<String, String> addTransfer(String record, Alert alert, TransferFile leg) {
@@ -130,12 +130,23 @@ final class CaseCsv {
         return row;
     }
 
-    private Map<String, String> addAction(History.Entry entry) {
-        var row = add(entry.counts() ? "action" : "refused_action");
-        row.put("kind", entry.action().verb().label());
-        row.put("time", Times.format(entry.action().atMicros()));
-        row.put("by", entry.action().by());
-        row.put("text", entry.action().explanation());
+    private void addAction(History.Entry entry) {
+        var action = entry.action();
+        addDeed(entry.counts() ? "action" : "refused_action", action, action.by())
+                .put("text", action.explanation());
+        if (!action.approvedBy().isEmpty()) {
+            addDeed("approval", action, action.approvedBy());
+        }
+    }
+
+    private Map<String, String> addDeed(String record, Action action, String by) {
+        var row = add(record);
+        row.put("kind", action.verb().label());
+        row.put("time", Times.format(action.atMicros()));
+        row.put("by", by);
+        if (action.target() == Action.Target.TRANSFER) {
+            row.put("transfer", asName(action.subject()));
+        }
         return row;
     }
 

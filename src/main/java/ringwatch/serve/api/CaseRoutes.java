@@ -13,13 +13,13 @@ import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
-import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.FirstWaiting;
 import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.TimeoutQueue;
-import ringwatch.serve.casework.TransferFile;
 
 /** The queues, and the files of cases and transfers. */
 final class CaseRoutes {
@@ -85,26 +85,29 @@ final class CaseRoutes {
                 least == null ? 0 : Amounts.parse(least, currency),
                 call.caller().name());
         return call.read(service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)), rows -> rows)
-                .thenCompose(rows -> transfersIfHoldsExpire(call, rows.items())
-                        .thenApply(files -> Reply.ok(listing(rows, row -> views.queued(row, files)))));
+                .thenCompose(rows -> waitingIfHoldsExpire(call, rows.items())
+                        .thenApply(waiting -> Reply.ok(listing(rows, row -> views.queued(row, waiting)))));
     }
 
-    private CompletionStage<List<TransferFile>> transfersIfHoldsExpire(Call call, List<CaseQueue.Row> rows) {
-        var ids = rows.stream().map(row -> row.alert().transfer()).toList();
+    private CompletionStage<Listing<FirstWaiting>> waitingIfHoldsExpire(Call call, List<CaseQueue.Row> rows) {
+        var ids = rows.stream().map(row -> row.state().id()).toList();
         return service.casework().rules().holdForMicros() == 0
-                ? CompletableFuture.completedFuture(List.of())
-                : call.read(service.casework().files(ids), Casework.Files::items);
+                ? CompletableFuture.completedFuture(new Listing<>(List.of(), false))
+                : call.read(service.casework().firstWaitingIn(ids), waiting -> waiting);
     }
 
     private CompletionStage<Reply> timeouts(Call call) {
         var checks = Choices.some(call, "late_check", List.of(TimeoutQueue.LateCheck.values()));
-        return call.read(
-                service.casework().timeouts(checks, Long.MAX_VALUE, limit(call, USUAL_ROWS, MAX_ROWS)),
-                page -> Reply.ok(json -> {
-                    listing(page.rows(), views::timeout).write(json);
-                    json.writeNumberProperty("checked_through", page.checkedThrough());
-                    json.writeNumberProperty("read_at", page.readAt());
-                }));
+        int limit = limit(call, USUAL_ROWS, MAX_ROWS);
+        return releaseRequests(call)
+                .thenCompose(requests -> call.read(
+                        service.casework().timeouts(checks, Long.MAX_VALUE, limit),
+                        page -> Reply.ok(json -> {
+                            listing(page.rows(), row -> views.timeout(row, requests))
+                                    .write(json);
+                            json.writeNumberProperty("checked_through", page.checkedThrough());
+                            json.writeNumberProperty("read_at", page.readAt());
+                        })));
     }
 
     private CompletionStage<Reply> caseFile(Call call, Function<CaseFile, Reply> reply) {
@@ -121,12 +124,17 @@ final class CaseRoutes {
 
     private CompletionStage<Reply> transferFile(Call call) {
         var id = call.parameter("id");
-        return call.read(service.casework().standings(List.of(Name.of(id))), found -> {
-            if (found.isEmpty()) {
-                throw missing("transfer", id);
-            }
-            return Reply.ok(views.standing(found.getFirst()));
-        });
+        return releaseRequests(call)
+                .thenCompose(requests -> call.read(service.casework().standings(List.of(Name.of(id))), found -> {
+                    if (found.isEmpty()) {
+                        throw missing("transfer", id);
+                    }
+                    return Reply.ok(views.standing(found.getFirst(), requests));
+                }));
+    }
+
+    private CompletionStage<Map<Long, List<Approvals.Entry>>> releaseRequests(Call call) {
+        return call.read(service.casework().oversight().releaseRequests(), requests -> requests);
     }
 
     static <T> Json.Members listing(Listing<T> listing, Function<T, Json.Members> view) {

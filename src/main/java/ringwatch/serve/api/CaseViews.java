@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import java.util.Currency;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -11,13 +12,16 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.CaseState;
 import ringwatch.serve.casework.DecidedTransfers;
+import ringwatch.serve.casework.FirstWaiting;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.OutcomeHistory;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.Standing;
@@ -142,7 +146,7 @@ record CaseViews(Service service, Currency currency) {
     }
 
     /** A transfer, with all that someone should see before releasing or rejecting it. */
-    Json.Members standing(Standing standing) {
+    Json.Members standing(Standing standing, Map<Long, List<Approvals.Entry>> releaseRequests) {
         return json -> {
             transfer(standing.file()).write(json);
             json.writeNumberProperty("read_at", standing.read().position());
@@ -159,12 +163,17 @@ record CaseViews(Service service, Currency currency) {
                 json.writeStringProperty("case", objection.caseId());
             });
             Json.objects(json, "case_actions", standing.caseActions(), CaseViews::actionWithSubject);
+            Json.objects(
+                    json,
+                    "requests",
+                    releaseRequests.getOrDefault(standing.file().position(), List.of()),
+                    new ChangeViews(currency)::entry);
         };
     }
 
-    Json.Members timeout(TimeoutQueue.Row row) {
+    Json.Members timeout(TimeoutQueue.Row row, Map<Long, List<Approvals.Entry>> releaseRequests) {
         return json -> {
-            standing(row.standing()).write(json);
+            standing(row.standing(), releaseRequests).write(json);
             json.writeStringProperty("late_check", row.check().label());
         };
     }
@@ -183,15 +192,18 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    /** Its deadline is that of the listed alert's transfer, if that is among the files. */
-    Json.Members queued(CaseQueue.Row row, List<TransferFile> files) {
+    /** @param waiting is incomplete unless holds expire */
+    Json.Members queued(CaseQueue.Row row, Listing<FirstWaiting> waiting) {
+        var own = waiting.items().stream()
+                .filter(each -> each.caseId().equals(row.state().id()))
+                .findFirst();
         return json -> {
             state(row.state()).write(json);
             object(json, "alert", alert(row.alert()));
-            files.stream()
-                    .filter(file -> file.position() == row.alert().position())
-                    .findFirst()
-                    .ifPresent(file -> deadline(file).write(json));
+            own.flatMap(FirstWaiting::transfer).ifPresent(file -> deadline(file).write(json));
+            if (own.isEmpty() && waiting.complete()) {
+                json.writeBooleanProperty("none_waits", true);
+            }
         };
     }
 

@@ -1,10 +1,13 @@
 package ringwatch.serve.api;
 
 import java.util.Currency;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Conflict;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.ApprovalAnswer;
 import ringwatch.serve.Service;
@@ -60,7 +63,27 @@ final class OversightRoutes {
 
     private CompletionStage<Reply> show(Call call) {
         var id = call.parameter("id");
-        return call.read(oversight().request(id), found -> Reply.ok(views.entry(found.orElseThrow(() -> missing(id)))));
+        return call.read(oversight().request(id), found -> found.orElseThrow(() -> missing(id)))
+                .thenCompose(entry -> obstacleTo(entry, call)
+                        .thenApply(obstacle -> Reply.ok(json -> {
+                            views.entry(entry).write(json);
+                            obstacle.ifPresent(cause -> json.writeStringProperty("obstacle", cause));
+                        })));
+    }
+
+    private CompletionStage<Optional<String>> obstacleTo(Approvals.Entry entry, Call call) {
+        if (entry.status() != Approvals.Status.WAITING) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        var all = new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE);
+        return new ApprovalAnswer(service, call.caller(), call.author(), true, all, call.executor())
+                .rehearse(entry)
+                .thenApply(fate -> switch (fate) {
+                    case ApprovalAnswer.Fate.Refused(var cause) -> Optional.of(cause);
+                    case ApprovalAnswer.Fate.InConflict(var conflict) ->
+                        Optional.of("it could undo a later change of " + conflict.thing());
+                    default -> Optional.empty();
+                });
     }
 
     private CompletionStage<Reply> answer(Call call, JsonRow row) {

@@ -62,7 +62,7 @@ public final class CaseQueue {
     record RowOf(String caseId, long number, boolean orLarger, long through) implements Question.Query<Row> {}
 
     private final Archive archive;
-    private final WaitingTransfers waiting;
+    final WaitingTransfers waiting;
     private final ShardMemory<ClosedAlerts> closedAlerts;
 
     CaseQueue(Archive archive, Supplier<Object> holdings) {

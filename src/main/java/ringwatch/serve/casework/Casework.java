@@ -231,6 +231,11 @@ public final class Casework {
         }));
     }
 
+    public CompletableFuture<Read<Listing<FirstWaiting>>> firstWaitingIn(List<String> cases) {
+        return inquiries.ofShards(
+                (moment, reads, done) -> FirstWaiting.read(readers, reads, cases, moment.alerts(), found(done)));
+    }
+
     public CompletableFuture<Read<AccountAlerts.Page>> alertsOfAccount(Name account) {
         return next(
                 around(new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account), null),

@@ -2,11 +2,14 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SignedChange;
@@ -145,6 +148,21 @@ public final class Oversight {
                     .toList();
             return new Results.Page<>(
                     page, page.size() == limit ? page.getLast().position() : ledger.lastPosition());
+        });
+    }
+
+    /** The requests for releases that wait or have lately ended, by their transfers' positions. */
+    public CompletableFuture<Read<Map<Long, List<Approvals.Entry>>>> releaseRequests() {
+        return inquiries.ofLedger(ledger -> {
+            var found = new HashMap<Long, List<Approvals.Entry>>();
+            for (var entry : ledger.approvals().state()) {
+                if (entry.request().change() instanceof Event.Acted(var action)
+                        && action.verb().resolvesTransfer()) {
+                    found.computeIfAbsent(action.transferPosition(), _ -> new ArrayList<>())
+                            .add(entry);
+                }
+            }
+            return found;
         });
     }
 

@@ -189,6 +189,14 @@ final class Browser implements AutoCloseable {
                         && shown.containsAll(List.of(labels)));
     }
 
+    /** The labels of the arrows whose middle lies behind a node. */
+    List<?> hiddenArrows() {
+        return (List<?>) driver.executeScript("""
+                const graph = document.querySelector('.graph')._cyreg.cy;
+                const covers = (box, at) => box.x1 < at.x && at.x < box.x2 && box.y1 < at.y && at.y < box.y2;
+                return graph.edges().filter(edge => graph.nodes().some(node => covers(node.boundingBox(), edge.midpoint()))).map(edge => edge.data('label'));""");
+    }
+
     void clickInGraph(String label) {
         var graph = find(By.className("graph"));
         var at = (List<?>) driver.executeScript("""

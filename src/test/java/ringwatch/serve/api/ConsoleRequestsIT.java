@@ -1,0 +1,122 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** What pages say of requests for a second approval. */
+class ConsoleRequestsIT extends ConsoleStory {
+    private static Caller cleo;
+
+    @BeforeAll
+    static void askForSecondApprovals() {
+        cleo = admin.as("admin", "cleo");
+        admin.post("/v1/rules", "{'second_approval_from':10000}").ok();
+    }
+
+    @Test
+    void aReleasesRequestDeclineAndApproverShowWithItsCase() throws Exception {
+        var id = muleCase("AM", "a1", "30000");
+        var first = ask(ben, "/v1/transfers/a1/actions", "{'action':'release','why':'she rang'}");
+        openCase(id);
+        browser.sees("ben asked to release the transfer", "Its release waits for a second approval");
+
+        answer(first, false);
+        browser.open(ana.node() + "/#/transfer/a1");
+        browser.sees("cleo declined the release");
+
+        answer(ask(ben, "/v1/transfers/a1/actions", "{'action':'release','why':'she came'}"), true);
+        assertThat(ana.get("/v1/cases/" + id + "/file.csv").body()).containsPattern(",approval,,release,a1,.*,cleo,");
+        signIn(cleo);
+        browser.press("Changes");
+        browser.sees("Decline request\nAsked for\nRelease a1 · 30,000.00 EUR\nshe rang");
+    }
+
+    @Test
+    void aChangeOfRulesIsInThePagesWordsAndShowsOnceItIsOvertaken() {
+        ask(admin, "/v1/rules", "{'flow_window':'P45D','second_approval_from':20000}");
+        signIn(cleo);
+        browser.press("Approvals");
+        browser.sees("to 45 days", "Second approval from: from 10,000.00 EUR to 20,000.00 EUR");
+
+        answer(ask(admin, "/v1/rules", "{'flow_window':'P50D'}"), true);
+        browser.press("Refresh");
+        browser.sees(
+                "Trail window: from 50 days to 45 days", "Cannot be approved, because it could undo a later change");
+    }
+
+    @Test
+    void aRequestForATokenThatHasExpiredCannotBeApproved() throws Exception {
+        admin.post("/v1/tokens", "{'name':'brief','role':'analyst','expires':'PT1S'}");
+        var id = ana.get("/v1/approvals")
+                .ok()
+                .get("items")
+                .valueStream()
+                .filter(request -> request.at("/what/name").asString("").equals("brief"))
+                .findFirst()
+                .orElseThrow()
+                .get("id")
+                .asString();
+        cluster.await("its end", () -> ana.get("/v1/approvals/" + id).json().has("obstacle"));
+
+        cleo.post("/v1/approvals/" + id, "{'approve':true}").isProblem(409, "has expired");
+    }
+
+    @Test
+    void aRevokedTokenIsNamed() {
+        var id = admin.post("/v1/tokens", "{'name':'north','role':'bank'}")
+                .ok()
+                .get("id")
+                .asString();
+        admin.delete("/v1/tokens/" + id).ok();
+        signIn(cleo);
+        browser.press("Changes");
+        browser.sees("Revoke token\nnorth, bank, with no expiry");
+    }
+
+    @Test
+    void aTokenToEnableIsNamedAndGroupsWithCommasAreToldApart() {
+        var token = admin.get("/v1/tokens")
+                .ok()
+                .get("items")
+                .valueStream()
+                .filter(each -> each.get("name").asString().equals("ben"))
+                .findFirst()
+                .orElseThrow()
+                .get("id")
+                .asString();
+        var request = "{'id':'1','who':'admin','role':'admin','at':'2027-01-01T00:00:00Z','kind':'%s','what':%s}";
+        signIn(cleo);
+        browser.sees("Changes");
+        browser.pretend(
+                "v1/approvals?limit=100&after=",
+                Caller.quoted("{'items':[%s,%s]}"
+                        .formatted(
+                                request.formatted("token", "{'action':'enable','id':'" + token + "'}"),
+                                request.formatted("provider", "{'admin_groups':['cn=ops','ou=staff']}"))));
+
+        browser.press("Approvals");
+
+        browser.sees("Enable token\nben, analyst, with no expiry", "[\"cn=ops\",\"ou=staff\"]");
+    }
+
+    @Test
+    void aPointBetweenThousandsIsRefused() {
+        signIn(cleo);
+        browser.press("Rules");
+        browser.fill("#strong_min_amount", "10.000");
+        browser.press("Save changes");
+        browser.sees("Least amount must be an amount with at most 2 decimals");
+    }
+
+    private static String ask(Caller by, String path, String body) {
+        var reply = by.overwrite(path, body);
+        assertThat(reply.status()).isEqualTo(202);
+        return reply.json().get("id").asString();
+    }
+
+    private static void answer(String request, boolean approve) {
+        cleo.post("/v1/approvals/" + request, "{'approve':" + approve + "}").ok();
+    }
+}
