@@ -57,6 +57,7 @@ final class FreeSpace {
     private volatile long freeDiskBytes;
     private volatile boolean isTight;
     private volatile boolean takesCopies;
+    private volatile boolean pausesCopies;
     private volatile boolean stoppedAFetch;
 
     /** By how many times its present size the graph could grow here, and leave the margins. */
@@ -119,6 +120,7 @@ final class FreeSpace {
         isTight = tight;
         roomToGrow = growth;
         takesCopies = !tight && nowNanos - nextTryNanos >= 0;
+        pausesCopies = !tight && !takesCopies;
     }
 
     /** A lost copy pins the log. The trim that follows its rebuild would give the margin back, or at least double the room. */
@@ -133,6 +135,10 @@ final class FreeSpace {
     /** Judged by the size of those that it holds. While it has its margins it tries at least one. */
     int spareShards(int held) {
         return takesCopies ? (int) Math.clamp(Math.max(1, held) * roomToGrow, 1, MANY_SHARDS) : 0;
+    }
+
+    boolean pausesCopies() {
+        return pausesCopies;
     }
 
     /**

@@ -371,6 +371,7 @@ final class Parts {
     /** On the front loop. */
     void updateStatus() {
         var status = parcels.owesAny() ? ownStatus().asOwingParcels() : ownStatus();
+        status = storage.room.pausesCopies() ? status.asPausingCopies() : status;
         presence.hear(checkpointer.isSettling() ? status.asSettling() : status);
         listKeeper.startIfNeeded(shards.background().loop());
     }

@@ -263,6 +263,37 @@ class RoomForCopiesTest {
     }
 
     @Test
+    void nodesThatCalledCopiesOffAndHaveRoomAgainCostNoEdge() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE);
+        cluster.flood(100, ofSeconds(10));
+        cluster.runFor(ofSeconds(12));
+        var before = cluster.witness.placement();
+        var survivors = cluster.hosts.subList(0, 4);
+        survivors.forEach(host -> host.drive.awaitsRoom = true);
+        cluster.faults.kill(cluster.hosts.getLast());
+        cluster.runUntil(
+                "two are given more",
+                () -> survivors.stream()
+                                .filter(host -> !cluster.witness
+                                        .placement()
+                                        .shardsOf(host.id)
+                                        .equals(before.shardsOf(host.id)))
+                                .count()
+                        >= 2);
+        survivors.forEach(host -> host.drive.freeBytes = LITTLE_BYTES);
+        cluster.runFor(ofMillis(300));
+        survivors.forEach(host -> host.drive.awaitsRoom = false);
+        cluster.runFor(ofMillis(700));
+        survivors.forEach(host -> host.drive.mend());
+        cluster.runFor(ofMillis(300));
+
+        cluster.retain(Retention.KEEP_ALL.withShortestEdges(2_000_000));
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.witness.cutoff.edges()).isZero();
+    }
+
+    @Test
     void ingestRefusesRatherThanFillTheDiskOfAThirdNode() {
         var cluster = SimulatedCluster.withSeed(1);
         var healthy = cluster.hosts.getFirst();

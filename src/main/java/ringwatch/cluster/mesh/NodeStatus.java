@@ -23,6 +23,7 @@ import ringwatch.base.wire.WireId;
  * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
  * @param settling it is merging what a large import left
  * @param owesParcels it has yet to fetch some that it is to keep, or to find out which those are
+ * @param pausesCopies it has its margins, but takes no copies for a while, since it had to call one off
  * @param version of its release, which reads every format through {@code newestFormat}
  */
 @WireId(4)
@@ -49,7 +50,8 @@ public record NodeStatus(
         @Since(4) String version,
         @Since(4) int newestFormat,
         @Since(4) boolean settling,
-        @Since(5) boolean owesParcels) {
+        @Since(5) boolean owesParcels,
+        @Since(5) boolean pausesCopies) {
     /** The one problem for which the leader gives a node up, as if it were silent. */
     public static final String LOG_STANDS_STILL =
             "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
@@ -98,11 +100,16 @@ public record NodeStatus(
                 Release.VERSION,
                 Formats.NEWEST,
                 false,
+                false,
                 false);
     }
 
     public boolean takesCopies() {
         return spareShards > 0;
+    }
+
+    public boolean hasItsMargins() {
+        return takesCopies() || pausesCopies;
     }
 
     /** How many shards it has room for, with those that it holds. */
@@ -115,18 +122,22 @@ public record NodeStatus(
     }
 
     public NodeStatus withProblem(String other) {
-        return with(other, settling, owesParcels);
+        return with(other, settling, owesParcels, pausesCopies);
     }
 
     public NodeStatus asSettling() {
-        return with(problem, true, owesParcels);
+        return with(problem, true, owesParcels, pausesCopies);
     }
 
     public NodeStatus asOwingParcels() {
-        return with(problem, settling, true);
+        return with(problem, settling, true, pausesCopies);
     }
 
-    private NodeStatus with(String other, boolean isSettling, boolean isOwing) {
+    public NodeStatus asPausingCopies() {
+        return with(problem, settling, owesParcels, true);
+    }
+
+    private NodeStatus with(String other, boolean isSettling, boolean isOwing, boolean isPausing) {
         return new NodeStatus(
                 id,
                 other,
@@ -150,6 +161,7 @@ public record NodeStatus(
                 version,
                 newestFormat,
                 isSettling,
-                isOwing);
+                isOwing,
+                isPausing);
     }
 }

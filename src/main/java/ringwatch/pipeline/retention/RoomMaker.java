@@ -61,12 +61,12 @@ public final class RoomMaker {
     }
 
     /**
-     * The nodes that make the cluster nearly full, or none if it is not. A node takes no copies once it is within its margins. One
-     * such node closes nothing but itself, so it takes as many as make ingest refuse, counting those that are down.
+     * The nodes that make the cluster nearly full, or none if it is not. One node within its margins
+     * closes nothing but itself, so it takes as many as make ingest refuse, counting those that are down.
      */
     static List<Integer> shortOfRoom(Ledger ledger, Presence presence) {
         var roomy = presence.statuses()
-                .filter(NodeStatus::takesCopies)
+                .filter(NodeStatus::hasItsMargins)
                 .map(NodeStatus::id)
                 .toList();
         var others = ledger.placement().holders().stream()
