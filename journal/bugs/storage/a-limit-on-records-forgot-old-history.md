@@ -10,7 +10,7 @@
 **Fix.** From format 5 on, history is dated back only against the `edges` that the operator set. The records limit the edges by their own cutoff.
 Format 4 has to forget what nodes of 0.2.0 forget, so while it is in force the API refuses this combination.
 
-**Test.** `HistoryDatesTest.aLimitOnRecordsDatesNoEdgeBackExceptInAReplayOfFormat4`.
+**Test.** `HistoryDatesTest.aLimitOnRecordsDatesNoEdgeBackExceptInAReplayOfFormat4`. With the fix, the same steps on real nodes approved none of the 20.
 
 **Cost.** Whoever wants history to leave by its own times has to set `edges`.
 

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
@@ -138,6 +139,20 @@ class TraceTest {
                 .containsOnly(
                         new Trace(List.of(), List.of(new Trace.Rest(Name.of("A"), 100, Trace.End.FORGOTTEN)), false));
         assertThat(trace(staff, fresh, 5, WEEK_MICROS).complete()).isTrue();
+    }
+
+    @Test
+    @KnownBug("A trace does not notice that a payment which was dated ahead has been forgotten")
+    void isIncompleteIfTheForgottenPaymentWasDatedAhead() {
+        var cluster = SimulatedCluster.withSeed(1);
+        load(cluster, List.of(transfer("ahead", "A", "B", 95, cluster.leader().wallMicros() + 60_000_000)));
+        cluster.runFor(ofSeconds(12));
+        cluster.retain(new Retention(10_000_000, Retention.FOREVER));
+        cluster.runUntil("it has left the graph", () -> cluster.witness.cutoff.edges() >= 1);
+        var origin = transfer("in", "V", "A", 100, cluster.leader().wallMicros());
+        load(cluster, List.of(origin));
+
+        assertThat(trace(new Staff(cluster), origin, 5, WEEK_MICROS).complete()).isFalse();
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Evidence;
@@ -46,6 +47,16 @@ class OldAlertsTest {
     void aStrongRingThroughAnAccountIsFoundBehindAMillionAlerts() {
         var leg = office.timeout("leg", "A", "MIDDLE");
         office.ring("MIDDLE", leg);
+        office.alerts += 1_000_000;
+
+        assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("An account's page finds a weak ring that only passes through it among the latest alerts alone")
+    void soIsAWeakOne() {
+        var leg = office.timeout("leg", "B", "A");
+        office.weakRing(leg);
         office.alerts += 1_000_000;
 
         assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
