@@ -21,4 +21,7 @@ Under format 4 the log cannot judge this, since nodes of 0.2.0 apply it too. The
 
 **Cost.** Every node unpacks each strong alert and works out its case. That was not timed. The ledger and its checkpoints hold a minute of such alerts, and 32,768 at most.
 
+On five nodes that shared six cores, *Release all clean* ran over 2,000 timeouts beside 118 strong alerts a second, of which 20 cited those very timeouts. In that one run, its two calls took 1.3 s each.
+They released 1,929, and none after its alert.
+
 **Tests.** `StandingsTest.aReleaseThatWasReadBeforeAnAlertCitedItsTransferNoLongerHolds`, which was marked as a known bug. `RecentAlertsTest` has each rule, the bound and the change of format, and `HalvingTest` the batches.

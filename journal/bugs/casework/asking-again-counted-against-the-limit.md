@@ -8,4 +8,4 @@
 
 **Cost.** Under second approvals, that call reads the list of timeouts twice.
 
-**Test.** `SecondApprovalsTest.askingAgainTakesNoFurtherRoom`.
+**Test.** `SecondApprovalsTest.askingAgainTakesNoFurtherRoom`. *Release all clean* has no test for this. On real nodes, with 300 small timeouts behind 1,200 large ones, its first call released all 300.

@@ -12,4 +12,4 @@ A stored index of open cases would need no warming. But facts are never rewritte
 **Still open.** The memory is lost at a start, when the node's shards change, and after 10,000 changes on a shard that no query has asked. Each query then gets further than the last, but it may take several.
 One open case with over 240,000 alerts still hides the later cases of its shard, and `mine` still walks over all worked cases. Each such answer has `"complete": false`.
 
-**Tests.** `QueuesTest.closedAlertsAreWalkedOverOnlyOnce`. `whatIsRememberedAsClosedHidesNothingThatIsOpenedLater` holds the queues to those of a copy with no memory, and `ReopenedCasesTest` has the writer's part.
+**Tests.** `QueuesTest.closedAlertsAreWalkedOverOnlyOnce`. `whatIsRememberedAsClosedHidesNothingThatIsOpenedLater` holds the queues to those of a copy with no memory, and `OpenedCasesTest` has the writer's part.

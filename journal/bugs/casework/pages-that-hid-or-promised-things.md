@@ -16,7 +16,7 @@ An address or a device that nobody holds cannot be told from an account, so the 
 
 Ignoring clicks for a while after a redraw was turned down too. Any such time is too short for someone and too long for another.
 
-**Not covered.** A view does not go stale when a country ceases to be high-risk, or an identifier is removed or exempted.
+**[Covered later](a-rejection-passed-on-withdrawn-evidence.md).** A view did not go stale when a country ceased to be high-risk, or an identifier was removed or exempted.
 
 **Tests.** `ResolutionRulesTest`, `ConsoleStalePagesIT.aReleasePassesNoNewNoteAndARejectionNoRemovedFlag`, `ConsoleIT` and `ConsoleRestoredIT`.
 

@@ -16,6 +16,7 @@ import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
+import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -23,6 +24,7 @@ import ringwatch.serve.casework.Halving;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Standing;
+import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.query.Read;
 
 /**
@@ -149,6 +151,25 @@ final class Actions {
                     }
                     return true;
                 });
+    }
+
+    /** A rejection is final, so it does not pass on evidence that was withdrawn after its author had read it. */
+    CompletionStage<Boolean> refuseIfWithdrawn(Call call, List<TransferFile> toReject, long seen) {
+        if (toReject.isEmpty() || seen == Long.MAX_VALUE) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return call.read(service.casework().premisesOf(toReject), rows -> rows)
+                .thenCompose(rows -> call.read(service.results().conflicts(rows, SenderView.at(seen)), conflicts -> {
+                    rows.stream()
+                            .flatMap(row -> conflicts.of(row).stream())
+                            .findFirst()
+                            .ifPresent(change -> {
+                                throw refusal(
+                                        "a country, identifier or account in the transfer's alerts has been changed since (position %d)"
+                                                .formatted(change.position()));
+                            });
+                    return true;
+                }));
     }
 
     static Problem keepsChanging() {

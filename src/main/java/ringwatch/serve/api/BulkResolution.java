@@ -52,7 +52,7 @@ final class BulkResolution {
         this.call = call;
         this.verb = verb;
         this.why = Actions.why(row, verb, MAX_WHY_CHARS);
-        this.seen = CaseRoutes.number("seen", row.get("seen"), 0);
+        this.seen = Actions.seenIfGiven(row);
         this.rule = rule;
     }
 
@@ -112,20 +112,36 @@ final class BulkResolution {
                     .filter(standing -> positions.contains(standing.file().position()))
                     .flatMap(this::attempt)
                     .toList();
-            return save(attempts, standings).thenApply(effect -> {
-                resolved += (int)
-                        effect.entries().stream().filter(History.Entry::counts).count();
-                requested += effect.requests().size();
-                var left = attempts.stream().map(attempt -> attempt.action().subject());
-                return effect.isEmpty() ? left.toList() : List.of();
-            });
+            var rejected = attempts.stream()
+                    .filter(_ -> verb == Action.Verb.REJECT)
+                    .map(attempt -> attempt.action().transferPosition())
+                    .collect(Collectors.toSet());
+            var toReject = standings.stream().map(Standing::file).filter(file -> rejected.contains(file.position()));
+            return actions.refuseIfWithdrawn(call, toReject.toList(), seen)
+                    .thenCompose(_ -> save(attempts, standings))
+                    .thenApply(effect -> {
+                        resolved += (int) effect.entries().stream()
+                                .filter(History.Entry::counts)
+                                .count();
+                        requested += effect.requests().size();
+                        var left = attempts.stream()
+                                .map(attempt -> attempt.action().subject());
+                        return effect.isEmpty() ? left.toList() : List.of();
+                    });
         });
     }
 
     private Stream<Actions.Attempt> attempt(Standing standing) {
         var id = standing.file().transfer().id();
-        var wish =
-                new Action(Action.Target.TRANSFER, id, verb, call.caller().name(), service.nowMicros(), why, seen, 0);
+        var wish = new Action(
+                Action.Target.TRANSFER,
+                id,
+                verb,
+                call.caller().name(),
+                service.nowMicros(),
+                why,
+                seen == Long.MAX_VALUE ? 0 : seen,
+                0);
         return switch (rule.apply(wish, standing)) {
             case Ruling.Allowed(var action) ->
                 Stream.of(new Actions.Attempt(

@@ -105,11 +105,21 @@ final class ResolutionRoutes {
                                 throw new IllegalStateException("Only a call for many transfers spares one");
                         }
                     }
-                    return actions.act(call, attempt, history)
+                    return act(call, request, standing.file(), attempt)
                             .thenCompose(effect -> effect.isEmpty()
                                     ? onTransfer(call, request.pinnedTo(position), triesLeft - 1)
                                     : effect.reply(views, CaseViews::action).now());
                 });
+    }
+
+    private CompletionStage<Actions.Effect> act(
+            Call call, Request request, TransferFile file, Actions.Attempt attempt) {
+        boolean rejects = request.action.verb() == Action.Verb.REJECT && file.isWaiting();
+        return actions.refuseIfWithdrawn(
+                        call,
+                        rejects ? List.of(file) : List.of(),
+                        request.view.seen().position())
+                .thenCompose(_ -> actions.act(call, attempt, file.history()));
     }
 
     private static Reply reply(Ruling.Objected objected) {

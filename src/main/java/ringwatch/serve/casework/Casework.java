@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
@@ -148,6 +149,10 @@ public final class Casework {
                 readers.standings.read(reads, files, checked, ReadMark.of(moment), found(done));
             }
         }));
+    }
+
+    public CompletableFuture<Read<List<Event>>> premisesOf(List<TransferFile> files) {
+        return inquiries.ofShards((_, reads, done) -> Premises.read(readers.archive, reads, files, found(done)));
     }
 
     /** A part for each cursor, which must stand still meanwhile. */

@@ -26,7 +26,7 @@ import ringwatch.store.reference.Span;
 /** Shows an account to people, from its own shard and its customer's. */
 public final class AccountLookup {
     @WireId(520)
-    record StateOf(Name account, long position) implements Question.Query<AccountState> {}
+    public record StateOf(Name account, long position) implements Question.Query<AccountState> {}
 
     @WireId(521)
     record IdentifiersOf(Name customer, @Nullable Name from, long position) implements Question.Query<Names> {}

@@ -2,10 +2,12 @@ package ringwatch.serve.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
 import static ringwatch.serve.api.Caller.tree;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -266,6 +268,48 @@ class StaleViewsIT extends CaseworkStory {
         admin.post("/v1/flags", "{'subject':'scam@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'+4917012340987','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'wallet@mail.de','flag':'mule'}").ok();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            GONE   | /v1/identifiers | {'customer':'CGONE','kind':'device','value':'GONE-7f3a','remove':true}
+            PUBLIC | /v1/flags       | {'subject':'device:PUBLIC-7f3a','flag':'exempt'}
+            """)
+    void aRejectionPassesNoWithdrawalOfTheIdentifierInItsAlert(String payee, String path, String withdrawal)
+            throws Exception {
+        for (var account : List.of(payee, "M" + payee)) {
+            admin.post("/v1/accounts", "{'account':'%s','customer':'C%1$s'}".formatted(account))
+                    .ok();
+            admin.post(
+                            "/v1/identifiers",
+                            "{'customer':'C%s','kind':'device','value':'%s-7f3a'}".formatted(account, payee))
+                    .ok();
+        }
+        admin.post("/v1/flags", "{'subject':'M" + payee + "','flag':'mule'}").ok();
+        admin.submit(transfer(payee, "V" + payee, payee, "900")).ok();
+
+        assertOnlyANewViewRejects(payee, path, withdrawal);
+    }
+
+    @Test
+    void aRejectionPassesNoWithdrawalOfTheCountryInItsAlert() throws Exception {
+        admin.post("/v1/high-risk", "{'country':'KP'}").ok();
+        admin.post("/v1/accounts", "{'account':'ABROAD','country':'KP'}").ok();
+        admin.submit(transfer("inland", "ORIGIN", "RELAY", "900")).ok();
+        admin.submit(transfer("abroad", "RELAY", "ABROAD", "890")).ok();
+
+        assertOnlyANewViewRejects("abroad", "/v1/high-risk", "{'country':'KP','remove':true}");
+    }
+
+    private static void assertOnlyANewViewRejects(String id, String path, String withdrawal) throws Exception {
+        var inCase = caseOf(cluster, ana, id);
+        var seen = ana.get("/v1/transfers/" + id + "/file").ok().get("read_at");
+        var withdrawnAt = admin.overwrite(path, withdrawal).ok().get("position");
+
+        ana.post("/v1/transfers/" + id + "/actions", action("reject", seen)).isProblem(409, "changed since");
+        ana.post("/v1/cases/" + inCase + "/transfers", action("reject", seen)).isProblem(409, "changed since");
+        ana.post("/v1/transfers/" + id + "/actions", action("reject", withdrawnAt))
+                .ok();
     }
 
     @Test

@@ -6,15 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.casework.CaseQueue;
 
-class ReopenedCasesTest {
+class OpenedCasesTest {
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
     private final Staff staff = new Staff(cluster);
 
@@ -33,6 +35,23 @@ class ReopenedCasesTest {
         act(Action.Verb.REOPEN, first.caseId(), 0);
 
         assertThat(oldest()).map(CaseQueue.Row::alert).containsExactly(first);
+    }
+
+    @Test
+    @KnownBug("The feed of cases lacks those that were opened from weak alerts")
+    void aCaseThatIsOpenedFromAWeakAlertIsInTheFeed() {
+        staff.save(null, Staff.rule(Rules.Field.STRONG_MIN_AMOUNT, 1000));
+        for (int i = 0; i < 3; i++) {
+            cluster.save(List.of(
+                    new Transfer(Name.of("T" + i), Name.of("A" + i), Name.of("A" + (i + 1) % 3), 100, 0, true, null)));
+        }
+        cluster.runFor(ofSeconds(1));
+        var weak = staff.read(node -> node.results().alerts(0, 10)).items().getFirst();
+        staff.save(null, new Event.Acted(Action.opening(weak, "ana", 1, "why")));
+
+        assertThat(staff.read(node -> node.results().cases(0, Long.MAX_VALUE, 10))
+                        .items())
+                .hasSize(1);
     }
 
     private void act(Action.Verb verb, String caseId, long alertsThrough) {

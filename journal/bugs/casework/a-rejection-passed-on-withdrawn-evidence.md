@@ -1,0 +1,13 @@
+# A rejection passed on evidence that had been withdrawn
+
+**Found by** a reader (a model) of this journal, which admitted it. A country ceased to be high-risk, or an identifier was removed or exempted, and a rejection from an older page was still saved.
+
+**Cause.** A view was compared only with actions, alerts and the flags of accounts.
+
+**Fix.** `Premises` works out the rows that a transfer's own alerts rest on. A rejection with `seen`, single or in bulk, gets 409 if one of them has been given another value since.
+
+**Still open.** That is judged at the read, so a withdrawal in the moment between the read and the save passes.
+
+**Cost.** Two more queries for such a rejection.
+
+**Tests.** `StaleViewsIT.aRejectionPassesNoWithdrawalOfTheIdentifierInItsAlert` and `aRejectionPassesNoWithdrawalOfTheCountryInItsAlert`.
