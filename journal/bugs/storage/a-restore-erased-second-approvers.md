@@ -6,7 +6,7 @@
 
 **Fix.** `Action.on` copies with the full constructor. The search lists only what an earlier release saved. A node that starts from a backup of format 4 or later notes the upgrade as done, since only upgraded copies give pages for a backup.
 
-**Tests.** Three in `RespellingTest`, one for each mistake. `StoredClusterIT` restores a second generation.
+**Tests.** Three in `RespellingTest`, one for each mistake. `StoredClusterIT` restores a second generation of each stored release. Its first version failed, since it forgot that a backup takes a position.
 
 **Considered.** A mark in the ledger that the upgrade is done. It needs a new format, and would not help the backups that exist. Setting `currentNamesOnly` would be wrong: it also turns off the look-up of accounts that were stored without their banks.
 
