@@ -48,7 +48,7 @@ The last weighs most. A refused file waits for an option, but a refused live pay
 
 **Cost.** A lone `state` with `CA` in it is refused, as is a `memo` that says `USD` in every row. Both need `--ignore-column`. An unknown column that is empty, or all currencies, costs one more pass over the file.
 
-**What is left.** A state or zone under a name with none of the known words is ignored, and so is such a currency in JSON, where one row is too little evidence.
+**What is left.** A state or zone under a name with none of the known words is ignored, and so is such a currency in JSON, where one row is too little evidence. [A later fix](a-meaning-under-an-unknown-name.md) narrowed that.
 
 ## Denials, factors and last days
 

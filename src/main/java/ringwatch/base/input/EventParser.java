@@ -11,6 +11,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 
@@ -64,7 +65,7 @@ public final class EventParser {
         var payer = Name.of(asAccount.apply("payer", required(row, "payer", Names.AN_ID)));
         var payee = Name.of(asAccount.apply("payee", required(row, "payee", Names.AN_ID)));
         var amount = required(row, "amount", Amounts.AN_AMOUNT);
-        var qualifiers = strict ? row.qualifiers() : Qualifiers.NONE;
+        var qualifiers = strict ? row.qualifiers(states) : Qualifiers.NONE;
         requirePlainMoney(row, qualifiers, amount, states);
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
@@ -82,10 +83,13 @@ public final class EventParser {
     }
 
     /** Of a row with an {@code outcome}, whose other fields must not change its meaning. 0 if it has no amount. */
-    public long amountIfAny(Fields row) {
+    public long amountIfAny(Fields row, PaymentOutcome.Kind kind) {
         var amount = row.get("amount");
         Fields others = name -> name.equals("outcome") ? null : row.anyValue(name);
-        requirePlainMoney(others, row.qualifiers(), amount == null ? "1" : amount, States.LIVE);
+        var states = kind == PaymentOutcome.Kind.REJECTED ? States.LIVE : States.SETTLED;
+        var qualifiers = row.qualifiers(states);
+        requirePlainMoney(others, qualifiers, amount == null ? "1" : amount, states);
+        qualifiers.requireFinal(others);
         return amount == null ? 0 : Amounts.parse(amount, currency);
     }
 
@@ -203,7 +207,7 @@ public final class EventParser {
 
     private static void requireStateUnlessRemoved(Fields row, States states) {
         if (!remove(row)) {
-            row.qualifiers().requireState(row, states);
+            row.qualifiers(states).requireState(row, states);
         }
     }
 

@@ -14,6 +14,11 @@ public interface Fields {
         return Qualifiers.NONE;
     }
 
+    /** Also those that only their values show, in a row of this sort. */
+    default Qualifiers qualifiers(States states) {
+        return qualifiers();
+    }
+
     /** A qualifier's value as text, whatever its type. */
     default @Nullable String anyValue(String name) {
         return get(name);

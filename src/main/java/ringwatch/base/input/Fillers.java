@@ -40,7 +40,7 @@ final class Fillers {
 
     private static final Pattern NOBODYS_MAILBOX =
             Pattern.compile("(?:(?:no|keine?|sans|pasde|sin|sem|geen)(?:e?mail|correo)"
-                    + "(?:address|adresse)?\\d*|noreply|donotreply|no|none|noone|nobody|null|undefined|unknown|unbekannt|keine|missing"
+                    + "(?:address|adresse)?\\d*|noreply|donotreply|no|none|nobody|null|undefined|unknown|unbekannt|keine|missing"
                     + "|not(?:provided|available|applicable|given|known)|declined|refused|dummy|fake|placeholder|default|invalid"
                     + "|anonymous|deleted|test|example|asdf|xxx)");
 

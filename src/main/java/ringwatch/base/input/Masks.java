@@ -25,7 +25,7 @@ final class Masks {
 
     private static final Pattern GAPS = Pattern.compile("[ .\\p{Pd}]");
     private static final Pattern IN_IDENTIFIER = Pattern.compile(
-            "phone:(?:.*" + STAR + ".*|[+\\d/x]*xx[\\d/]*)|email:(?:.*" + STAR + ".*|.{0,3}x{4,}.{0,3}@.*)");
+            "phone:(?:.*" + STAR + ".*|[+\\d/x]*xx[\\d/]*)|email:(?:.*" + STAR + ".*|.{0,2}x{4,}.{0,3}@.*)");
 
     private Masks() {}
 

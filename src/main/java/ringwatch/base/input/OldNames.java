@@ -1,5 +1,6 @@
 package ringwatch.base.input;
 
+import java.util.regex.Pattern;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -8,6 +9,10 @@ import ringwatch.base.model.Transfer;
 
 /** Turns what an earlier release made of an input into what is made of it today. Doing so twice changes nothing. */
 public final class OldNames {
+    /** These link today. But 0.2.0 dropped them in an upgrade, and copies must agree whichever release has upgraded each. */
+    private static final Pattern DROPPED =
+            Pattern.compile("email:(?:.{3}x{4,}.{0,3}|[._-]*n[._-]*o[._-]*o[._-]*n[._-]*e[._-]*)@.*");
+
     private OldNames() {}
 
     /** An identifier that now links nobody becomes its own removal, since every position must keep an event. */
@@ -21,7 +26,12 @@ public final class OldNames {
             case Event.Identifier(var customer, var identifier, boolean remove) -> {
                 var now = identifier(identifier);
                 yield new Event.Identifier(
-                        customer, now, remove || !isCustomer(customer) || !Names.links(now.toString()));
+                        customer,
+                        now,
+                        remove
+                                || !isCustomer(customer)
+                                || !Names.links(now.toString())
+                                || DROPPED.matcher(now.toString()).matches());
             }
             case Event.Flagged(var subject, var flag, boolean remove) ->
                 new Event.Flagged(

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A column or field that is none of a row's own, and whose name says that it changes the row's meaning. */
+/** A column or field that is none of a row's own, and whose name or value says that it changes the row's meaning. */
 public record Qualifier(String name, Kind kind) {
     private static final String IS = "(?:is ?|was ?|has ?|soft )*" + OF_ROW;
     private static final String INDICATOR = "(?: ?(?:flag|flg|ind|indicator|yn))?";
@@ -20,6 +20,8 @@ public record Qualifier(String name, Kind kind) {
                     + Words.CURRENCY + ".*",
             ".*\\b(?:kyc|e ?mail|sms|notification|webhook|sync|account|card|customer) ?" + Words.STATE + CODE,
             ".*\\b(?:device|browser|ip) ?" + Words.ZONE + ".*"));
+
+    private static final int MAX_TELLING_CHARS = 32;
 
     private enum About {
         MONEY,
@@ -128,6 +130,20 @@ public record Qualifier(String name, Kind kind) {
         }
     }
 
+    /** For a column whose name says nothing: its whole value is a zone, or a state in which such a row does not hold. */
+    public static Optional<Qualifier> shownBy(String name, String value, States states) {
+        if (value.isEmpty() || value.length() > MAX_TELLING_CHARS || Character.isDigit(value.charAt(0))) {
+            return Optional.empty();
+        } else if (states.isDeniedBy(value)) {
+            return Optional.of(new Qualifier(name, Kind.OTHER_STATE));
+        }
+        return Zones.isOne(value) ? Optional.of(new Qualifier(name, Kind.PARTYS_ZONE)) : Optional.empty();
+    }
+
+    static boolean isOfAnotherThing(String name) {
+        return OF_ANOTHER_THING.matcher(Words.of(name)).matches();
+    }
+
     /** Empty for a name that says nothing of the kind. */
     static Optional<Qualifier> named(String name) {
         var words = Words.of(name);
@@ -135,7 +151,7 @@ public record Qualifier(String name, Kind kind) {
                 .or(() -> Stream.of(Kind.values())
                         .filter(kind -> kind.names.matcher(words).matches())
                         .findFirst()
-                        .filter(_ -> !OF_ANOTHER_THING.matcher(words).matches()))
+                        .filter(_ -> !isOfAnotherThing(name)))
                 .map(kind -> new Qualifier(name, kind));
     }
 }

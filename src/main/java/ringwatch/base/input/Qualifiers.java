@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import ringwatch.base.input.Qualifier.Kind;
@@ -19,8 +20,10 @@ import ringwatch.base.input.Qualifier.Kind;
 public record Qualifiers(List<Qualifier> all) {
     public static final Qualifiers NONE = new Qualifiers(List.of());
 
-    /** A row's own fields, where their names would pass for a qualifier's. */
-    private static final Set<String> OWN = Set.of("currency", "remove", "time_offset");
+    /** A row's own fields, whose names or values could pass for a qualifier's. */
+    private static final Set<String> OWN = NonValues.words("""
+            id payer payee amount currency time time_offset resend_time resend_key payee_country
+            customer kind country subject flag remove transfer reason""");
 
     private static final Pattern OF_ADDRESS = Pattern.compile("(?i)city|street|zip|(?:zip|post(?:al)?)[ _-]?code");
 
@@ -29,15 +32,17 @@ public record Qualifiers(List<Qualifier> all) {
     private static final int MAX_KNOWN_NAMES = 4096;
     private static final int MAX_NAME_CHARS = 64;
 
+    /** A name {@code saysNothing} if it is not a qualifier's, not one of the row's own, and not about another thing. */
+    private record Judged(Optional<Qualifier> qualifier, boolean saysNothing) {}
+
     /** Every request has the same few names, so each is judged once. */
-    private static final Map<String, Optional<Qualifier>> KNOWN = new ConcurrentHashMap<>();
+    private static final Map<String, Judged> KNOWN = new ConcurrentHashMap<>();
 
     /** Picks them from the names of a row's columns or fields. */
     public static Qualifiers among(Collection<String> names) {
         List<Qualifier> found = null;
         for (var name : names) {
-            var known = KNOWN.get(name);
-            var qualifier = known == null ? learn(name) : known;
+            var qualifier = judge(name).qualifier;
             if (qualifier.isPresent()) {
                 found = found == null ? new ArrayList<>() : found;
                 found.add(isInAddress(name, names) ? new Qualifier(name, Kind.SOME_STATE) : qualifier.get());
@@ -46,17 +51,54 @@ public record Qualifiers(List<Qualifier> all) {
         return found == null ? NONE : new Qualifiers(found);
     }
 
+    /** Also those that only their values show, as no list has every name. */
+    public static Qualifiers among(Collection<String> names, UnaryOperator<String> valueOf, States states) {
+        var found = among(names);
+        var shown = new ArrayList<Qualifier>();
+        for (var name : names) {
+            if (saysNothing(name)) {
+                var value = NonValues.unpadded(valueOf.apply(name));
+                if (Currencies.isUnit(value)) {
+                    shown.add(new Qualifier(name, Kind.MAYBE_CURRENCY));
+                }
+                Qualifier.shownBy(name, value, states).ifPresent(shown::add);
+            }
+        }
+        return found.and(shown);
+    }
+
+    public Qualifiers and(List<Qualifier> more) {
+        return more.isEmpty()
+                ? this
+                : new Qualifiers(Stream.concat(all.stream(), more.stream()).toList());
+    }
+
+    public static boolean saysNothing(String name) {
+        return judge(name).saysNothing;
+    }
+
     private static boolean isInAddress(String name, Collection<String> names) {
         return name.equalsIgnoreCase("state") && names.stream().anyMatch(OF_ADDRESS.asMatchPredicate());
     }
 
-    private static Optional<Qualifier> learn(String name) {
-        if (name.length() > MAX_NAME_CHARS) {
-            return Optional.empty();
+    private static Judged judge(String name) {
+        var known = KNOWN.get(name);
+        if (known != null) {
+            return known;
+        } else if (name.length() > MAX_NAME_CHARS) {
+            return new Judged(Optional.empty(), true);
         } else if (KNOWN.size() >= MAX_KNOWN_NAMES) {
             KNOWN.clear();
         }
-        return KNOWN.computeIfAbsent(name, _ -> OWN.contains(name) ? Optional.empty() : Qualifier.named(name));
+        return KNOWN.computeIfAbsent(name, Qualifiers::learn);
+    }
+
+    private static Judged learn(String name) {
+        if (OWN.contains(name)) {
+            return new Judged(Optional.empty(), false);
+        }
+        var qualifier = Qualifier.named(name);
+        return new Judged(qualifier, qualifier.isEmpty() && !Qualifier.isOfAnotherThing(name));
     }
 
     public boolean hasZone() {
@@ -140,6 +182,19 @@ public record Qualifiers(List<Qualifier> all) {
             var kind = isUnderstood && column.kind() == Kind.STATE ? Kind.SOME_STATE : column.kind();
             if (!text.isEmpty() && !states.admit(kind, text)) {
                 throw states.refusal(column, text, "If the row is to be saved all the same, leave this field out");
+            }
+        }
+    }
+
+    /** An outcome cannot be taken back, so none is booked that is still on its way. */
+    void requireFinal(Fields row) {
+        for (var column : all) {
+            var text = column.kind().isState() ? valueOf(row, column) : "";
+            if (!text.isEmpty() && States.isOnItsWay(column.kind(), text)) {
+                throw new BadInput(
+                        BadInput.shown(column.name()),
+                        text,
+                        "an outcome that is final. If it is, leave this field out");
             }
         }
     }

@@ -73,13 +73,13 @@ public enum States {
     public boolean admit(Qualifier.Kind kind, String value) {
         var word = NonValues.bare(value);
         return switch (kind) {
-            case IS_DONE -> (this == LIVE || !NO.contains(word)) && !isKnownNotToHold(value);
-            case HOLDS -> isOfPayment() ? !NO.contains(word) && !isKnownNotToHold(value) : isYes(word);
+            case IS_DONE -> this == LIVE ? !isKnownNotToHold(value) : !mayDeny(value);
+            case HOLDS -> isOfPayment() ? !mayDeny(value) : isYes(word);
             case IS_ENABLED -> isOfPayment() || isYes(word);
-            case IS_MULE -> this != MULE || !denies(value);
-            case IS_EXEMPT -> this != EXEMPT || !denies(value);
-            case IS_HIGH_RISK -> this != HIGH_RISK || !denies(value);
-            case IS_LISTED -> isOfPayment() || this == NOT_ENDED || !denies(value);
+            case IS_MULE -> this != MULE || !mayDeny(value);
+            case IS_EXEMPT -> this != EXEMPT || !mayDeny(value);
+            case IS_HIGH_RISK -> this != HIGH_RISK || !mayDeny(value);
+            case IS_LISTED -> isOfPayment() || this == NOT_ENDED || !mayDeny(value);
             case LAST_DAY -> isOfPayment() || admit(Qualifier.Kind.IS_VOID, value);
             case IS_PENDING -> this != SETTLED || NO.contains(word);
             case FAULT -> !isOfPayment() || NO.contains(word) || NO_FAULT.contains(word);
@@ -119,7 +119,7 @@ public enum States {
         if (this != LIVE) {
             return this == NOT_ENDED;
         }
-        var words = List.of(Words.of(value).toUpperCase(Locale.ROOT).split(" ", -1));
+        var words = wordsOf(value);
         return words.stream().anyMatch(this::isPlainlyGood) && words.stream().noneMatch(TURNING::contains);
     }
 
@@ -129,8 +129,29 @@ public enum States {
                 || (this == SETTLED && NOT_YET_MOVED.matcher(words).find());
     }
 
-    private boolean denies(String value) {
-        return isNo(value) || isKnownNotToHold(value);
+    /** Any unknown word may be another language's "false". A date or a sum is none. */
+    private boolean mayDeny(String value) {
+        var word = NonValues.bare(value);
+        return isNo(value)
+                || isKnownNotToHold(value)
+                || !(NonValues.hasDigit(word) || isYes(word) || isPlainlyGood(word));
+    }
+
+    /** Whether the whole value is a word which says, in any column, that the row does not hold. */
+    public boolean isDeniedBy(String value) {
+        var words = value.toLowerCase(Locale.ROOT).replace('_', ' ');
+        return (isOfPayment() ? NOT_MOVED : ENDED).matcher(words).matches()
+                || (this == SETTLED && NOT_YET_MOVED.matcher(words).matches());
+    }
+
+    static boolean isOnItsWay(Qualifier.Kind kind, String value) {
+        return kind == Qualifier.Kind.IS_PENDING
+                ? !isNo(value)
+                : wordsOf(value).stream().anyMatch(ON_ITS_WAY::contains);
+    }
+
+    private static List<String> wordsOf(String value) {
+        return List.of(Words.of(value).toUpperCase(Locale.ROOT).split(" ", -1));
     }
 
     static boolean isNo(String value) {

@@ -51,6 +51,9 @@ public final class Zones {
     private static final Pattern LIKE_A_ZONE =
             Pattern.compile("(?:UTC|GMT|[+-]\\d).*|Z|[A-Z]{1,3}T|.*/.*|.*\\b(?:TIME|PACIFIC|MOUNTAIN|CENTRAL|EASTERN)");
 
+    private static final Pattern OTHER_ABBREVIATION = Pattern.compile("(?:UTC|GMT)(?:[+-].*)?|[ABCI]ST");
+    private static final Pattern WHOLE_OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
+
     private record Season(ZoneId region, ZoneOffset offset) {}
 
     private static final Map<String, Season> ABBREVIATIONS = abbreviations();
@@ -62,7 +65,15 @@ public final class Zones {
 
     /** Whether a word in upper case, such as {@code CET} or {@code UTC+2}, names a zone or several. */
     public static boolean isAbbreviation(String word) {
-        return ABBREVIATIONS.containsKey(word) || word.matches("(?:UTC|GMT)(?:[+-].*)?|[ABCI]ST");
+        return ABBREVIATIONS.containsKey(word)
+                || OTHER_ABBREVIATION.matcher(word).matches();
+    }
+
+    /** Whether the text is written as nothing but a zone is. {@code +44} may be a phone's prefix. */
+    static boolean isOne(String text) {
+        return isAbbreviation(text)
+                || WHOLE_OFFSET.matcher(text).matches()
+                || REGION_IDS.containsKey(text.toUpperCase(Locale.ROOT));
     }
 
     /** Whether the text may be meant as a time zone, also one that cannot be read. */

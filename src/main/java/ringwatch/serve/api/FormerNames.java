@@ -21,6 +21,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Formats;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
@@ -39,15 +40,17 @@ final class FormerNames {
 
     private final Service service;
     private final boolean mayHaveAny;
+    private final boolean mayPredateRelease;
 
     FormerNames(ClusterConfig config, Service service) {
         this.service = service;
         this.mayHaveAny = config.mayHaveOldNames();
+        this.mayPredateRelease = config.firstFormat() < Formats.NEWEST || config.restoredFrom() != null;
     }
 
     /** Whether an earlier release may have stored anything in this cluster. */
     boolean mayHaveAny() {
-        return mayHaveAny;
+        return mayHaveAny || mayPredateRelease;
     }
 
     /** Goes on with the account's stored name, or fails with 503. A reader is shown an account whose bank is not named yet. */

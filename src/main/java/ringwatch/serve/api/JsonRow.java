@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Qualifiers;
+import ringwatch.base.input.States;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -119,6 +121,14 @@ final class JsonRow implements Fields {
     @Override
     public Qualifiers qualifiers() {
         return Qualifiers.among(values.keySet());
+    }
+
+    @Override
+    public Qualifiers qualifiers(States states) {
+        return Qualifiers.among(
+                values.keySet(),
+                name -> Objects.requireNonNull(values.get(name)).text(),
+                states);
     }
 
     @Override

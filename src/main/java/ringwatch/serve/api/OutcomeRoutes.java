@@ -145,7 +145,7 @@ final class OutcomeRoutes {
 
     private Statement fromJson(Call call, String transfer, Fields row) {
         var kind = Choices.one("outcome", row.get("outcome"), List.of(PaymentOutcome.Kind.values()));
-        long amountMinor = parser.amountIfAny(row);
+        long amountMinor = parser.amountIfAny(row, kind);
         if (kind == PaymentOutcome.Kind.RETURNED && row instanceof JsonRow json) {
             // A part that is given under another name would be booked as all of it, for good.
             if (amountMinor == 0) {

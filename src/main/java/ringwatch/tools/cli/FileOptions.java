@@ -74,13 +74,13 @@ final class FileOptions {
 
     @Option(
             names = "--keep-state",
-            paramLabel = "STATE",
+            paramLabel = "[COLUMN=]STATE",
             description = "Read the rows that are in this state. May be repeated.")
     private Set<String> keptStates = new LinkedHashSet<>();
 
     @Option(
             names = "--skip-state",
-            paramLabel = "STATE",
+            paramLabel = "[COLUMN=]STATE",
             description = "Leave out the rows that are in this state. May be repeated.")
     private Set<String> skippedStates = new LinkedHashSet<>();
 

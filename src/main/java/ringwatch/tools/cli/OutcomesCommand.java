@@ -1,6 +1,6 @@
 package ringwatch.tools.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,11 +51,12 @@ final class OutcomesCommand extends Printing implements Callable<Integer> {
             if (file.toString().toLowerCase(Locale.ROOT).endsWith(".xml")) {
                 send(calls, Call.XML, Files.readAllBytes(file));
             } else {
-                try (var lines = Files.lines(file)) {
+                // The bytes stay as they are, for the node to judge line by line.
+                try (var lines = Files.lines(file, ISO_8859_1)) {
                     for (var parts = lines.gather(Gatherers.windowFixed(LINES_PER_CALL))
                                     .iterator();
                             parts.hasNext(); ) {
-                        send(calls, Call.NDJSON, String.join("\n", parts.next()).getBytes(UTF_8));
+                        send(calls, Call.NDJSON, String.join("\n", parts.next()).getBytes(ISO_8859_1));
                     }
                 }
             }

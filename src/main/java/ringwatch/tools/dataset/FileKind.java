@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import ringwatch.base.input.EventParser;
 import ringwatch.base.input.States;
 
 /** The files of a data set, in the order they are loaded: history comes last, so that a backtest of it sees the flags. */
@@ -14,7 +15,9 @@ public enum FileKind {
     HIGH_RISK(List.of("country"), List.of("remove")),
     FLAGS(List.of("subject", "flag"), List.of("remove")),
     HISTORY(List.of("id", "payer", "payee", "amount", "time"), List.of("currency", "payee_country")),
-    LIVE(List.of("id", "payer", "payee", "amount"), List.of("time", "currency", "payee_country"));
+    LIVE(
+            List.of("id", "payer", "payee", "amount"),
+            List.of("time", "currency", "payee_country", EventParser.RESEND_TIME, EventParser.RESEND_KEY));
 
     private static final Pattern ANY = Pattern.compile(".+");
     private static final Pattern KEYWORD = Pattern.compile("(?i)\"?(mule|exempt|phone|email|address|device)\"?");

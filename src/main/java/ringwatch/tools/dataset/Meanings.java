@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * What a user says about the columns and values that change a row's meaning. Letter case does not matter.
  *
  * @param zones what a zone's name in the file stands for. Under the empty name is the zone of times that name none
- * @param keptStates rows in these states are read
+ * @param keptStates rows in these states are read. Each is {@code STATE} or {@code COLUMN=STATE}
  * @param skippedStates rows in these states are left out
  * @param ignoredColumns these change nothing, whatever their names say
  * @param bankDigits the length of a bank's id that is a number
@@ -33,12 +33,17 @@ public record Meanings(
                 .orElse(name);
     }
 
-    boolean keeps(String state) {
-        return has(keptStates, state);
+    boolean keeps(String column, String state) {
+        return has(keptStates, state) || has(keptStates, column + "=" + state);
     }
 
-    boolean skips(String state) {
-        return has(skippedStates, state);
+    boolean skips(String column, String state) {
+        return has(skippedStates, state) || has(skippedStates, column + "=" + state);
+    }
+
+    /** Those that are kept or skipped in whichever column holds them. */
+    Stream<String> statesWithNoColumn() {
+        return Stream.concat(keptStates.stream(), skippedStates.stream()).filter(state -> !state.contains("="));
     }
 
     boolean ignores(String column) {
@@ -49,21 +54,34 @@ public record Meanings(
     Meanings over(Meanings earlier) {
         return new Meanings(
                 ReadOptions.over(zones, earlier.zones),
-                joined(keptStates, earlier.keptStates.stream().filter(state -> !skips(state))),
-                joined(skippedStates, earlier.skippedStates.stream().filter(state -> !keeps(state))),
+                joined(keptStates, earlier.keptStates.stream().filter(this::leavesOpen)),
+                joined(skippedStates, earlier.skippedStates.stream().filter(this::leavesOpen)),
                 joined(ignoredColumns, earlier.ignoredColumns.stream()),
                 bankDigits.or(earlier::bankDigits));
     }
 
     /** Only those that can matter below this header. */
     Meanings narrowedTo(Header header) {
-        boolean hasStates = new QualifierColumns(header, this, List.of()).hasStates();
+        boolean hasStates = Stream.concat(keptStates.stream(), skippedStates.stream())
+                .map(Meanings::withoutColumn)
+                .anyMatch(new QualifierColumns(header, this, List.of())::mayHold);
         return new Meanings(
                 header.kind().hasValues() ? zones : Map.of(),
                 hasStates ? keptStates : Set.of(),
                 hasStates ? skippedStates : Set.of(),
                 header.names().stream().filter(this::ignores).collect(Collectors.toUnmodifiableSet()),
                 bankDigits.filter(_ -> header.kind().columns().stream().anyMatch(NameCells::isAccount)));
+    }
+
+    /** A state that is now given with its column replaces one that was given without. */
+    private boolean leavesOpen(String earlier) {
+        return Stream.concat(keptStates.stream(), skippedStates.stream())
+                .flatMap(state -> Stream.of(state, withoutColumn(state)))
+                .noneMatch(state -> Header.spells(earlier, Header.normal(state)));
+    }
+
+    private static String withoutColumn(String state) {
+        return state.substring(state.lastIndexOf('=') + 1);
     }
 
     private static boolean has(Set<String> words, String word) {

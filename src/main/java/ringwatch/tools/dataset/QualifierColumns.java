@@ -36,6 +36,9 @@ final class QualifierColumns {
     private final List<Integer> unknownPlaces = new ArrayList<>();
     private final Qualifiers qualifiers;
 
+    /** Only their values can show what they are. */
+    private final List<String> unknownNames;
+
     QualifierColumns(Header header, Meanings meanings, List<Integer> currencyPlaces) {
         this.header = header;
         var names = new LinkedHashMap<Integer, String>();
@@ -62,10 +65,24 @@ final class QualifierColumns {
                         ? column.kind().concernsPayments()
                         : column.kind().isState() && header.kind().states().isPresent())
                 .toList());
+        unknownNames = sources.keySet().stream()
+                .filter(name ->
+                        header.kind().states().isPresent() && !meanings.ignores(name) && Qualifiers.saysNothing(name))
+                .toList();
     }
 
+    /** Those of every row. */
     Qualifiers qualifiers() {
         return qualifiers;
+    }
+
+    Qualifiers qualifiersOf(CsvLines.Line line) {
+        var shown = new ArrayList<Qualifier>();
+        for (var name : unknownNames) {
+            Qualifier.shownBy(name, cellOf(name, line), header.kind().states().orElseThrow())
+                    .ifPresent(shown::add);
+        }
+        return qualifiers.and(shown);
     }
 
     /** Of the columns whose names say nothing, and of which the user has said nothing. */
@@ -73,20 +90,24 @@ final class QualifierColumns {
         return unknownPlaces;
     }
 
-    boolean hasStates() {
-        return qualifiers.all().stream().anyMatch(column -> column.kind().isState());
+    boolean mayHold(String state) {
+        return qualifiers.all().stream().anyMatch(column -> column.kind().isState())
+                || (!unknownNames.isEmpty()
+                        && header.kind().states().orElseThrow().isDeniedBy(state));
     }
 
     /** One for each qualifier. */
-    List<String> cellsOf(CsvLines.Line line) {
-        return qualifiers.all().isEmpty()
+    List<String> cellsOf(Qualifiers ofLine, CsvLines.Line line) {
+        return ofLine.all().isEmpty()
                 ? List.of()
-                : qualifiers.all().stream()
-                        .map(column ->
-                                requireNonNull(sources.get(column.name())).read(line, ""))
-                        .map(cell ->
-                                cell.strip().substring(0, Math.min(cell.strip().length(), MAX_VALUE_CHARS)))
+                : ofLine.all().stream()
+                        .map(column -> cellOf(column.name(), line))
                         .toList();
+    }
+
+    private String cellOf(String name, CsvLines.Line line) {
+        var cell = requireNonNull(sources.get(name)).read(line, "").strip();
+        return cell.substring(0, Math.min(cell.length(), MAX_VALUE_CHARS));
     }
 
     List<String> ignored() {

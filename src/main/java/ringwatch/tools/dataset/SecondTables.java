@@ -42,6 +42,8 @@ final class SecondTables {
     /** A line with words at those places. It starts a table if rows with digits follow. */
     private @Nullable Line words;
 
+    private boolean hasAdjacentRows;
+
     SecondTables(DataFile file, Header header, ReadOptions options) {
         this.file = file;
         this.header = header;
@@ -78,6 +80,7 @@ final class SecondTables {
             throw mayBeHeader(line);
         }
         if (kind == FileKind.ACCOUNTS && !isStated && line.problem() == null) {
+            hasAdjacentRows |= aboveGap == null && numbered != null;
             watchAccounts(split);
         }
         return false;
@@ -95,11 +98,11 @@ final class SecondTables {
         return !isAccount && (other.isComplete() || (isLikeHeader && !header.findsValueIn(line)));
     }
 
-    /** Below a blank line, it is enough to have no digits where the last row had some. */
+    /** Below a blank line, it is enough to have no digits where the last row had some, or where the rows above needed no such line. */
     private boolean turnsToWords(Line row, Line next) {
         return !hasNumberedAccount(next)
                 && header.cells()
-                        .filter(cell -> hasDigit(cell.in(row)))
+                        .filter(cell -> hasAdjacentRows || hasDigit(cell.in(row)))
                         .map(cell -> cell.in(next))
                         .anyMatch(SecondTables::isWord);
     }

@@ -42,7 +42,8 @@ public final class Table {
     }
 
     /** A mapping with a slip of the pen would otherwise drop an optional column without a word. */
-    static void requireMapped(ReadOptions options, Collection<Table> tables) {
+    static void requireMapped(ReadOptions options, Collection<Table> tables) throws IOException {
+        StateCodes.requireOneColumnEach(tables);
         options.headerLines().forEach((name, line) -> {
             if (tables.stream().noneMatch(table -> table.file.path().endsWith(name))) {
                 throw new BadInput("--header-line " + name + "=" + line + ": no file of this name is read");

@@ -25,6 +25,7 @@ public final class TableRow implements Fields {
     private final Table table;
     private final long line;
     private final String[] cells;
+    private final Qualifiers qualifiers;
     private final List<String> qualifierCells;
     private final @Nullable String problem;
     private final boolean isRecounted;
@@ -43,7 +44,8 @@ public final class TableRow implements Fields {
         line = record.number();
         surplusCells = surplusIn(record.cells());
         problem = record.problem() != null ? record.problem() : misfit(record.cells());
-        qualifierCells = table.qualifierColumns().cellsOf(record);
+        qualifiers = table.qualifierColumns().qualifiersOf(record);
+        qualifierCells = table.qualifierColumns().cellsOf(qualifiers, record);
         cells = new String[table.header().sources().size()];
         for (int i = 0; i < cells.length; i++) {
             var column = table.kind().columns().get(i);
@@ -109,9 +111,14 @@ public final class TableRow implements Fields {
     boolean isSkipped() {
         return !qualifierCells.isEmpty()
                 && fits()
-                && IntStream.range(0, qualifierCells.size())
-                        .anyMatch(i -> qualifiers().all().get(i).kind().isState()
-                                && meanings().skips(qualifierCells.get(i)));
+                && states().anyMatch(state -> meanings().skips(state.getKey(), state.getValue()));
+    }
+
+    /** Each column of states by its name, with its cell. */
+    Stream<Map.Entry<String, String>> states() {
+        return IntStream.range(0, qualifierCells.size())
+                .filter(i -> qualifiers.all().get(i).kind().isState())
+                .mapToObj(i -> Map.entry(qualifiers.all().get(i).name(), qualifierCells.get(i)));
     }
 
     Event event() {
@@ -133,7 +140,7 @@ public final class TableRow implements Fields {
 
     @Override
     public Qualifiers qualifiers() {
-        return table.qualifierColumns().qualifiers();
+        return qualifiers;
     }
 
     @Override
@@ -170,7 +177,7 @@ public final class TableRow implements Fields {
         var column = qualifiers().all().get(index);
         var cell = qualifierCells.get(index);
         var text = Qualifiers.valueOf(_ -> cell, column);
-        if (text.isEmpty() || (column.kind().isState() && meanings().keeps(text))) {
+        if (text.isEmpty() || (column.kind().isState() && meanings().keeps(column.name(), text))) {
             return "";
         }
         var states = table.kind() == FileKind.FLAGS

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -27,10 +26,6 @@ final class TransferReader {
     private static final int MAX_LINE_BYTES = 1 << 20;
     private static final int SNIFF_BYTES = 1024;
     private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
-    private static final List<String> FIELDS = Stream.concat(
-                    FileKind.LIVE.columns().stream(),
-                    Stream.of(EventParser.TIME_OFFSET, EventParser.RESEND_TIME, EventParser.RESEND_KEY))
-            .toList();
     private static final String UTF8_MARK = "\357\273\277";
     private static final List<String> UTF16_MARKS = List.of("\377\376", "\376\377");
 
@@ -113,7 +108,7 @@ final class TransferReader {
     private static Entry entry(String place, Fields row) {
         var json = JsonMapper.shared().createObjectNode();
         try {
-            for (var column : FIELDS) {
+            for (var column : FileKind.LIVE.columns()) {
                 var text = row.get(column);
                 if (text != null && !text.isEmpty()) {
                     json.put(column, text);

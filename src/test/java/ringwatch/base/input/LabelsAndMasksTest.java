@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 
@@ -301,6 +302,21 @@ class LabelsAndMasksTest {
             })
     void anOrdinaryIdentifierLinks(String identifier) {
         assertThat(Names.identifier("value", identifier)).isEqualTo(identifier);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"email:alexxxx@gmail.com", "email:noone@tcd.ie"})
+    void soDoesOneThatAnUpgradeDropsAlikeInEveryRelease(String identifier) {
+        var stored = Name.of(Names.identifier("value", identifier));
+
+        assertThat(OldNames.respell(new Event.Identifier(Name.of("c"), stored, false)))
+                .isEqualTo(new Event.Identifier(Name.of("c"), stored, true));
+    }
+
+    @Test
+    @KnownBug("a real phone number of one repeated digit is refused as a filler")
+    void aRealNumberOfOneDigitLinks() {
+        assertThat(Names.links("phone:+96522222222")).isTrue();
     }
 
     private static String afterUpgrade(String given) {

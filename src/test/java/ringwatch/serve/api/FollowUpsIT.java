@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
@@ -84,6 +85,34 @@ class FollowUpsIT extends ConsoleStory {
         assertThat(result.status()).isEqualTo(1);
         assertThat(result.jsonLines()).map(line -> line.get("status").asInt()).containsExactly(200, 409, 404, 400, 200);
         assertThat(result.jsonLines().getLast()).isEqualTo(result.jsonLines().getFirst());
+    }
+
+    @Test
+    void aByteThatIsNoUtf8CostsOnlyItsLine(@TempDir Path scratch) throws Exception {
+        north.submitLines(transfer("b1"), transfer("b2")).lines();
+        var file = Files.writeString(scratch.resolve("latin.ndjson"), Caller.quoted("""
+                {'transfer':'north:b1','outcome':'rejected','reason':'gel\u00f6scht'}
+                {'transfer':'north:b2','outcome':'settled'}"""), ISO_8859_1);
+
+        assertThat(cluster.run("outcomes", file).jsonLines())
+                .map(line -> line.get("status").asInt())
+                .containsExactly(400, 200);
+    }
+
+    @Test
+    void anOutcomeThatIsYetToHappenIsNotBooked() {
+        north.submit(transfer("soon")).ok();
+        var path = "/v1/transfers/soon/outcome";
+
+        for (var outcome : List.of("'settled'", "'rejected'", "'returned','id':'R','amount':1")) {
+            for (var state : List.of("'status':'pending'", "'our_status':'requested'", "'is_pending':true")) {
+                north.post(path, "{'outcome':" + outcome + "," + state + "}").isProblem(400, state.split("'", -1)[1]);
+            }
+        }
+        north.post(path, "{'outcome':'returned','id':'R','amount':1,'is_settled':false}")
+                .isProblem(400, "is_settled");
+        north.post(path, "{'outcome':'rejected','reason':'declined','is_settled':false,'vop_status':'failed'}")
+                .ok();
     }
 
     @Test

@@ -37,6 +37,19 @@ class OldResendsTest {
     });
 
     @Test
+    void whatFormat4TookWithAFieldThatIsNowRefusedGetsItsRow() {
+        var old = new Transfer(Name.of("old"), Name.of("A"), Name.of("B"), 500, 1, true, null);
+        try (var upgraded = Served.createdIn(4, new FakeService())) {
+            upgraded.node.stored =
+                    new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
+
+            upgraded.admin
+                    .submit(transfer("old", "A", "B", "5").replace("}", ",\"name\":\"BOB\"}"))
+                    .ok();
+        }
+    }
+
+    @Test
     void whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsAMule() {
         var old = new Transfer(Name.of("old"), Name.of(ROUNDED), Name.of("B"), 500, 1_799_143_200_000_000L, true, null);
         served.node.stored =

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Times;
@@ -83,6 +84,10 @@ class QualifiedRowsTest {
                 "'utc_offset_hours':5.30",
                 "'utc_offset_hours':120",
                 "'utc_offset':120",
+                "'para_birimi':'JPY'",
+                "'saat_dilimi':'Asia/Tokyo'",
+                "'fuso':'+09:00'",
+                "'success':'FALSO'",
                 "'zone':'Mars/Olympus'"
             })
     void whatCannotBeReadAsItIsMeantIsRefusedByItsNameButCanStillBeAnOldTransfersResend(String fields) {
@@ -158,6 +163,11 @@ class QualifiedRowsTest {
                 "'operation':'D'",
                 "'timezoneOffset':0",
                 "'risk_zone':'red'",
+                "'para_birimi':'EUR'",
+                "'currency':'EUR','first_name':'BOB'",
+                "'first_name':'Bob'",
+                "'fuso':'UTC'",
+                "'dial':'+44'",
                 "'memo':{'a':1.5}"
             })
     void whatChangesNothingIsTaken(String fields) {
@@ -199,6 +209,8 @@ class QualifiedRowsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             exempt | 'exempt':false          | false
+            exempt | 'exempt':'ONWAAR'       | false
+            exempt | 'durum':'revoked'       | false
             exempt | 'isExempt':'N'          | false
             exempt | 'value':false           | false
             exempt | 'effective':0           | false
@@ -230,6 +242,13 @@ class QualifiedRowsTest {
     void soIsACountry() {
         assertThatThrownBy(() -> parser.highRisk(row("'country':'DE','high_risk':false")))
                 .hasMessageStartingWith("high_risk");
+    }
+
+    @Test
+    @KnownBug("a state is ignored if neither its name nor its value is known")
+    void aStateInUnknownWordsUnderAnUnknownNameIsRefused() {
+        assertThatThrownBy(() -> parser.history(transferWith("'durum':'reddedildi'")))
+                .hasMessageStartingWith("durum");
     }
 
     @Test
@@ -294,7 +313,15 @@ class QualifiedRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'isSettled':false", "'stage':'unsettled'", "'acme_status':'failed'", "'status':'ACWC'"})
+    @ValueSource(
+            strings = {
+                "'isSettled':false",
+                "'stage':'unsettled'",
+                "'acme_status':'failed'",
+                "'status':'ACWC'",
+                "'durum':'Declined'",
+                "'settled':'ONWAAR'"
+            })
     void whatALivePaymentMaySayIsStillRefusedInHistory(String fields) {
         assertThatThrownBy(() -> parser.history(transferWith(fields))).hasMessageStartingWith(fields.split("'", -1)[1]);
     }

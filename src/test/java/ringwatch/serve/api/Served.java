@@ -55,6 +55,24 @@ final class Served implements AutoCloseable {
         admin = new Caller(url, node.know("admin", Grant.Role.ADMIN));
     }
 
+    static Served createdIn(int format, FakeService node) {
+        var config = new ClusterConfig(
+                CONFIG.id(),
+                0,
+                1,
+                CONFIG.currency(),
+                CONFIG.zone(),
+                List.of(),
+                "",
+                CONFIG.rebuildAfter(),
+                null,
+                true,
+                true,
+                CONFIG.lineage(),
+                format);
+        return new Served(config, node, Optional.empty(), Limits.DEFAULT);
+    }
+
     /** Of a cluster that may hold what an earlier release stored. */
     static Served restored(FakeService node) {
         var config = new ClusterConfig(

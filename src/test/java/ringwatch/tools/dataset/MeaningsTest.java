@@ -1,9 +1,14 @@
 package ringwatch.tools.dataset;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Event;
 
@@ -27,6 +33,7 @@ class MeaningsTest extends ImportStory {
         "State, COMPLETED, REVERTED",
         "status, Booked, pending",
         "multiplier, 1, 1000",
+        "settled, TRUE, FALSO",
         "is_reversed, 0, 1"
     })
     void aRowThatSuchAColumnRulesOutIsNamedUntilTheUserSaysThatItMeansSomethingElse(
@@ -40,6 +47,20 @@ class MeaningsTest extends ImportStory {
                 .singleElement()
                 .asString()
                 .containsPattern("history.csv:3: " + column + "( currency)?: got \"" + bad);
+        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
+                .isTrue();
+        assertThat(savedIds()).containsExactly("H0", "H1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Durum, rent of a failed shop, DECLINED", "Saat Dilimi, UTC, Asia/Tokyo"})
+    void underAnUnknownNameTheWholeValueDecides(String column, String good, String bad) throws IOException {
+        writeHistory(column, good, bad);
+
+        assertThat(load(ReadOptions.NONE)).isFalse();
+
+        assertThat(savedIds()).containsExactly("H0");
+        assertThat(problems.getLast()).contains("history.csv:3: " + column, bad);
         assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
                 .isTrue();
         assertThat(savedIds()).containsExactly("H0", "H1");
@@ -139,6 +160,47 @@ class MeaningsTest extends ImportStory {
     }
 
     @Test
+    void alsoUnderAnUnknownName() throws IOException {
+        writeHistory("Durum", "tamam", "declined", "pending");
+
+        assertThat(load(states(Set.of("pending"), Set.of("declined")))).isTrue();
+        assertThat(savedIds()).containsExactly("H0", "H2");
+    }
+
+    @Test
+    void aCodeThatTwoColumnsHoldMustBeGivenWithItsColumn() throws IOException {
+        writeHistory("status,reversed", "1,0", "1,1", "0,0");
+
+        assertThatThrownBy(() -> load(states(Set.of("1"), Set.of()))).hasMessageContaining("status=1");
+        assertThatThrownBy(() -> load(states(Set.of(), Set.of("0")))).hasMessageContaining("status=0");
+        assertThat(load(states(Set.of("status=1"), Set.of("Status=0", "reversed=1"))))
+                .isTrue();
+        assertThat(savedIds()).containsExactly("H0");
+    }
+
+    @Test
+    void aPlainWordNeedsNoColumn() throws IOException {
+        writeHistory("status,gateway_status", "S7,ok", "failed,failed");
+
+        assertThat(load(states(Set.of("S7"), Set.of("failed")))).isTrue();
+        assertThat(savedIds()).containsExactly("H0");
+    }
+
+    @Test
+    void submitSendsAFilesResendKeyAndNoColumnThatSaysNothing() throws IOException {
+        var file = Files.writeString(
+                dir.resolve("live.csv"), "id,payer,payee,amount,Resend Key,resend_time,memo\nT,A,B,5,INV-1,any,rent\n");
+        var sent = new ArrayList<String>();
+        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+
+        new TransferReader(new DataFile(file), parser, entry -> sent.add(new String(entry.json(), UTF_8)), _ -> {})
+                .read(ReadOptions.NONE);
+
+        assertThat(sent).containsExactly("""
+                {"id":"T","payer":"A","payee":"B","amount":"5","resend_time":"any","resend_key":"INV-1"}""");
+    }
+
+    @Test
     void aTimeIsInItsRowsZoneOrElseInTheFiles() throws IOException {
         writeHistory("TimeZone", "PDT", "IST", "");
 
@@ -223,6 +285,10 @@ class MeaningsTest extends ImportStory {
                 IntStream.range(0, values.length)
                         .mapToObj(i -> "H" + i + ",A,B,5,2026-06-13 10:00," + values[i] + "\n")
                         .collect(Collectors.joining("", "id,payer,payee,amount,time," + column + "\n", "")));
+    }
+
+    private static ReadOptions states(Set<String> kept, Set<String> skipped) {
+        return with(new Meanings(Map.of(), kept, skipped, Set.of(), Optional.empty()));
     }
 
     private static ReadOptions mapped(Map<String, String> columns) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.input.BadInput;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
@@ -257,6 +258,21 @@ class RecordsTest {
     void aNamedAccountAmongNumberedOnesIsARow(String lines) {
         assertThat(readUnchecked(FileKind.ACCOUNTS, "account,customer\n" + lines.replace('/', '\n')))
                 .hasSize(3);
+    }
+
+    @Test
+    void stopsAtWordsBelowABlankLineAlsoAmongAccountsWithNoDigits() {
+        var text = "account,customer\nANN,ann\nBEA,bea\n\nAsiakas,Tili\nbob,BOB\n";
+
+        assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, text)).hasMessageContaining(":5: reading stops here");
+    }
+
+    @Test
+    @KnownBug("a second header in unknown words that follows accounts with no digits at once is read as a row")
+    void stopsAtThemAlsoWithNoBlankLine() {
+        var text = "account,customer\nANN,ann\nBEA,bea\nAsiakas,Tili\nbob,BOB\n";
+
+        assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, text)).hasMessageContaining(":4: reading stops here");
     }
 
     @Test
