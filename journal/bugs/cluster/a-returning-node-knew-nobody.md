@@ -8,7 +8,7 @@
 
 **Fix.** It reads the file every second, with `cluster.json`, and calls the nodes that are new in it.
 
-**Test.** `ResizingIT.aRunningNodeThatHearsNobodyCallsThoseThatItsFolderGains`.
+**Test.** `ResizingIT.aRunningNodeThatHearsNobodyCallsThoseThatItsFolderGains`, which fails without the fix.
 
 **Cost.** A small file is read each second.
 

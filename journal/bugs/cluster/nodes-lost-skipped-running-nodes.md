@@ -13,5 +13,5 @@ It names each node that it could not tell and exits with 1, unless that node is 
 
 **Cost.** `status` takes 0.3 s more for each eight silent nodes. Of two commands for two dead nodes, the first now exits with 1, though its declaration holds.
 
-**What stays.** A node still forgets a declaration when it stops. A stored one could come back with an old disk, after the lost node has rejoined, and let the guard pass without the one member that knows more.
+**What stays.** A node still forgets a declaration when it stops. A stored one could come back with an old disk, after the lost node has rejoined, and let the guard pass without the one member that knows more. `SitesTest.aDeclarationOfLossOutlivesARestart` shows it.
 With two sites left, one still gets a third seat: five seats cannot lie otherwise, and four do not survive two failed nodes. Both were only reasoned, and neither cure was tried.

@@ -12,7 +12,7 @@ The next start then goes through the guard. A copy by 0.2.0 has no such file, so
 **What failed.** At first the stores listed the new file as theirs. The respelling of old names deletes what it does not know, and so ended every node, which `OldNamesIT` showed. It is now left out of every listing.
 Watching the inode's time of change would need no writes, but `chmod -R` or a backup by hard links would then end all nodes, so that was not tried.
 
-**Tests.** `ReplacedFolderIT`, and `PulseTest` for nine ways to replace a folder and for what is harmless.
+**Tests.** `ReplacedFolderIT`, which fails without the fix, and `PulseTest` for nine ways to replace a folder and for what is harmless.
 
 **Cost.** A thread, 80 `stat` calls and three changes of an inode a second.
 

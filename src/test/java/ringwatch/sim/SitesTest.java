@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.files.Volume;
 import ringwatch.base.model.Reason;
 import ringwatch.cluster.placement.Resize;
@@ -22,6 +23,27 @@ class SitesTest {
     void randomRunsOverSitesKeepEveryPromise() {
         assertThat(Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 16), SitesTest::run))
                 .isEmpty();
+    }
+
+    @Test
+    @KnownBug("A node forgets `nodes lost` when it stops")
+    void aDeclarationOfLossOutlivesARestart() {
+        var hub = SimulatedCluster.withSeed(1, SIX);
+        var told = hub.hosts.getFirst();
+        var answers = new ArrayList<Boolean>();
+        hub.faults.kill(hub.hosts.get(5));
+        hub.runFor(ofSeconds(3));
+        told.call(node -> completedFuture(node.controls().declareLost(5)), answer -> answer.ifPresent(answers::add));
+        hub.runFor(ofSeconds(1));
+
+        hub.faults.kill(told).run();
+        hub.runUntil("it is back", told::isReady);
+        told.call(
+                node -> completedFuture(node.controls().declaredLost().contains(5)),
+                answer -> answer.ifPresent(answers::add));
+        hub.runFor(ofSeconds(1));
+
+        assertThat(answers).containsExactly(true, true);
     }
 
     @ParameterizedTest
