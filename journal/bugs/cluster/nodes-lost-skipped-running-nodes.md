@@ -9,6 +9,8 @@
 **Fix.** A silent node gives up its turn after a third of the patience, and the deadline begins once all have been asked. That also mends `status`. `nodes lost` waits for each node's own answer or timeout.
 It names each node that it could not tell and exits with 1, unless that node is declared lost too, which the others' answers now say.
 
+**On the way,** `ResizingIT` failed once with "node 4 still answers". Nodes say that for two seconds after another's last word, and the command can come sooner after a kill. It now asks again for up to 3.5 s.
+
 **Tests.** `StatusPollTest.aNodeBehindALargeSilentSiteIsStillAsked`, which fails without the fix, and `LossDeclarationTest`.
 
 **Cost.** `status` takes 0.3 s more for each eight silent nodes. Of two commands for two dead nodes, the first now exits with 1, though its declaration holds.

@@ -1,6 +1,7 @@
 package ringwatch.tools.cli;
 
 import java.io.PrintWriter;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,9 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
+import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeReport;
@@ -20,6 +23,11 @@ import ringwatch.tools.command.NodeReport;
 /** Tells every other node that some are gone for good. Each is told by itself, since the log may be waiting for just that. */
 record LossDeclaration(ClusterFolder folder, List<NodeReport> nodes, List<Integer> lost) {
     private static final Duration RETRY_FOR = Duration.ofSeconds(10);
+
+    /** A node takes another to answer for two seconds after its last word, so one that has just died is refused at first. */
+    private static final int TRIES_WHILE_HEARD = 8;
+
+    private static final Duration PAUSE = Duration.ofMillis(500);
 
     /** Fails unless each node was told, or has been declared lost itself. */
     void make(PrintWriter out) {
@@ -56,12 +64,22 @@ record LossDeclaration(ClusterFolder folder, List<NodeReport> nodes, List<Intege
         var known = new HashSet<Integer>();
         try (var client = new RingwatchClient(settings)) {
             for (int id : lost) {
-                var reply = client.call(Call.put("/v1/nodes/" + id + "/lost", Call.JSON, new byte[0]))
-                        .join();
+                var reply = declare(client, id);
                 reply.orThrow().json().path("all_lost").forEach(each -> known.add(each.asInt()));
             }
         }
         return known;
+    }
+
+    private static Reply declare(RingwatchClient client, int id) {
+        for (int tries = 1; ; tries++) {
+            var reply = client.call(Call.put("/v1/nodes/" + id + "/lost", Call.JSON, new byte[0]))
+                    .join();
+            if (reply.status() != HttpURLConnection.HTTP_CONFLICT || tries == TRIES_WHILE_HEARD) {
+                return reply;
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
     }
 
     private static void requireNone(Map<Integer, String> untold) {

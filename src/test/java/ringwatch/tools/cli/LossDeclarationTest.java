@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.ClusterFolder;
@@ -17,6 +18,25 @@ import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.StatusPoll;
 
 class LossDeclarationTest {
+    @Test
+    void aNodeThatHasOnlyJustDiedIsDeclaredOnceTheOthersMissIt(@TempDir Path scratch) throws Exception {
+        var refusals = new AtomicInteger(2);
+        try (var nodes = new FakeNodes(scratch, (request, node) -> {
+            boolean isHeard = request.path().endsWith("/lost") && refusals.getAndDecrement() > 0;
+            var _ = node == 4
+                    ? request.connection().close()
+                    : request.response().setStatusCode(isHeard ? 409 : 200).end("{\"pid\":1}");
+        })) {
+            var folder = new ClusterFolder(nodes.dir());
+            var reports = new StatusPoll(folder).takeFromEach(Duration.ofSeconds(30));
+            var said = new StringWriter();
+
+            new LossDeclaration(folder, reports, List.of(4)).make(new PrintWriter(said));
+
+            assertThat(said.toString()).contains("Nodes [0, 1, 2, 3] no longer wait for node 4");
+        }
+    }
+
     @Test
     void aSilentNodeFailsTheCommandUntilItIsDeclaredLostToo(@TempDir Path scratch) throws Exception {
         var declared = new ConcurrentSkipListSet<String>();
