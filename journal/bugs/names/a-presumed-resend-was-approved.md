@@ -12,7 +12,7 @@
 
 **Turned down.** Checking the payee again would spare most true resends. But a second payment would still be approved unsaved, and be missing as a leg.
 
-**Cost.** A true resend with only a `TxId`, of a payment from before 0.2.0, gets 409 and must read its decision by id. In `IdentityIT`'s old messages that is 8 of 12.
+**Cost.** A true resend with only a `TxId`, of a payment from before 0.2.0, gets 409 and must read its decision by id. In `IdentityIT`'s old messages that is 8 of 12. `StoredClusterIT` has one too, which we overlooked at first.
 Each payment with a UETR or a qualifier waits for one more trip through the log. We did not time that. Beside nodes of 0.2.0, a resend with a mark as its key may get 409 from those.
 
 **Still open.** Two spellings of a UETR that are under way at once are both saved. They lie on different shards, so only the log could rule between them, and live transfers carry no precondition.
