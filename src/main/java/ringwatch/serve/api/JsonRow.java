@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.Qualifier;
 import ringwatch.base.input.Qualifiers;
 import ringwatch.base.input.States;
 import tools.jackson.core.JacksonException;
@@ -68,6 +70,14 @@ final class JsonRow implements Fields {
     /** For settings, where a misspelt field would otherwise leave things as they are without a word. */
     void requireOnly(List<String> known) {
         refuseUnknown(known, _ -> true);
+    }
+
+    /** Refuses each unknown field that has a value, but for the row's currency and state, which the parser judges. */
+    void requireValuesOnlyIn(List<String> known) {
+        var judged = qualifiers().all().stream()
+                .filter(field -> field.kind() == Qualifier.Kind.CURRENCY || field.kind() == Qualifier.Kind.STATE)
+                .map(Qualifier::name);
+        refuseUnknown(Stream.concat(known.stream(), judged).toList(), value -> value.token() != JsonToken.VALUE_NULL);
     }
 
     /** Refuses each unknown field that is a number or could hold one, whatever its name. */

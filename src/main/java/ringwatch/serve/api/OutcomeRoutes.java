@@ -149,7 +149,7 @@ final class OutcomeRoutes {
         if (kind == PaymentOutcome.Kind.RETURNED && row instanceof JsonRow json) {
             // A part that is given under another name would be booked as all of it, for good.
             if (amountMinor == 0) {
-                json.requireOnly(FIELDS);
+                json.requireValuesOnlyIn(FIELDS);
             } else {
                 json.requireNumbersOnlyIn(FIELDS);
             }

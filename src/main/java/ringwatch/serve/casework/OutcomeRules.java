@@ -11,8 +11,8 @@ public final class OutcomeRules {
     /** A check that weighs the transfer reads them all. */
     private static final int MAX_OUTCOMES = 100;
 
-    /** ISO 20022's reason codes for a payment, a message or an id that has come before. */
-    private static final Pattern DUPLICATE = Pattern.compile("(?i)AM05|DUPL|DU0[1-5]|RF01");
+    /** ISO 20022's reason codes for a payment, a message or an id that has come before, also within a longer reason, and a node's own. */
+    private static final Pattern DUPLICATE = Pattern.compile("(?i)AM05|DUPL|DU0[1-5]|RF01|^conflict$");
 
     /**
      * What a bank says.
@@ -44,7 +44,7 @@ public final class OutcomeRules {
     private OutcomeRules() {}
 
     public static boolean meansDuplicate(String reason) {
-        return DUPLICATE.matcher(reason.strip()).matches();
+        return DUPLICATE.matcher(reason.strip()).find();
     }
 
     /** The history may go beyond that in the file. */
@@ -67,10 +67,10 @@ public final class OutcomeRules {
                         "the transfer has been " + earlier.kind().name().toLowerCase(Locale.ROOT));
             }
         }
-        if (wish.kind == Kind.REJECTED && meansDuplicate(wish.reason)) {
+        if (wish.kind != Kind.SETTLED && meansDuplicate(wish.reason)) {
             return new Verdict.Contradicts(
-                    "the reason " + wish.reason + " may reject only a copy of a payment that stands."
-                            + " If no copy went through, send the rejection as JSON without that reason");
+                    "the reason " + wish.reason + " may undo only a copy of a payment that stands."
+                            + " If it is about the payment itself, send it as JSON without that reason");
         } else if (wish.lacksOwnId
                 && history.entries().stream().anyMatch(told -> told.outcome().amountMinor() == returned)) {
             return new Verdict.Contradicts(

@@ -163,8 +163,9 @@ public final class FollowUp {
     /** Nothing if it tells of none. */
     public Optional<OutcomeRules.Wish> outcome(Currency currency) {
         var reason = reasons()
+                .filter(OutcomeRules::meansDuplicate)
                 .findFirst()
-                .filter(code -> code.length() <= MAX_REASON_CHARS)
+                .or(() -> reasons().findFirst().filter(code -> code.length() <= MAX_REASON_CHARS))
                 .orElse("");
         if (kind == Kind.RETURN) {
             var returned = own.one("RtrdIntrBkSttlmAmt")
@@ -185,9 +186,7 @@ public final class FollowUp {
                     own.id("RtrId").isEmpty()));
         }
         if (isRejection()) {
-            var gravest =
-                    reasons().filter(OutcomeRules::meansDuplicate).findFirst().orElse(reason);
-            return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, 0, gravest));
+            return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, 0, reason));
         }
         return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.SETTLED, "", 0, 0, reason))
                 .filter(_ -> List.of("ACSC", "ACCC").contains(status()));

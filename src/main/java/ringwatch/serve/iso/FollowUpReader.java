@@ -106,7 +106,10 @@ public final class FollowUpReader {
             }
         }
         for (var group : groups) {
-            if (!answered.contains(group)) {
+            boolean saysNothing = kind == FollowUp.Kind.STATUS
+                    && number > 0
+                    && group.all("GrpSts").isEmpty();
+            if (!answered.contains(group) && !saysNothing) {
                 each.accept(new FollowUp(kind, name, header, List.of(group), Elements.NONE, 1));
             }
         }

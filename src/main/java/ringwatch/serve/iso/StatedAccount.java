@@ -2,6 +2,7 @@ package ringwatch.serve.iso;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.input.Accounts;
 import ringwatch.base.input.BadInput;
@@ -38,12 +39,12 @@ record StatedAccount(String number, List<String> agents) {
 
     boolean is(Name saved) {
         var name = saved.toString();
-        int colon = name.indexOf(':');
-        if (colon < 0 || name.equals(number)) {
-            return name.equals(number);
-        }
-        var bank = name.substring(0, colon);
-        return mayBeAt(bank) && spelt(bank + ":" + number).equals(Optional.of(name));
+        return name.equals(number)
+                || IntStream.range(0, name.length())
+                        .filter(place -> name.charAt(place) == ':')
+                        .mapToObj(colon -> name.substring(0, colon))
+                        .anyMatch(bank ->
+                                mayBeAt(bank) && spelt(bank + ":" + number).equals(Optional.of(name)));
     }
 
     /** A BIC compares only with a BIC, and without its branch. */

@@ -356,6 +356,35 @@ class FollowUpsIT extends ConsoleStory {
     }
 
     @Test
+    void norDoesAReturnOfOneOrAReasonInOtherWords() {
+        north.submit(transfer("twice", "A", "B", "5")).ok();
+        var path = "/v1/transfers/twice/outcome";
+
+        assertThat(send(north, """
+                <PmtRtr><TxInf><RtrId>R</RtrId><OrgnlTxId>twice</OrgnlTxId><RtrdIntrBkSttlmAmt Ccy='EUR'>5</RtrdIntrBkSttlmAmt>
+                <RtrRsnInf><Rsn><Cd>NARR</Cd></Rsn></RtrRsnInf><RtrRsnInf><Rsn><Cd>AM05</Cd></Rsn></RtrRsnInf>
+                </TxInf></PmtRtr>""").statuses()).containsExactly(409);
+        for (var reason : List.of("possible_duplicate", "AM05 sent twice", "conflict")) {
+            north.post(path, "{'outcome':'rejected','reason':'" + reason + "'}").isProblem(409, "only a copy");
+        }
+    }
+
+    @Test
+    void whatLeavesNoDoubtIsTaken() {
+        north.submit(transfer("plain", "PSP:17:4711", "B", "5")).ok();
+        var payer = "<OrgnlGrpInf><OrgnlMsgId>INNER</OrgnlMsgId></OrgnlGrpInf>"
+                + "<OrgnlTxRef><DbtrAcct><Id><Othr><Id>4711</Id></Othr></Id></DbtrAcct></OrgnlTxRef>";
+
+        assertThat(send(north, report(status("plain", "ACSC", payer)).replace("<GrpSts>PART</GrpSts>", ""))
+                        .statuses())
+                .containsExactly(200);
+        north.post(
+                        "/v1/transfers/plain/outcome",
+                        "{'outcome':'returned','id':'R','status':'completed','ccy':'EUR','note':null}")
+                .ok();
+    }
+
+    @Test
     void aRejectionThatMayBeOfAReturnUndoesNothing() {
         north.submitXml(Messages.document("M", underUetr(52, "kept", "5")), Reply.XML);
         var ofKind =
