@@ -1,13 +1,13 @@
 # A mule filter for a year
 
-This is a design on paper. Only the last section is built. The filter still fills, and checks then cost more for good.
+The first two sections are a design on paper, from when the filter kept every transfer. The last two say how much of it is built.
 
 ## What a year needs
 
 At full size, the table and the filter begin at about 560 MB with their indexes, or some 356 MiB of entries. After 105 million live transfers they had 574 MiB.
 The first figure is scaled up from a small graph, so the slope of 2.2 bytes a transfer, or 3.3 with indexes, is rough. Straight lines overstate it too, since neighbours repeat.
 
-| Mean rate | Transfers in a year | Today's filter, on each node |
+| Mean rate | Transfers in a year | That filter, on each node |
 | ---: | ---: | ---: |
 | 1,000 a second | 32 billion | 100 GB |
 | 30,000 a second | 946 billion | 3,100 GB |
@@ -22,7 +22,7 @@ The sizes are for each 10 million accounts that are near a mule.
 | --- | --- | --- | --- |
 | A heap of 8 GiB | 1 GiB of entries | As now, until it is full | Three hours of peak, for one |
 | One leg for each pair of mule and neighbour | 1.6 GB, at 160 bytes | As now | Too large |
-| A sketch for each mule, which a full filter comes to today | 11 bytes or more a transfer | A look at each of 20,000 sketches for each key | The 35-fold cost that a tester measured |
+| A sketch for each mule, which a full filter came to | 11 bytes or more a transfer | A look at each of 20,000 sketches for each key | The 35-fold cost that a tester measured |
 | Bloom filters for the outer levels alone | 18 MB for each, at one error in 1,000 | As now | Mends the first cliff, but not the second |
 | One Bloom filter of all neighbours' keys, and one for each outer level | 30 MB at one error in 100,000, and 18 MB for each | One look for each key | **Proposed** |
 | Marks kept on the shards | None | A further round, to the shards of all counterparties | Too slow for every check |
@@ -33,5 +33,18 @@ If most accounts become neighbours, most checks have a true path to confirm, and
 
 ## What is built
 
-Each check looked up the flag of every hub by name, and hashed a key anew for each hub. The list of flagged hubs is now kept until a mule's flag or the hubs change, and a key is hashed once.
-The gain was not measured, and a check still walks that list. `AgedFilterTest` shows both cliffs as known bugs. `HeapBudgetTest` has its earlier demands back, on heaps of 3 and 6 GiB, also as known bugs.
+A filter keeps entries until it is full, as before, and [goes on with marks](bugs/checks/a-full-mule-filter-made-every-check-dearer.md). That differs from the proposal in three ways:
+
+- The Bloom filters grow in tiers, so growth needs no rebuild. A neighbour takes 5 bytes, and a name beyond it 2.
+- There is no new message. One target of the existing probe stands for all mules.
+- A Bloom filter cannot say that a name's links were read already, since a chance yes would lose them. So they are read again at each transfer.
+
+## What remains
+
+- **A flagged hub still makes every check list its payee's links,** 6 questions for 1 in `AgedFilterTest`, where it is a known bug. A mule is a hub from 20,000 edges on, if it has them when it is read or before the filter is full.
+  Each hub also has its own sketch, which every check looks at. Marking a hub's neighbours needs a question that pages through their names.
+- **A year at full size does not fit in 4 GiB.** On paper, a full filter leaves its marks about 250 MiB there, of which a third is for the copy that is being stored. At 17 bytes for a neighbour with six linked names, that is some 10 million neighbours.
+  A year of Meridian has 200 million accounts. Past that room, wrong marks get steadily more frequent. No metric shows it.
+- **`HeapBudgetTest` keeps its two known bugs,** on heaps of 3 and 6 GiB. Entries take most of a filter's room and hold the least, so the cure is probably to give them less, and to hold the test to a number of neighbours.
+- **A rebuild reads every transfer of every mule** that is not forgotten. A flood that outruns the reads of links calls for one, and checks list links until it ends.
+- **Backtests, and clusters before format 5,** still make quiet mules hubs. A backtest loads no exemptions, so a marked shop would be a lead for each of its customers.

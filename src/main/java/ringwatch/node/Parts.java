@@ -168,7 +168,8 @@ final class Parts {
                 Thresholds.DEFAULT,
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
                 hardSearches,
-                machine.heap());
+                machine.heap(),
+                ledger::format);
         var lists = new ListCache(keys, machine.cacheLimits());
         stores.edges().leaveMemory(lists::bytes);
         var suite = new Checks(keys, stores.edges(), kept, hardSearches, lists, mules);

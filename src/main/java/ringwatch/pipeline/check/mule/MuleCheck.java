@@ -3,6 +3,7 @@ package ringwatch.pipeline.check.mule;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapAccount;
@@ -11,6 +12,7 @@ import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.parcel.Packer;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
@@ -42,9 +44,18 @@ public final class MuleCheck implements Check, Packer.Mules {
     private final Turns.Giver turns;
     private final int scanEdges;
 
-    /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. */
+    /** One with no deadline to meet, which stores nothing and loads only what it cannot do without. Knowing no exemptions, it marks no transfers. */
     public MuleCheck(Keys keys, Edges edges, Facts facts, Supplier<Object> holdings, HeapAccount heap) {
-        this(keys, edges, facts, holdings, Thresholds.BESIDE_LIVE, Optional.empty(), Turns.UNCOUNTED, heap);
+        this(
+                keys,
+                edges,
+                facts,
+                holdings,
+                Thresholds.BESIDE_LIVE,
+                Optional.empty(),
+                Turns.UNCOUNTED,
+                heap,
+                Formats.WRITTEN::oldest);
     }
 
     /** One that shares its memory with nothing else. */
@@ -56,10 +67,19 @@ public final class MuleCheck implements Check, Packer.Mules {
             Thresholds limits,
             Optional<FilterFiles> files,
             Turns.Giver turns) {
-        this(keys, edges, facts, holdings, limits, files, turns, new HeapAccount(limits.sharedBytes()));
+        this(
+                keys,
+                edges,
+                facts,
+                holdings,
+                limits,
+                files,
+                turns,
+                new HeapAccount(limits.sharedBytes()),
+                () -> Formats.NEWEST);
     }
 
-    /** {@code holdings} gives another object whenever the shards that this node holds have changed. */
+    /** {@code holdings} gives another object whenever the shards that this node holds have changed. Any thread may ask for the {@code format} in force. */
     public MuleCheck(
             Keys keys,
             Edges edges,
@@ -68,13 +88,14 @@ public final class MuleCheck implements Check, Packer.Mules {
             Thresholds limits,
             Optional<FilterFiles> files,
             Turns.Giver turns,
-            HeapAccount heap) {
+            HeapAccount heap,
+            IntSupplier format) {
         this.turns = turns;
         this.scanEdges = limits.scanEdges();
         this.keys = keys;
         this.edges = edges;
         this.facts = facts;
-        this.filters = new Filters(keys, limits, files, heap);
+        this.filters = new Filters(keys, limits, files, heap, () -> format.getAsInt() >= Probe.ANY_MULE_FORMAT);
         this.loads = new LoadServer(keys, edges, facts, limits, holdings);
         this.prober = new Prober(keys, edges, filters, limits, holdings, heap);
         heap.whenTaken(prober::giveWay);

@@ -8,7 +8,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import ringwatch.KnownBug;
+import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
@@ -16,7 +19,6 @@ import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.MuleLegs;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
-import ringwatch.store.Edges;
 import ringwatch.store.MemoryDisk;
 
 /** What a check costs should follow the mules that are flagged, and not how long they have been paid. */
@@ -26,14 +28,12 @@ class AgedFilterTest extends MuleStory {
     private static final Thresholds SMALL =
             new Thresholds(100, 10_000, 2_000, 100, 64, 64, 0, 10, 80_000, 2, 10, SHARED_BYTES);
 
-    @Override
-    MuleCheck newCheck(Edges edges) {
-        var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
-        return new MuleCheck(graph.keys(), edges, graph.facts(), holdings, SMALL, files, Turns.UNCOUNTED);
-    }
+    private final MemoryDisk disk = new MemoryDisk();
+    private int format = 5;
 
     @BeforeEach
     void flagMules() {
+        restart(disk);
         share("INNOCENT", "phone:1");
         share("SPOUSE", "phone:1");
         IntStream.range(0, MULES).forEach(mule -> flag("M" + mule, Flag.MULE));
@@ -42,6 +42,7 @@ class AgedFilterTest extends MuleStory {
 
     @Test
     void theFlagsOfHubsAreLookedUpAgainOnlyAfterAChange() {
+        format = 4;
         payEachMule(10);
         var before = pay("A", "B");
         var hubs = hubsAt(before);
@@ -54,7 +55,6 @@ class AgedFilterTest extends MuleStory {
     }
 
     @Test
-    @KnownBug("Once the mule filter is full, every check lists its payee's links from the shards")
     void anInnocentCheckAsksAtMostTwiceAsMuchAfterTheMulesWerePaidForLong() {
         long atFirst = questionsToJudge(pay("A", "INNOCENT"), false);
 
@@ -64,11 +64,148 @@ class AgedFilterTest extends MuleStory {
     }
 
     @Test
-    @KnownBug("A mule filter that is out of room makes every mule a hub, and each check goes through them all")
     void mulesWithTenTransfersAreNoHubs() {
         payEachMule(10);
 
         assertThat(hubsAt(pay("A", "B")).size()).isZero();
+    }
+
+    @Test
+    void aFullFilterFindsNeighboursAndTheirLinksAlsoAfterARestartOrARebuild() {
+        long atFirst = questionsForAnInnocent();
+        IntStream.range(0, 4 * MULES).forEach(i -> {
+            share("P" + i, "phone:p" + i);
+            share("KIN" + i, "phone:p" + i);
+        });
+        payEachMule(4);
+        check.save();
+
+        for (var from : List.of(disk, new MemoryDisk())) {
+            restart(from);
+            for (int i = 0; i < 4 * MULES; i += 17) {
+                assertThat(judge(pay("A" + transfers, "KIN" + i)).map(Evidence::accounts))
+                        .contains(names("KIN" + i, "P" + i, "M" + i % MULES));
+            }
+            assertThat(questionsForAnInnocent()).isEqualTo(atFirst);
+        }
+    }
+
+    @Test
+    void moreTransfersBetweenTheSameAccountsTakeNoMemory() {
+        payEachMule(10);
+        payEachMule(10);
+        long bytes = check.filterBytes();
+
+        IntStream.range(0, 5).forEach(_ -> payEachMule(10));
+
+        assertThat(check.filterBytes()).isEqualTo(bytes).isLessThan(SHARED_BYTES);
+    }
+
+    @Test
+    void aKeptHubLearnsOfACustomerWhoIsOnlyMarked() {
+        payEachMule(10);
+        for (int others : List.of(0, 2)) {
+            manyPay("SHOP" + others + "-");
+            assertThat(judge(pay("A", "SHOP" + others + "-"))).isEmpty();
+
+            pay("SHOP" + others + "-7", "M1");
+            payEachMule(others);
+
+            assertThat(judge(pay("A", "SHOP" + others + "-"))).isPresent();
+        }
+    }
+
+    @Test
+    void anExemptShopThatAMulePaidCostsItsCustomersNothing() {
+        long atFirst = questionsForAnInnocent();
+        flag("SHOP", Flag.EXEMPT_ACCOUNT);
+        IntStream.range(0, 50).forEach(_ -> pay("INNOCENT", "SHOP"));
+        payEachMule(10);
+        pay("M1", "SHOP");
+
+        assertThat(questionsForAnInnocent()).isEqualTo(atFirst);
+
+        graph.save(new Event.Flagged(Name.of("SHOP"), Flag.EXEMPT_ACCOUNT, true));
+        assertThat(judge(pay("A", "INNOCENT")).map(Evidence::accounts)).contains(names("INNOCENT", "SHOP", "M1"));
+    }
+
+    @Test
+    void checksGetCheapAgainAfterAFloodThatOutranTheReads() {
+        long atFirst = questionsForAnInnocent();
+        share("P4999", "phone:2");
+        share("KIN", "phone:2");
+        IntStream.range(0, 10 * MULES).forEach(i -> pay("P" + i, "M" + i % MULES));
+        assertThat(judge(pay("B", "KIN"))).isPresent();
+
+        rest();
+
+        assertThat(questionsForAnInnocent()).isEqualTo(atFirst);
+        assertThat(judge(pay("B", "KIN"))).isPresent();
+    }
+
+    @Test
+    void quietMulesCeaseToBeHubsOnceTheUpgradeIsFinished() {
+        format = 4;
+        payEachMule(10);
+
+        format = 5;
+        rest();
+
+        assertThat(hubsAt(pay("A", "B"))).isEmpty();
+    }
+
+    @Test
+    void theFilterShrinksWhenARetentionForgets() {
+        long atFirst = check.filterBytes();
+        payEachMule(10);
+        long last = pay("A", "B").position();
+
+        graph.save(new Event.Forgot(new Cutoff(last + 1, last, 0, 0, 0, 0, 0)));
+        rest();
+
+        assertThat(check.filterBytes()).isEqualTo(atFirst);
+    }
+
+    @Test
+    @KnownBug("While a mule with very many transfers is flagged, every check lists its payee's links from the shards")
+    void aFlaggedHubAtMostDoublesTheQuestionsOfAnInnocentCheck() {
+        long atFirst = questionsForAnInnocent();
+        manyPay("HUB");
+        flag("HUB", Flag.MULE);
+
+        assertThat(questionsForAnInnocent()).isLessThanOrEqualTo(2 * atFirst);
+    }
+
+    private long questionsForAnInnocent() {
+        graph.settle();
+        return questionsToJudge(pay("A", "INNOCENT"), false);
+    }
+
+    private void rest() {
+        for (int notices = 0; notices < 8; notices++) {
+            pay("C", "D");
+            graph.settle();
+        }
+    }
+
+    private void restart(MemoryDisk from) {
+        graph.settle();
+        graph.stop(check);
+        var files = Optional.of(new FilterFiles(from, "cluster"));
+        var heap = new HeapAccount(SHARED_BYTES + (1 << 20));
+        check = graph.restart(
+                new MuleCheck(
+                        graph.keys(),
+                        graph.edges(),
+                        graph.facts(),
+                        holdings,
+                        SMALL,
+                        files,
+                        Turns.UNCOUNTED,
+                        heap,
+                        () -> format),
+                List.of());
+        graph.settle();
     }
 
     private List<MuleLegs.Hub> hubsAt(Subject subject) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Flag;
+import ringwatch.base.wire.Formats;
 import ringwatch.pipeline.check.CountedStores;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
@@ -62,8 +63,16 @@ class HubRoomTest extends MuleStory {
         var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 1_000, 10, sharedBytes);
         heap = new HeapAccount(sharedBytes);
         graph.stop(check);
-        check = graph.start(
-                new MuleCheck(graph.keys(), stores, stores, holdings, limits, Optional.empty(), Turns.UNCOUNTED, heap));
+        check = graph.start(new MuleCheck(
+                graph.keys(),
+                stores,
+                stores,
+                holdings,
+                limits,
+                Optional.empty(),
+                Turns.UNCOUNTED,
+                heap,
+                () -> Formats.NEWEST));
         manyPay("BUSY");
         graph.settle();
     }

@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
@@ -122,12 +125,32 @@ class MuleOracleTest {
         assertThat(found.get(Reason.NEAR_MULE)).isPositive();
     }
 
-    /** Quiet mules become hubs too, and filters are replaced for their size. */
+    /** Every filter is full early on. Keys seldom collide, so that no chance mark hides one that is missing. */
     @Test
-    void agreesWhileFiltersRunOutOfRoom() {
+    void agreesWhileFiltersOverflow() {
+        var found = new EnumMap<Reason, Long>(Reason.class);
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, found, (int) (seed % 3), Long.MAX_VALUE, true);
+            world.copiesFilters = seed % 4 == 0;
+            world.preparePercent = seed % 7 < 2 ? 4 : 0;
+            world.linkPercent = seed % 7 == 1 ? 4 : 0;
+            world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
+            world.startsEarly = seed % 11 < 3;
+            world.isGraded = seed % 13 < 4;
+            world.save(world.isGraded ? world.anyGradedRules() : Graded.change(Rules.DEFAULT));
+            world.run();
+        }
+        assertThat(found.get(Reason.NEAR_MULE)).isPositive();
+    }
+
+    /** Until the upgrade, quiet mules become hubs too. Filters are replaced for their size. */
+    @ParameterizedTest
+    @ValueSource(ints = {EVENTS / 2, Integer.MAX_VALUE})
+    void agreesWhileFiltersRunOutOfRoom(int upgradedAt) {
         var found = new EnumMap<Reason, Long>(Reason.class);
         for (long seed = 0; seed < WORLDS; seed++) {
             var world = new World(seed, found, (int) (seed % 3), 500L << (seed % 7));
+            world.upgradedAt = upgradedAt;
             world.preparePercent = seed % 2 == 0 ? 0 : 4;
             world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
             world.run();
@@ -209,6 +232,7 @@ class MuleOracleTest {
         private final Set<String> shapes = new HashSet<>();
 
         private final int keyBits;
+        private int upgradedAt;
         private int preparePercent;
         private int linkPercent;
         private int rowsSpared;
@@ -225,6 +249,10 @@ class MuleOracleTest {
         }
 
         World(long seed, Map<Reason, Long> found, int suspects, long sharedBytes) {
+            this(seed, found, suspects, sharedBytes, false);
+        }
+
+        World(long seed, Map<Reason, Long> found, int suspects, long sharedBytes, boolean overflows) {
             this.suspects = suspects;
             this.seed = seed;
             this.found = found;
@@ -235,18 +263,20 @@ class MuleOracleTest {
             limits = new Thresholds(
                     oneOf(1, 4, 1_000),
                     oneOf(1, 1_000),
-                    oneOf(2, 8, 1_000),
+                    overflows ? oneOf(8, 1_000, 1_000, 1_000) : oneOf(2, 8, 1_000),
                     oneOf(1, 3, 1_000),
                     suspects > 0 ? oneOf(1, 100, 100) : oneOf(1, 3, 100),
-                    oneOf(2, 100),
+                    overflows ? oneOf(4, 16, 100) : oneOf(2, 100),
                     oneOf(0, 30, 1_000),
                     suspects > 0 ? oneOf(200, 1 << 30, 1 << 30) : oneOf(0, 200, 100_000),
-                    oneOf(300, 3_000, 1 << 20, 1 << 20),
+                    overflows ? 1 + random.nextInt(1_500) : oneOf(300, 3_000, 1 << 20, 1 << 20),
                     oneOf(suspects > 0 && chance(70) ? 3 : 0, 10, 1_000),
                     oneOf(5, 9, 20),
                     sharedBytes);
             int shards = oneOf(1, 5);
-            keyBits = oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE);
+            keyBits = overflows
+                    ? oneOf(7, Long.SIZE, Long.SIZE, Long.SIZE)
+                    : oneOf(suspects > 0 ? Long.SIZE : 4, 7, Long.SIZE);
             graph = new OneProcessGraph(new Keys(seed, shards, keyBits), seed);
             tail = new LogTail(graph.keys());
         }
@@ -410,7 +440,15 @@ class MuleOracleTest {
         private void startNode(MemoryDisk disk, int replayed) {
             var files = Optional.of(new FilterFiles(disk, "cluster"));
             var check = new MuleCheck(
-                    graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
+                    graph.keys(),
+                    graph.edges(),
+                    graph.facts(),
+                    () -> graph,
+                    limits,
+                    files,
+                    Turns.UNCOUNTED,
+                    new HeapAccount(limits.sharedBytes()),
+                    () -> log.size() < upgradedAt ? 4 : 5);
             LateCopy.expectAt(check.filters());
             nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }

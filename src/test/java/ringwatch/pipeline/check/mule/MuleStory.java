@@ -25,10 +25,14 @@ abstract class MuleStory {
     static final Thresholds LIMITS = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 2, 10, 1 << 30);
     static final int MANY = 5_000;
 
-    final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
+    final OneProcessGraph graph = new OneProcessGraph(newKeys(), 1);
     Supplier<Object> holdings = () -> graph;
     MuleCheck check = graph.start(newCheck(graph.edges()));
     int transfers;
+
+    Keys newKeys() {
+        return new Keys(1, 8);
+    }
 
     MuleCheck newCheck(Edges edges) {
         var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));

@@ -71,6 +71,15 @@ public final class AccountTable {
         return log.newest(Flag.MULE.ordinal(), key) != EntryLog.NONE;
     }
 
+    /** Whether any account with this key is a mule at the position. */
+    boolean hasMule(long key, long position) {
+        int entry = log.newest(Flag.MULE.ordinal(), key);
+        while (entry != EntryLog.NONE && !isMule(log.name(entry, 0), key, position)) {
+            entry = log.older(entry);
+        }
+        return entry != EntryLog.NONE;
+    }
+
     public Known isExempt(Name account, long key, long position) {
         // Read first: loading may end between the two.
         boolean isWhole = has(EXEMPTIONS);

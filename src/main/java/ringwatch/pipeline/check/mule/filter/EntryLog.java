@@ -5,6 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Name;
@@ -146,6 +148,17 @@ public final class EntryLog {
                         name.packed(),
                         0,
                         name.packed().length);
+    }
+
+    /** Passes over up to so many entries, visits the keys of those of some kinds, and returns the address that it has reached. */
+    int visitKeys(int from, int most, IntPredicate kinds, LongConsumer visitor) {
+        int entry = from;
+        for (int left = most; left > 0 && entry < end; left--, entry = after(entry)) {
+            if (kinds.test(kind(entry))) {
+                visitor.accept(key(entry));
+            }
+        }
+        return entry;
     }
 
     /** With the indexes. */

@@ -56,14 +56,18 @@ public final class Filter {
     private int mules;
     private boolean wasComplete;
 
-    Filter(LinkGraph.Context context, State state, EntryLog.Image entries) {
+    /** A neighbour that was marked before it was known to be exempt misleads searches, as a stale entry does. */
+    private boolean knowsExemptions;
+
+    Filter(LinkGraph.Context context, State state, FilterImage image) {
         this.context = context;
-        var log = new EntryLog(MuleLegs.KINDS, entries);
-        graph = new LinkGraph(context, Level.MULE, Level.LINKED, state.floor, log, state.doneBelow, this::planMule);
+        graph = new LinkGraph(context, Level.MULE, Level.LINKED, state.floor, image, state.doneBelow, this::planMule);
         legs = new MuleLegs(context, graph);
         soundBytes = state.soundBytes;
         staleBytes = state.staleBytes;
         lastRemoval = state.lastRemoval;
+        knowsExemptions = context.table().has(AccountTable.EXEMPTIONS);
+        var log = graph.log;
         for (int entry = 0; entry < log.end(); entry = log.after(entry)) {
             if (log.kind(entry) == Level.MULE.ordinal()) {
                 mules++;
@@ -153,6 +157,10 @@ public final class Filter {
 
     /** The account table has taken the event already. */
     void follow(Saved saved) {
+        graph.overflow.following(() -> take(saved));
+    }
+
+    private void take(Saved saved) {
         long position = saved.position();
         switch (saved.event()) {
             case Event.Payment payment -> {
@@ -171,6 +179,10 @@ public final class Filter {
                     onMuleGone(position);
                 }
             }
+            case Event.Flagged(Name account, Flag flag, boolean remove)
+            when flag == Flag.EXEMPT_ACCOUNT
+                    && !remove
+                    && graph.overflow.mayHave(Level.NEIGHBOUR, context.keys().key(account)) -> lastRemoval = position;
             case Event.Forgot _ -> lastRemoval = position;
             default -> {
                 var _ = expectedLinks.remove(LinkGraph.Link.towardsNeighbours(saved.event()));
@@ -199,6 +211,10 @@ public final class Filter {
         while (expected.removeOneBefore(longAgo) || expectedLinks.removeOneBefore(longAgo)) {
             onMuleGone(context.notices().through);
         }
+        if (!knowsExemptions && context.table().has(AccountTable.EXEMPTIONS)) {
+            knowsExemptions = true;
+            lastRemoval = graph.isFull() ? context.notices().through : lastRemoval;
+        }
         graph.advance();
         if (!wide.isEmpty()) {
             wide.values().forEach(LinkGraph::advance);
@@ -214,8 +230,15 @@ public final class Filter {
      * for a change which is still to be saved: the new filter would lack it.
      */
     long betterFloor() {
-        if (wasComplete && legs.haveOutgrownSketches() && context.notices().through > graph.floor) {
+        boolean isDear = legs.haveOutgrownSketches() || legs.haveNeedlessHubs() || graph.overflow.lacksLinks;
+        var cutoff = context.notices().cutoff;
+        if (wasComplete && isDear && context.notices().through > graph.floor) {
             return context.notices().through;
+        } else if (wasComplete
+                && cutoff.since() > graph.floor
+                && legs.areHalfForgotten(cutoff.edges())
+                && graph.log.end() / 2 > context.limits().slackBytes()) {
+            return cutoff.since();
         }
         int end = Math.min(expected.endBefore(graph.log.end()), expectedLinks.endBefore(graph.log.end()));
         long waste = end - soundBytes + staleBytes + BYTES_FOR_A_QUESTION * misled.sum();
@@ -234,8 +257,12 @@ public final class Filter {
         return new State(graph.floor, graph.doneBelow(), soundBytes, staleBytes, lastRemoval);
     }
 
+    FilterImage image() {
+        return new FilterImage(graph.log.image(), graph.overflow.image());
+    }
+
     long bytes() {
-        long bytes = graph.log.bytes() + legs.sketchBytes();
+        long bytes = graph.log.bytes() + graph.overflow.bytes() + legs.sketchBytes();
         for (var holders : wide.values()) {
             bytes += holders.log.bytes();
         }
@@ -271,9 +298,9 @@ public final class Filter {
             });
         }
         kept.computeIfAbsent(identifier, _ -> {
-            var log = new EntryLog(Level.values().length, context.limits().chunkBits());
+            var empty = FilterImage.empty(context.limits().chunkBits());
             var holders = new LinkGraph(
-                    context, Level.MULE_IDENTIFIER, Level.NEIGHBOUR, graph.floor, log, new int[0], (_, _) -> {});
+                    context, Level.MULE_IDENTIFIER, Level.NEIGHBOUR, graph.floor, empty, new int[0], (_, _) -> {});
             holders.isClosed = isClosed();
             holders.read(Level.MULE_IDENTIFIER, identifier, 0);
             holders.advance();

@@ -9,8 +9,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.files.Volume;
 import ringwatch.base.wire.Sealed;
 import ringwatch.store.Disk;
 
@@ -23,7 +25,7 @@ public final class FilterFiles {
     public static final String HEAD = "mules";
 
     /** Rises with any change to the entries, to what they mean, or to the records here. */
-    static final int FORMAT = 6;
+    static final int FORMAT = 7;
 
     private static final String CHUNK_PREFIX = HEAD + "-";
     private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);
@@ -71,14 +73,38 @@ public final class FilterFiles {
                                 .map(filter -> new Filters.Image(head.through, table, head.state, filter))));
     }
 
-    /** A crash at any line leaves the last head, or this one, with all its chunks. */
+    /**
+     * A crash at any line leaves the last head or this one with all its chunks, or none. Where room is short the old files go first, since
+     * the coming checkpoint outdates them, and the new ones are left out if that is not enough.
+     */
     void save(Filters.Image image, int maxBytes) {
+        if (!hasRoomFor(image)) {
+            disk.delete(HEAD);
+            keepOnly(new IdentityHashMap<>());
+            if (!hasRoomFor(image)) {
+                LOG.warn("The disk has no room for the mule filter, so the next start will copy or build one");
+                return;
+            }
+        }
         var stored = new IdentityHashMap<byte[], String>();
         var sound = new HashSet<>(files.values());
         var table = write(image.table(), sound, stored);
         var filter = write(image.filter(), sound, stored);
         disk.replace(
                 HEAD, SEALED_HEAD.seal(new Head(cluster, image.through(), maxBytes, table, image.state(), filter)));
+        keepOnly(stored);
+    }
+
+    private boolean hasRoomFor(Filters.Image image) {
+        long unwritten = Stream.of(image.table(), image.filter())
+                .flatMap(log -> Stream.concat(log.chunks().stream(), Stream.of(log.tail())))
+                .filter(piece -> !files.containsKey(piece))
+                .mapToLong(piece -> piece.length)
+                .sum();
+        return disk.freeBytes() - unwritten >= Volume.RESERVE_BYTES;
+    }
+
+    private void keepOnly(IdentityHashMap<byte[], String> stored) {
         files = stored;
         var needed = new HashSet<>(stored.values());
         disk.list().stream()

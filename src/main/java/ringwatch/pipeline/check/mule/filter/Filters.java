@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Filters {
     private final Thresholds limits;
     private final Optional<FilterFiles> files;
     private final HeapAccount.Holding memory;
+    private final BooleanSupplier mayMarkLegs;
 
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
     private final SavedEvents.Sieve bearsOnFilters = new Following();
@@ -48,12 +50,14 @@ public final class Filters {
     private @Nullable Runnable onCopyWanted;
 
     /** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
-    public Filters(Keys keys, Thresholds limits, Optional<FilterFiles> files, HeapAccount heap) {
+    public Filters(
+            Keys keys, Thresholds limits, Optional<FilterFiles> files, HeapAccount heap, BooleanSupplier mayMarkLegs) {
         this(
                 keys,
                 limits,
                 files,
                 new HeapAccount.Holding(heap),
+                mayMarkLegs,
                 files.flatMap(kept -> kept.read(limits)),
                 Optional.empty());
     }
@@ -64,9 +68,11 @@ public final class Filters {
             Thresholds limits,
             Optional<FilterFiles> files,
             HeapAccount.Holding memory,
+            BooleanSupplier mayMarkLegs,
             Optional<Image> stored,
             Optional<Filters> heir) {
         this.memory = memory;
+        this.mayMarkLegs = mayMarkLegs;
         this.notices = new Notices(heir.orElse(this));
         this.keys = keys;
         this.limits = limits;
@@ -77,7 +83,8 @@ public final class Filters {
         loader = newLoader();
         stored.ifPresent(image -> {
             notices.through = image.through;
-            generations = new Generations(context, new Filter(context, image.state, image.filter));
+            generations =
+                    new Generations(context, new Filter(context, image.state, FilterImage.unpacked(image.filter)));
         });
     }
 
@@ -154,8 +161,13 @@ public final class Filters {
         return tape == null || isWarm() ? OptionalLong.empty() : OptionalLong.of(tape.after());
     }
 
+    /** The names that its overflow has yet to read go in one message, so they must be few. */
     synchronized Optional<Image> completeImage() {
-        return generations.following().filter(Filter::isComplete).findFirst().map(this::imageOf);
+        return generations
+                .following()
+                .filter(filter -> filter.isComplete() && !filter.graph.overflow.isBehind())
+                .findFirst()
+                .map(this::imageOf);
     }
 
     Footprint sizeOf(Image image) {
@@ -168,7 +180,7 @@ public final class Filters {
 
     /** Puts another node's image in the place of all that is here, and returns whether it did. Indexing it takes seconds, outside the lock. */
     boolean adopt(Image image) {
-        var copy = new Filters(keys, limits, files, memory, Optional.of(image), Optional.of(this));
+        var copy = new Filters(keys, limits, files, memory, mayMarkLegs, Optional.of(image), Optional.of(this));
         boolean[] isAdopted = {false};
         notices.change(() -> {
             isAdopted[0] = wantsCopyThrough().orElse(Long.MAX_VALUE) <= image.through;
@@ -265,7 +277,11 @@ public final class Filters {
     }
 
     private Image imageOf(Filter filter) {
-        return new Image(notices.through, table().log().image(), filter.state(), filter.graph.log.image());
+        return new Image(
+                notices.through,
+                table().log().image(),
+                filter.state(),
+                filter.image().packed());
     }
 
     /** Files that are older than the node's start lack events that the log will not bring again. */
@@ -329,6 +345,7 @@ public final class Filters {
         if (matters && saved.position() > notices.through) {
             if (!(saved.event() instanceof Event.Payment)) {
                 notices.lastReference = saved.position();
+                notices.cutoff = saved.event() instanceof Event.Forgot forgot ? forgot.cutoff() : notices.cutoff;
                 table().add(saved);
                 generations.context.prefetch().follow(saved.event());
             }
@@ -338,7 +355,12 @@ public final class Filters {
 
     private LinkGraph.Context newContext(EntryLog.Image table) {
         return new LinkGraph.Context(
-                keys, limits, notices, new AccountTable(keys, limits, table), new ReadAhead(keys, notices));
+                keys,
+                limits,
+                notices,
+                new AccountTable(keys, limits, table),
+                new ReadAhead(keys, notices),
+                mayMarkLegs);
     }
 
     private AccountLoader newLoader() {

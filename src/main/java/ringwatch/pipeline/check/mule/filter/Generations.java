@@ -166,7 +166,7 @@ final class Generations {
     }
 
     private Filter build(long floor, boolean isAwaited) {
-        var filter = new Filter(context, Filter.State.from(floor), EntryLog.Image.empty(limits.chunkBits()));
+        var filter = new Filter(context, Filter.State.from(floor), FilterImage.empty(limits.chunkBits()));
         filter.graph.isAwaited = isAwaited;
         table().forEachMuleSince(floor, filter::addMule);
         filter.advance();

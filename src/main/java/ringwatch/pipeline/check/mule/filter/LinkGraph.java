@@ -3,6 +3,8 @@ package ringwatch.pipeline.check.mule.filter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ import ringwatch.store.reference.Span;
  *
  * <p>It leaves out a second step that goes back through the link that made the first, since that leads only to other
  * neighbours. A wide identifier would otherwise list every holder as a way to the mule.
+ *
+ * <p>Once it is full, what lies beyond the neighbours goes to its {@link Overflow}. It then knows who may be linked, but not how.
  */
 public final class LinkGraph {
     /** An entry's number is 0 unless it calls for reads. A root's is a position, above which it has followed the events. */
@@ -32,8 +36,23 @@ public final class LinkGraph {
 
     private static final List<Level> STEP_STARTS = List.of(Level.MULE, Level.NEIGHBOUR);
 
-    /** What all graphs of a node share. */
-    record Context(Keys keys, Thresholds limits, Notices notices, AccountTable table, ReadAhead prefetch) {}
+    /**
+     * What all graphs of a node share.
+     *
+     * @param mayMarkLegs whether every shard can find an account's transfers with any mule. Once true, it stays so
+     */
+    record Context(
+            Keys keys,
+            Thresholds limits,
+            Notices notices,
+            AccountTable table,
+            ReadAhead prefetch,
+            BooleanSupplier mayMarkLegs) {
+        /** Beside the table and another of the same size. */
+        long roomForAFilter() {
+            return (limits.sharedBytes() - table.log().bytes()) / 2;
+        }
+    }
 
     /** A name at a level, and a relative that an event gives it. */
     record Link(Level level, Name name, Name relative) {
@@ -54,6 +73,7 @@ public final class LinkGraph {
     public final EntryLog log;
 
     final long floor;
+    final Overflow overflow;
 
     /** Cleared while another graph serves the checks. */
     volatile boolean isAwaited = true;
@@ -78,7 +98,7 @@ public final class LinkGraph {
             Level first,
             Level last,
             long floor,
-            EntryLog log,
+            FilterImage image,
             int[] doneBelow,
             ObjIntConsumer<Stages> planRoot) {
         this.context = context;
@@ -86,7 +106,8 @@ public final class LinkGraph {
         this.first = first;
         this.last = last;
         this.floor = floor;
-        this.log = log;
+        this.log = new EntryLog(MuleLegs.KINDS, image.entries());
+        this.overflow = new Overflow(context, this, image.overflow());
         this.planRoot = planRoot;
         lastUsedNotice = context.notices.count;
         Arrays.setAll(stages, i -> newStage(needed, i < doneBelow.length ? doneBelow[i] : 0));
@@ -103,6 +124,17 @@ public final class LinkGraph {
         return hasRead(level, position) && position >= floor && !isLeftOut(level);
     }
 
+    /** Whether the levels beyond the neighbours may lack entries. Ask after {@link #covers}. */
+    public boolean isFull() {
+        return log.end() >= context.limits.maxBytes();
+    }
+
+    /** Whether the name has an entry or a mark at the level. */
+    public boolean mayHave(Level level, Name name) {
+        long key = keys.key(name);
+        return has(level, key, name) || (level.compareTo(Level.NEIGHBOUR) >= 0 && overflow.mayHave(level, key));
+    }
+
     /** Whether waiting for the last level would take more than a few rounds. */
     public boolean isLagging() {
         for (var stage : stages) {
@@ -110,7 +142,7 @@ public final class LinkGraph {
                 return true;
             }
         }
-        return isLeftOut(last);
+        return overflow.reads.isLong || isLeftOut(last);
     }
 
     /** Whether checks have to wait for long reads. */
@@ -128,7 +160,7 @@ public final class LinkGraph {
     }
 
     boolean hasRead(Level level, long position) {
-        return position <= stages[level.ordinal() - 1].covered;
+        return position <= (level == Level.LINKED ? overflow.reads : stages[level.ordinal() - 1]).covered;
     }
 
     boolean has(Level level, long key, Name name) {
@@ -170,7 +202,19 @@ public final class LinkGraph {
         onReached(via, level, name);
         if (level.compareTo(last) > 0 || isLeftOut(level) || hasEntry(level, name, inner, REPEATS_LOOKED_AT)) {
             return;
+        } else if (level.isOptional() && isFull()) {
+            overflow.enter(level, name);
+        } else {
+            addEntry(via, level, name, inner);
         }
+        if (level == Level.NEIGHBOUR && inner != null) {
+            enter(via, Level.NEIGHBOUR_CUSTOMER, inner, name);
+        } else if (inner == null ? level == Level.NEIGHBOUR_HOLDER : level == Level.MULE_HOLDER) {
+            linkLeftOutIdentifiers(via, name);
+        }
+    }
+
+    private void addEntry(Stages via, Level level, Name name, @Nullable Name inner) {
         // The customer of a neighbour by a link is known without its row.
         boolean isRead =
                 level != last && (level == Level.NEIGHBOUR ? inner == null : newest(level, name) == EntryLog.NONE);
@@ -179,11 +223,6 @@ public final class LinkGraph {
                 : log.add(level.ordinal(), keys.key(name), isRead ? READ : 0, name, inner);
         if (isRead) {
             via.at(level).queue(entry);
-        }
-        if (level == Level.NEIGHBOUR && inner != null) {
-            enter(via, Level.NEIGHBOUR_CUSTOMER, inner, name);
-        } else if (inner == null ? level == Level.NEIGHBOUR_HOLDER : level == Level.MULE_HOLDER) {
-            linkLeftOutIdentifiers(via, name);
         }
     }
 
@@ -200,13 +239,27 @@ public final class LinkGraph {
     void advance() {
         if (!context.notices.isCurrent || isClosed) {
             return;
-        } else if (preparation != null) {
+        }
+        boolean wasBehind = overflow.isBehind();
+        advanceLevels(wasBehind);
+        overflow.advance(stages[stages.length - 1].covered);
+        if (wasBehind && !overflow.isBehind()) {
+            advance();
+        }
+    }
+
+    /** Long reads rest while the overflow is behind, which bounds the names that they queue there. */
+    private void advanceLevels(boolean longReadsRest) {
+        if (preparation != null && !longReadsRest) {
             preparation.advance(log.end());
         }
         long covered = context.notices.through;
         for (int i = first.ordinal(); i < last.ordinal(); i++) {
             boolean isOptional = Level.of(i + 1).isOptional();
-            stages[i].advance(covered, log.end(), isAwaited && !isOptional, isOptional && stages[i].covered >= floor);
+            if (!(longReadsRest && stages[i].isLong)) {
+                stages[i].advance(
+                        covered, log.end(), isAwaited && !isOptional, isOptional && stages[i].covered >= floor);
+            }
             covered = stages[i].covered;
             // What checks can do without does not compete with what they wait for.
             if (Level.of(i + 1) == Level.NEIGHBOUR && stages[i].isLong) {
@@ -244,7 +297,11 @@ public final class LinkGraph {
             case Event.Account row -> {
                 var customer = row.customer();
                 boolean isStale = spreads(accounts, row.account());
-                if (customer != null && isStale && (accounts == Level.MULE || hasLeg(row.account()))) {
+                if (customer != null
+                        && isStale
+                        && (accounts == Level.MULE
+                                || hasLeg(row.account())
+                                || overflow.mayHave(accounts, keys.key(row.account())))) {
                     link(needed, accounts, row.account(), customer);
                 }
                 if (customer != null && spreads(holders, customer)) {
@@ -276,7 +333,7 @@ public final class LinkGraph {
 
     /** Takes a relative of a name at a level. */
     private void link(Stages via, Level level, Name name, Name relative) {
-        if (level != Level.NEIGHBOUR_CUSTOMER || isNearWithout(name, relative)) {
+        if (level != Level.NEIGHBOUR_CUSTOMER || isFull() || isNearWithout(name, relative)) {
             enter(via, level.outer(), relative, name);
         }
         if (level.kind() == Level.Kind.ACCOUNT) {
@@ -309,7 +366,7 @@ public final class LinkGraph {
     }
 
     boolean spreads(Level level, Name name) {
-        return level.compareTo(last) < 0 && has(level, keys.key(name), name);
+        return level.compareTo(last) < 0 && mayHave(level, name);
     }
 
     private void plan(Stages via, int entry) {
@@ -321,22 +378,31 @@ public final class LinkGraph {
     }
 
     private void list(Stages via, Level level, Name name, @Nullable Name from) {
-        if (isLeftOut(level.outer())) {
-            return;
+        if (!isLeftOut(level.outer())) {
+            readRelatives(
+                    via.at(level), stages[level.ordinal()], level, name, from, found -> take(via, level, name, found));
         }
-        var stage = stages[level.ordinal()];
+    }
+
+    /** Reads a page in the pass of {@code via}, for the positions that {@code stage} has yet to cover. */
+    void readRelatives(
+            LevelReads via,
+            LevelReads stage,
+            Level level,
+            Name name,
+            @Nullable Name from,
+            Consumer<LoadQuestions.Relatives> then) {
         var ahead = from == null ? context.prefetch.find(level.kind(), name, span(stage)) : null;
         var known = ahead == null ? null : ahead.answer();
         if (ahead == null) {
-            via.at(level)
-                    .add(
-                            keys.shard(name),
-                            lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage), lane, true),
-                            found -> take(via, level, name, found));
+            via.add(
+                    keys.shard(name),
+                    lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage), lane, true),
+                    then);
         } else if (known == null) {
-            via.at(level).await(ahead::whenAnswered, found -> take(via, level, name, found));
+            via.await(ahead::whenAnswered, then);
         } else {
-            take(via, level, name, known);
+            then.accept(known);
         }
     }
 
@@ -368,6 +434,6 @@ public final class LinkGraph {
     }
 
     private boolean isLeftOut(Level level) {
-        return level.isOptional() && log.end() >= context.limits.maxBytes();
+        return level.isOptional() && overflow.lacksLinks;
     }
 }

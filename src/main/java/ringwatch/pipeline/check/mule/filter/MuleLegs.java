@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.mule.filter;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,10 @@ import ringwatch.store.Ref;
 
 /**
  * The transfers of a filter's mules. An ordinary mule's are kept whole, so they are evidence as they stand. Of a hub's, only
- * the keys at the far ends are kept: a sketch for the earlier ones, and an entry for each that comes later. The less room
- * the filter has left, the fewer transfers make a hub.
+ * the keys at the far ends are kept: a sketch for the earlier ones, and an entry for each that comes later.
+ *
+ * <p>A full filter keeps no more transfers, and only marks their far ends in its {@link Overflow}. Where it may not do so, the less room
+ * it has left, the fewer transfers make a hub.
  */
 public final class MuleLegs {
     /** A mule with too many transfers to keep. A new sketch makes a new one of these. */
@@ -66,6 +69,7 @@ public final class MuleLegs {
     /** Under an account: the mule and the transfer's id, with its position as the number. */
     private static final int LEG = 9;
 
+    /** Its number is 1 if the mule became a hub only for want of room. */
     private static final int HUB = 10;
     /** Under an account's key, with the hub's key as the number. */
     static final int HUB_EDGE = 11;
@@ -90,12 +94,19 @@ public final class MuleLegs {
     private final Keys keys;
     private final LinkGraph graph;
     private final EntryLog log;
+    private final long forgottenThrough;
     private final Long2IntOpenHashMap followedLegs = new Long2IntOpenHashMap();
     private final Map<Name, Hub> hubsByName = new LinkedHashMap<>();
     private volatile List<Hub> hubs = List.of();
     private volatile Flagged flagged = new Flagged(List.of(), 0, List.of());
     private long hubEdgeBytes;
     private long sketchBytes;
+    private boolean hasQuietHubs;
+
+    /** The positions of the first and the last transfer that it has taken. */
+    private long oldestLeg = Long.MAX_VALUE;
+
+    private long newestLeg;
 
     /** Sketches are not stored, so the hubs among stored entries are read again. */
     MuleLegs(LinkGraph.Context context, LinkGraph graph) {
@@ -103,13 +114,20 @@ public final class MuleLegs {
         this.keys = context.keys();
         this.graph = graph;
         this.log = graph.log;
+        this.forgottenThrough = context.notices().forgottenFrom(graph.floor);
         for (int entry = 0, end = log.end(); entry < end; entry = log.after(entry)) {
             if (log.kind(entry) == HUB) {
                 put(new Hub(log.name(entry, 0), log.key(entry)));
+                hasQuietHubs |= log.number(entry) != 0;
                 graph.read(Level.MULE, log.name(entry, 0), context.notices().through);
             } else if (log.kind(entry) == HUB_EDGE) {
                 hubEdgeBytes += log.after(entry) - entry;
+            } else if (log.kind(entry) == LEG) {
+                onLeg(log.number(entry));
             }
+        }
+        if (graph.isFull()) {
+            onLeg(context.notices().through);
         }
     }
 
@@ -177,10 +195,13 @@ public final class MuleLegs {
             return;
         }
         var hub = find(mule);
-        if (hub == null) {
+        if (hub == null && marksLegs()) {
             add(graph.needed, mule, other, leg);
-            if (followedLegs.addTo(key, 1) >= mostLegs(0)) {
-                makeHub(mule, key);
+        } else if (hub == null) {
+            add(graph.needed, mule, other, leg);
+            int legs = followedLegs.addTo(key, 1);
+            if (legs >= mostLegs(0)) {
+                makeHub(mule, key, legs < context.limits().muleEdges());
             }
         } else if (!hasFollowed(hub, keys.key(other))) {
             // The sketch is no excuse: it may say yes by chance, and be replaced by one that was read before this leg.
@@ -195,21 +216,34 @@ public final class MuleLegs {
         return log.end() >= most && hubEdgeBytes >= most / 2;
     }
 
+    /** Whether it has hubs that a new filter would take for ordinary mules. */
+    boolean haveNeedlessHubs() {
+        return hasQuietHubs && context.mayMarkLegs().getAsBoolean();
+    }
+
+    /** Whether about half of them lie at or below a position, if they came evenly. */
+    boolean areHalfForgotten(long through) {
+        return through >= oldestLeg && through - oldestLeg >= newestLeg - through;
+    }
+
     /** Adds the reads for a mule's earlier transfers. */
     void plan(Stages via, int entry) {
         var mule = log.name(entry, 0);
         long key = log.key(entry);
         var stage = via.at(Level.MULE);
         stage.add(keys.shard(key), lane -> new LoadQuestions.MuleEdges(key, context.notices().through, lane), found -> {
-            int legs = found.refs().length;
+            long[] refs = Arrays.stream(found.refs())
+                    .filter(ref -> Ref.position(ref) > forgottenThrough)
+                    .toArray();
+            int legs = refs.length;
             int words = legs > mostLegs(stage.backlog() + legs) ? Sketch.wordsFor(legs) : found.sketchWords();
             if (words > 0) {
-                makeHub(mule, key);
+                makeHub(mule, key, found.sketchWords() == 0);
                 long since = Math.min(log.number(entry), context.notices().through);
                 fetch(stage, new Hub(mule, key, new Sketch(words), since));
                 return;
             }
-            for (long ref : found.refs()) {
+            for (long ref : refs) {
                 stage.add(
                         Ref.idShard(ref),
                         lane -> new LoadQuestions.MuleLeg(Ref.position(ref), lane),
@@ -229,11 +263,10 @@ public final class MuleLegs {
     private int mostLegs(int coming) {
         var limits = context.limits();
         long comingBytes = (long) coming * LEG_BYTES;
-        if (log.end() + comingBytes < limits.maxBytes()) {
+        if (context.mayMarkLegs().getAsBoolean() || log.end() + comingBytes < limits.maxBytes()) {
             return limits.muleEdges();
         }
-        long room = Math.min(
-                MOST_BYTES, (limits.sharedBytes() - context.table().log().bytes()) / 2);
+        long room = Math.min(MOST_BYTES, context.roomForAFilter());
         return log.bytes() + sketchBytes + comingBytes < room ? limits.muleEdges() / FULL_DIVISOR : 0;
     }
 
@@ -277,13 +310,37 @@ public final class MuleLegs {
     }
 
     private void add(Stages via, Name mule, Name other, Leg leg) {
-        log.add(LEG, keys.key(other), leg.position(), other, mule, leg.id());
-        graph.enter(via, Level.NEIGHBOUR, other, null);
+        long key = keys.key(other);
+        onLeg(leg.position());
+        if (!marksLegs()) {
+            log.add(LEG, key, leg.position(), other, mule, leg.id());
+            graph.enter(via, Level.NEIGHBOUR, other, null);
+        } else if (graph.hasLeg(other) || isWorthAName(other, key)) {
+            graph.overflow.markLeg(key);
+            graph.enter(via, Level.NEIGHBOUR, other, null);
+        } else {
+            graph.overflow.enter(Level.NEIGHBOUR, other);
+        }
     }
 
-    private void makeHub(Name mule, long key) {
+    /** Only its name lets a search pass over an exempt shop, which would otherwise be a lead for each of its customers. */
+    private boolean isWorthAName(Name account, long key) {
+        return context.table().isExempt(account, key, context.notices().through) == AccountTable.Known.YES;
+    }
+
+    private boolean marksLegs() {
+        return graph.isFull() && context.mayMarkLegs().getAsBoolean();
+    }
+
+    private void onLeg(long position) {
+        oldestLeg = Math.min(oldestLeg, position);
+        newestLeg = Math.max(newestLeg, position);
+    }
+
+    private void makeHub(Name mule, long key, boolean isQuiet) {
         if (find(mule) == null) {
-            log.add(HUB, key, 0, mule);
+            log.add(HUB, key, isQuiet ? 1 : 0, mule);
+            hasQuietHubs |= isQuiet;
             put(new Hub(mule, key));
         }
     }

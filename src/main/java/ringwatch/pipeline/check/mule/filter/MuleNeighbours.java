@@ -17,7 +17,9 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
 
     @Override
     public boolean everHas(long key) {
-        return filter.graph.log.newest(Level.NEIGHBOUR.ordinal(), key) != EntryLog.NONE || mayTouchHub(key);
+        return filter.graph.log.newest(Level.NEIGHBOUR.ordinal(), key) != EntryLog.NONE
+                || isMarked(key)
+                || mayTouchHub(key);
     }
 
     /** It leaves out exempt accounts and the neighbours of former mules, which are known by name. */
@@ -28,11 +30,12 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
             var account = log.name(entry, 0);
             if (table.isExempt(account, key, position) != AccountTable.Known.YES
                     && (filter.legs.toMule(account, key, forgottenThrough, position) != null
+                            || filter.graph.overflow.mayHaveLeg(key)
                             || leadsToMule(Level.MULE_HOLDER, filter.graph.inner(entry), position))) {
                 return true;
             }
         }
-        return mayTouchHub(key);
+        return isMarked(key) || mayTouchHub(key);
     }
 
     /** Whether every neighbour with a key passes a test, but for those of hubs, which have no name here. */
@@ -43,7 +46,12 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
                 return false;
             }
         }
-        return true;
+        return !isMarked(key);
+    }
+
+    /** Whether the key may have a transfer with a mule that is no hub, of which the filter has only a mark. Its shard can tell. */
+    public boolean mayHaveUnkeptLeg(long key) {
+        return isMarked(key) || filter.graph.overflow.mayHaveLeg(key);
     }
 
     public List<MuleLegs.Hub> hubsThatMayTouch(long key) {
@@ -57,19 +65,22 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
 
     @Override
     public int visitArrivals(int from, int most, LongConsumer visitor) {
-        var log = filter.graph.log;
-        int entry = from;
-        for (int left = most; left > 0 && entry < log.end(); left--, entry = log.after(entry)) {
-            if (log.kind(entry) == Level.NEIGHBOUR.ordinal() || log.kind(entry) == MuleLegs.HUB_EDGE) {
-                visitor.accept(log.key(entry));
-            }
-        }
-        return entry;
+        return filter.graph.log.visitKeys(
+                from, most, kind -> kind == Level.NEIGHBOUR.ordinal() || kind == MuleLegs.HUB_EDGE, visitor);
+    }
+
+    @Override
+    public RecentKeys marked() {
+        return filter.graph.overflow.newNeighbours;
     }
 
     @Override
     public boolean isClosed() {
         return filter.isClosed();
+    }
+
+    private boolean isMarked(long key) {
+        return filter.graph.overflow.mayHave(Level.NEIGHBOUR, key);
     }
 
     private boolean mayTouchHub(long key) {

@@ -1,6 +1,7 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import java.util.function.Consumer;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Invariant;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
@@ -19,6 +20,9 @@ final class Notices {
 
     volatile long count;
 
+    /** The last that an event brought since the start. */
+    Cutoff cutoff = Cutoff.NONE;
+
     /** Whether the node has caught up with {@link #through}. Until then no read could see all that is needed. */
     boolean isCurrent;
 
@@ -29,6 +33,11 @@ final class Notices {
 
     Notices(Object lock) {
         this.lock = lock;
+    }
+
+    /** No check at or above a position sees the transfers through the one that this returns. */
+    long forgottenFrom(long position) {
+        return position >= cutoff.since() ? cutoff.edges() : 0;
     }
 
     /** Runs a change that an answer or a check brings. One that fails halfway stops the node. */

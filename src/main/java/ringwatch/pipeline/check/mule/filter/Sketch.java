@@ -19,7 +19,7 @@ final class Sketch {
                     HashCommon.murmurHash3(key), HashCommon.murmurHash3(key + 1), HashCommon.murmurHash3(key + 2));
         }
 
-        private long bitsIn(int word) {
+        long bitsIn(int word) {
             return 1L << (one >>> (word * BIT_NUMBER_WIDTH)) | 1L << (other >>> (word * BIT_NUMBER_WIDTH));
         }
     }
@@ -33,7 +33,7 @@ final class Sketch {
     private static final double ERROR_POWER = 9;
 
     /** A key sets two bits in each word of one block, so it costs one cache miss. */
-    private static final int BLOCK_WORDS = 8;
+    static final int BLOCK_WORDS = 8;
 
     private static final int BIT_NUMBER_WIDTH = 6;
     private static final int SIZE_BITS = 3;

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.mule.hubs;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -144,16 +145,19 @@ final class KeptEdges {
         private final WantedKeys wanted;
         private int nextEdge;
         private int nextArrival;
+        private long nextMarked;
         private int edgesForArrivals;
 
         Selection(WantedKeys wanted) {
             this.wanted = wanted;
             this.nextArrival = wanted.end();
+            this.nextMarked = wanted.marked().count();
         }
 
         /** Takes up to so many steps on each side towards having seen all edges and keys, and returns whether it has. */
         boolean catchUp(int steps) {
             int lastArrival = wanted.end();
+            long lastMarked = wanted.marked().count();
             // Going through all edges again may be the shorter way.
             if (lastArrival - nextArrival > log.end() && nextEdge == log.end()) {
                 startOver(lastArrival);
@@ -166,14 +170,25 @@ final class KeptEdges {
             edgesForArrivals = steps;
             nextArrival = wanted.visitArrivals(nextArrival, steps, this::select);
             // It is also the only way that can stop within the edges of one key.
-            if (edgesForArrivals < 0) {
+            if (!selectMarked(Math.min(wanted.marked().count(), nextMarked + steps)) || edgesForArrivals < 0) {
                 startOver(Math.max(nextArrival, lastArrival));
             }
-            return nextEdge == log.end() && nextArrival >= lastArrival;
+            return nextEdge == log.end() && nextArrival >= lastArrival && nextMarked >= lastMarked;
+        }
+
+        /** Returns false if those keys are no longer known. */
+        private boolean selectMarked(long through) {
+            long[] keys = wanted.marked().between(nextMarked, through);
+            if (keys != null) {
+                Arrays.stream(keys).forEach(this::select);
+                nextMarked = through;
+            }
+            return keys != null;
         }
 
         private void startOver(int arrival) {
             nextArrival = arrival;
+            nextMarked = wanted.marked().count();
             nextEdge = 0;
         }
 

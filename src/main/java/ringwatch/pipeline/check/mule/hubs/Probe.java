@@ -12,6 +12,8 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.mule.filter.AccountTable;
+import ringwatch.pipeline.check.mule.filter.MuleNeighbours;
 import ringwatch.pipeline.check.mule.filter.WantedKeys;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
@@ -52,6 +54,11 @@ public record Probe(
     public record Leads(long[] refs, long beforeRef, Retry retry) {
         static final Leads NONE = new Leads(new long[0], 0, Retry.AT_ONCE);
     }
+
+    /** As a target, this key also stands for those of all mules. A node that knows no format 5 takes it for itself alone. */
+    public static final long ANY_MULE = Long.MIN_VALUE;
+
+    public static final int ANY_MULE_FORMAT = 5;
 
     public static final int MOST_SPENT = 1024;
     public static final int LATER_LEADS = 256;
@@ -107,12 +114,16 @@ public record Probe(
     }
 
     /** What its shard would answer, from the asker's own neighbours and a scan of all the account's edges at its position. */
-    public Leads answerFrom(Consumer<Edges.Visitor> scan, WantedKeys neighbours) {
-        var isLead = leadsTo(target == null ? neighbours : new WantedKeys.Only(target));
+    public Leads answerFrom(Consumer<Edges.Visitor> scan, MuleNeighbours neighbours) {
+        var isLead = leadsTo(target == null ? neighbours : keysOf(target, neighbours.table()));
         var refs = new LongArrayList();
         scan.accept((other, _, _, ref) -> !wants(ref) || !isLead.test(other) || refs.add(ref));
         keepNewest(refs);
         return refs.isEmpty() ? Leads.NONE : answer(refs, true);
+    }
+
+    static WantedKeys keysOf(long target, AccountTable table) {
+        return target == ANY_MULE ? new WantedKeys.Mules(table, target) : new WantedKeys.Only(target);
     }
 
     boolean wants(long ref) {

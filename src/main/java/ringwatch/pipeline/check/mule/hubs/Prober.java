@@ -56,8 +56,7 @@ public final class Prober {
 
     /** From any thread. */
     public Probe.Leads answer(Probe probe) {
-        var wanted =
-                probe.target() == null ? filters.neighboursAt(probe.position()) : new WantedKeys.Only(probe.target());
+        var wanted = wantedBy(probe);
         if (wanted == null) {
             return probe.unanswered(Probe.Retry.LATER);
         }
@@ -85,6 +84,17 @@ public final class Prober {
 
     public long bytes() {
         return hubs.get().bytes();
+    }
+
+    /** Null until this node knows them at the probe's position. */
+    private @Nullable WantedKeys wantedBy(Probe probe) {
+        var target = probe.target();
+        if (target == null) {
+            return filters.neighboursAt(probe.position());
+        }
+        return target != Probe.ANY_MULE || filters.hasFlags(probe.position())
+                ? Probe.keysOf(target, filters.table())
+                : null;
     }
 
     private synchronized void makeRoom() {

@@ -40,10 +40,15 @@ final class Links {
         this.lists = lists;
     }
 
-    /** The links of a hub's neighbours are never read, as they are millions. */
-    static boolean areKnown(MuleNeighbours neighbours, Level level, long position) {
+    private static boolean areKnown(MuleNeighbours neighbours, Level level, long position) {
         return !level.isOptional()
-                || (neighbours.hubs().isEmpty() && neighbours.filter().graph.covers(level, position));
+                || (areRead(neighbours, level, position)
+                        && !neighbours.filter().graph.isFull());
+    }
+
+    /** Whether the filter has an entry or a mark for all of a level. The links of a hub's neighbours are never read, as they are millions. */
+    static boolean areRead(MuleNeighbours neighbours, Level level, long position) {
+        return neighbours.hubs().isEmpty() && neighbours.filter().graph.covers(level, position);
     }
 
     /** Goes on from a name at a level. {@code outer} is the name that led to it. */

@@ -37,7 +37,7 @@ import ringwatch.store.TransferCache;
 import ringwatch.store.reference.Names;
 import ringwatch.store.reference.ReferenceData;
 
-/** Looks for any path from one transfer's payee to a mule, and has it graded. The transfers of mules come from memory. */
+/** Looks for any path from one transfer's payee to a mule, and has it graded. The transfers of mules come from memory, as far as it keeps them. */
 public final class MuleSearch extends PathSearch {
     @WireId(514)
     record LegAt(long position) implements Question<Leg> {}
@@ -139,18 +139,18 @@ public final class MuleSearch extends PathSearch {
         }
     }
 
-    /** The payee's own transfer with a hub takes questions, so any other path would overtake it. */
+    /** The payee's own transfer that is not kept takes questions, so any other path would overtake it. */
     @Override
     void setOut(Path path) {
         tried.clear();
         spent.clear();
         masked.clear();
         long key = keys.key(path.end());
-        var hubs = neighbours().hubsThatMayTouch(key);
-        if (hubs.isEmpty() || legToMule(path.end(), key) != null) {
+        var targets = targetsOf(key);
+        if (targets.isEmpty() || legToMule(path.end(), key) != null) {
             super.setOut(path);
         } else {
-            hubs.forEach(hub -> agenda.add(() -> probe(path, hub.key)));
+            targets.forEach(target -> agenda.add(() -> probe(path, target)));
             agenda.otherwise(() -> super.setOut(path));
         }
     }
@@ -175,9 +175,16 @@ public final class MuleSearch extends PathSearch {
             return;
         }
         followKnownLinks(path, Level.NEIGHBOUR);
-        for (var hub : neighbours().hubsThatMayTouch(key)) {
-            agenda.add(() -> confirm(path, sure -> probe(sure, hub.key)));
+        targetsOf(key).forEach(target -> agenda.add(() -> confirm(path, sure -> probe(sure, target))));
+    }
+
+    /** What to probe an account for, to find its transfers with mules that the filter does not keep. */
+    private List<Long> targetsOf(long key) {
+        if (neighbours().mayHaveUnkeptLeg(key)) {
+            return List.of(Probe.ANY_MULE);
         }
+        var hubs = neighbours().hubsThatMayTouch(key);
+        return hubs.isEmpty() ? List.of() : hubs.stream().map(hub -> hub.key).toList();
     }
 
     /** Claims nearly always hold, so the strong search need not wait for them. */

@@ -111,7 +111,7 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
 
     /** Adds all moves from the payee. It is called again if another filter takes over. */
     void setOut(Path path) {
-        boolean areLinksKnown = Links.areKnown(neighbours(), Level.LINKED, position);
+        boolean areLinksKnown = areLinksKnown(path);
         addFirstSteps(path);
         if (!areLinksKnown && isWaitInVain()) {
             agenda.widen();
@@ -123,22 +123,34 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
 
     /** The few reads for a new neighbour take fewer rounds than listing the payee's links would. */
     private void followAllLinks(Path path) {
-        if (Links.areKnown(neighbours(), Level.LINKED, position) || isWaitInVain()) {
-            hasListed |= !Links.areKnown(neighbours(), Level.LINKED, position);
+        if (areLinksKnown(path)) {
+            followKnownLinks(path, Level.LINKED);
+        } else if (isWaitInVain()) {
+            hasListed = true;
             links(true).follow(path, Level.LINKED, path.end(), null);
         } else {
             pause(() -> followAllLinks(path));
         }
     }
 
+    /** Whether the filter's entries have every link from the payee to a neighbour. A full one can only tell that there is none. */
+    private boolean areLinksKnown(Path path) {
+        var graph = neighbours().filter().graph;
+        return Links.areRead(neighbours(), Level.LINKED, position)
+                && !(graph.isFull() && graph.mayHave(Level.LINKED, path.end()));
+    }
+
     private boolean isWaitInVain() {
-        return !neighbours().hubs().isEmpty() || neighbours().filter().graph.isLagging();
+        return !neighbours().hubs().isEmpty()
+                || Links.areRead(neighbours(), Level.LINKED, position)
+                || neighbours().filter().graph.isLagging();
     }
 
     /** False only if the account has no transfer with a mule. */
     boolean mayTouchMule(Name account) {
         long key = keys.key(account);
         return legToMule(account, key) != null
+                || neighbours().mayHaveUnkeptLeg(key)
                 || !neighbours().hubsThatMayTouch(key).isEmpty();
     }
 

@@ -3,12 +3,14 @@ package ringwatch.pipeline.check.mule.filter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.files.Volume;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
@@ -175,6 +177,32 @@ class FilterFilesTest {
         assertThat(pathFrom("N7")).contains(List.of(Name.of("N7"), Name.of("M")));
     }
 
+    @Test
+    void aFilterIsNotStoredInTheDisksReserve() {
+        pay("LATE", "M");
+        graph.settle();
+        disk.setFreeBytes(Volume.RESERVE_BYTES);
+        check.save();
+        assertThat(disk.list()).isEmpty();
+
+        disk.setFreeBytes(2 * Volume.RESERVE_BYTES);
+        check.save();
+        assertThat(readsToRestart(disk, "ours", List.of())).isZero();
+        assertThat(pathFrom("LATE")).isPresent();
+    }
+
+    /** If this fails, raise the format: marks that are looked for in other places would hide a mule. */
+    @Test
+    void theStoredMarksArePinned() {
+        graph.save(new Event.Account(Name.of("N7"), Name.of("C"), null, null));
+        maxBytes = 1;
+        var full = new MemoryDisk();
+        readsToRestart(full, "ours", List.of());
+        check.save();
+
+        assertThat(Arrays.hashCode(full.read(FilterFiles.HEAD).orElseThrow())).isEqualTo(389_042_232);
+    }
+
     /** If this fails, raise the format. */
     @Test
     void theStoredBytesArePinned() {
@@ -192,7 +220,7 @@ class FilterFilesTest {
 
         assertThat(HexFormat.of().formatHex(disk.read(FilterFiles.HEAD).orElseThrow()))
                 .isEqualTo(
-                        "e02e203c00000006826302640a0069ffffffff409b80931d9df48a0700000000000000010102000041ffffffff0000"
+                        "1d82953d00000007826302640a0069ffffffff409b80931d9df48a0700000000000000010102000041ffffffff0000"
                                 + "000000000000000000000000000004010300004952ffffffff409b80931d9df48a29090000000000000300ffffff"
                                 + "ff0000000000000000000000000000000005010600006d756c65730101030000000405060a0034ffffffff070000"
                                 + "0000000000010000000000000004020200004e02000043ffffffff080000000000000009000000000000000b00");
