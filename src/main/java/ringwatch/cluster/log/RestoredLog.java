@@ -2,6 +2,7 @@ package ringwatch.cluster.log;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 
@@ -86,6 +87,11 @@ public final class RestoredLog implements ReplicatedLog {
     @Override
     public long storedBytes() {
         return beneath.storedBytes();
+    }
+
+    @Override
+    public void useFormat(IntSupplier inForce) {
+        beneath.useFormat(inForce);
     }
 
     @Override

@@ -75,6 +75,9 @@ final class Inbox {
         if (frame.message() instanceof Message.Append append) {
             return append(from, append, frame.entries());
         }
+        if (frame.message() instanceof Message.Fetch wanted) {
+            return SegmentFetch.answer(context.folder(), wanted);
+        }
         if (frame.message() instanceof Message.PassOn(var request)) {
             return detour().passOn(RequestVoteRequestProto.parseFrom(request));
         }

@@ -1,5 +1,6 @@
 package ringwatch.cluster.log.ratis;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Since;
 import ringwatch.base.wire.Formats;
@@ -81,4 +82,12 @@ sealed interface Message {
     /** A request for another member's vote. The answer is that member's. */
     @Since(4)
     record PassOn(byte[] bytes) implements Message {}
+
+    /** Asks for some entries from an index on, to mend a segment with. */
+    @Since(5)
+    record Fetch(long firstIndex) implements Message {}
+
+    /** None if the member has no sound copy of the first. They need not be committed. */
+    @Since(5)
+    record Fetched(List<byte[]> entries) implements Message {}
 }

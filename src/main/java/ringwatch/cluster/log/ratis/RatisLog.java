@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,6 +225,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public long storedBytes() {
         return context.folder().segmentBytes();
+    }
+
+    @Override
+    public void useFormat(IntSupplier inForce) {
+        keeper.useFormat(inForce);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
@@ -43,7 +44,7 @@ final class ReplicaKeeper {
         this.gate = gate;
         this.peers = peers;
         this.guard = guard;
-        scrub = new LogScrub(context.folder());
+        scrub = new LogScrub(context, peers);
     }
 
     @Nullable
@@ -53,6 +54,10 @@ final class ReplicaKeeper {
 
     void trim(long throughIndex) {
         trimAsked.accumulateAndGet(throughIndex, Math::max);
+    }
+
+    void useFormat(IntSupplier inForce) {
+        scrub.useFormat(inForce);
     }
 
     void step(List<Seat> named) throws IOException, InterruptedException {
@@ -80,7 +85,7 @@ final class ReplicaKeeper {
             dropDamagedLogs(running);
             running.dropOldIndexes();
             trimOneStep(running);
-            scrub.step(running.log().getSnapshotIndex(), running.log().getLastCommittedIndex());
+            scrub.step(running);
         } catch (IllegalStateException | RaftException e) {
             // A server that is closing refuses these, and is dealt with once it has closed.
             if (running.info().isAlive()) {

@@ -1,11 +1,16 @@
 package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import ringwatch.base.files.Folders;
 import ringwatch.base.files.StoredFile;
 import ringwatch.base.files.Uncached;
 
@@ -40,6 +45,17 @@ record Segment(Path file, long first, long last) {
             throw new Inspection.Damage(file, "fails its checksum after entry " + end);
         }
         return content;
+    }
+
+    /** Writes a closed one anew, in one durable step. Ratis opens such a file for each read, and needs no offset in it. */
+    void replace(List<LogEntryProto> entries, Path draft) throws IOException {
+        try {
+            Folders.force(Files.write(draft, SegmentContent.encode(entries)));
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            Folders.force(Objects.requireNonNull(file.getParent()));
+        } finally {
+            Files.deleteIfExists(draft);
+        }
     }
 
     /** Where the first segments above an index end that have so many bytes together, or {@link #OPEN} if the closed ones have fewer. */

@@ -1,11 +1,16 @@
 package ringwatch.cluster.log.ratis;
 
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,17 @@ record SegmentContent(List<ByteBuffer> entries, int goodBytes, boolean torn) {
         }
         return new SegmentContent(
                 entries, end, IntStream.range(end, file.length).anyMatch(at -> file[at] != 0));
+    }
+
+    static byte[] encode(List<LogEntryProto> entries) throws IOException {
+        var file = new ByteArrayOutputStream();
+        Channels.newChannel(file).write(SegmentedRaftLogFormat.getHeaderBytebuffer());
+        for (var entry : entries) {
+            var checksum = new CRC32C();
+            entry.writeDelimitedTo(new CheckedOutputStream(file, checksum));
+            new DataOutputStream(file).writeInt((int) checksum.getValue());
+        }
+        return file.toByteArray();
     }
 
     /** The bytes between the length and the checksum, or null if no sound entry starts there. */

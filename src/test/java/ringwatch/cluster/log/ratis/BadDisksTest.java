@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -140,24 +142,52 @@ class BadDisksTest extends OnMembers {
     }
 
     @Test
-    void damageInAnOldSegmentIsFoundThoughNothingReadsIt() throws IOException {
+    void damageInAnOldSegmentIsMendedThoughNothingReadsItAndOnlyThreeMembersRun() throws IOException {
         members.fill(FIVE);
         members.commit("saved", FIVE);
-        var largest = largestClosedSegment(c);
-        overwrite(largest, Files.size(largest) / 2);
-        for (int node : List.of(b, c)) {
-            for (var segment : members.segments(node)) {
-                Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
-            }
-        }
+        members.stop(List.of(d, e));
 
-        members.await("c stops", () -> !members.failures().isEmpty());
-        assertThat(members.failures().removeFirst()).hasMessageContaining(largest + " fails its checksum");
+        assertRotIsMended(List.of(c));
+
+        members.commit("mended", List.of(a, b, c));
         members.stop(c);
-        members.start(c);
+        members.start(List.of(c, d, e));
+        assertLogHolds(FIVE, "first", "saved", "mended");
+        assertThat(members.folder(c).resolve("damaged")).doesNotExist();
+    }
+
+    @Test
+    void oneSoundCopyOfASegmentMendsTheOtherFour() throws IOException {
+        members.fill(FIVE);
+        members.commit("saved", FIVE);
+
+        assertRotIsMended(FIVE.subList(0, 4));
 
         assertLogHolds(FIVE, "first", "saved");
-        assertThat(members.failures()).isEmpty();
+    }
+
+    private void assertRotIsMended(List<Integer> nodes) throws IOException {
+        var sound = new LinkedHashMap<Path, byte[]>();
+        for (int node : nodes) {
+            members.log(node).useFormat(() -> 5);
+            var largest = largestClosedSegment(node);
+            sound.put(largest, Files.readAllBytes(largest));
+            overwrite(largest, Files.size(largest) / 2);
+            for (var segment : members.segments(node)) {
+                if (!isOpen(segment)) {
+                    Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+                }
+            }
+        }
+        for (var file : sound.keySet()) {
+            members.await(
+                    file + " is written anew",
+                    () -> file.toFile().lastModified() > 0
+                            || !members.failures().isEmpty());
+            assertThat(members.failures()).isEmpty();
+            assertThat(Arrays.mismatch(Files.readAllBytes(file), sound.get(file)))
+                    .isEqualTo(-1);
+        }
     }
 
     @Test
