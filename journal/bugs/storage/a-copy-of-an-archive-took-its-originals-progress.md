@@ -9,6 +9,6 @@ So it has caught up only when its own files have.
 
 **Tests.** `SeveralArchivesTest`, which also runs an archive and its copy under faults on 12 seeds, and replays each whenever it says that it has caught up. Two of its stories fail without the fix, but those seeds do not.
 
-**Cost.** A folder that was only moved counts as a copy, and the cluster keeps its log for the old id until `--forget`. The label gains a field in format 5.
+**Cost.** A folder that was only moved counts as a copy, and the cluster keeps its log for the old id until `--forget`.
 
-**Left.** Of two folders with one path and one id, the slower takes the new id only when its archiver runs. If the log is trimmed past it before that, it is refused with status 1.
+**Left.** The path [was not enough](a-copy-of-an-archive-still-broke-its-original.md).

@@ -42,7 +42,21 @@ class SeveralArchivesTest {
         assertThat(known(cluster)).hasSize(2);
     }
 
-    /** It has its original's path, as on another machine. */
+    /** As 0.2.0 left it. */
+    @Test
+    void aCopyOfAnArchiveWithoutAPlaceLeavesTheLogToItsOriginal() {
+        var cluster = SimulatedCluster.withSeed(2, Shape.FIVE_NODES);
+        var original = SimulatedArchiver.following(cluster);
+        original.kill();
+        original.shelf.claimed = "";
+
+        assertCatchesUp(cluster, new SimulatedArchiver(cluster, original.shelf.copy()));
+        cluster.runFor(ofSeconds(8));
+
+        assertCatchesUp(cluster, original);
+    }
+
+    /** It has its original's place, as on a clone of the whole volume. */
     @Test
     void aCopyThatCannotWriteHasNotCaughtUpWhenItsOriginalHas() {
         var cluster = SimulatedCluster.withSeed(3, Shape.FIVE_NODES);

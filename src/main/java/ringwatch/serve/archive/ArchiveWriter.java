@@ -25,6 +25,7 @@ public final class ArchiveWriter {
     private long length;
     private long afterIndex;
     private boolean isCopy;
+    private boolean isUnclaimed;
 
     /** Begins an archive on an empty shelf, and else goes on after the last sound block. */
     public ArchiveWriter(Shelf shelf, String cluster, String idIfNew, int segmentBytes) throws IOException {
@@ -33,14 +34,17 @@ public final class ArchiveWriter {
         this.place = shelf.place();
         this.idIfNew = idIfNew;
         if (shelf.list().isEmpty()) {
-            new Label(cluster, idIfNew, 0, "").writeTo(shelf);
+            shelf.claim(place);
+            new Label(cluster, idIfNew, 0).writeTo(shelf);
         }
         label = Label.readFrom(shelf);
         if (!label.cluster().equals(cluster)) {
             throw new IOException(shelf.where() + " is the archive of another cluster, " + label.cluster()
                     + ". Each cluster needs a folder of its own, and so does a restored one");
         }
-        isCopy = !label.place().isEmpty() && !label.place().equals(place);
+        var claimed = shelf.claimedPlace();
+        isUnclaimed = claimed.isEmpty();
+        isCopy = !claimed.equals(place);
         findEnd(Segment.namesOn(shelf));
     }
 
@@ -52,9 +56,23 @@ public final class ArchiveWriter {
         return label.id();
     }
 
-    /** Whether its id is still that of the archive which it was copied from. It takes one of its own when it next vouches. */
+    /** Whether its id may still be that of an archive which it was copied from. It takes one of its own when it next vouches. */
     boolean isCopy() {
         return isCopy;
+    }
+
+    /** Whether nothing says yet if it is the original. It must not vouch before {@link #settleClaim}. */
+    boolean isUnclaimed() {
+        return isUnclaimed;
+    }
+
+    /** In doubt it counts as a copy. But before format 5 it keeps its id, since the cluster could not forget that alone. */
+    void settleClaim(int formatInForce) throws IOException {
+        if (isUnclaimed && formatInForce < 5) {
+            shelf.claim(place);
+            isCopy = false;
+        }
+        isUnclaimed = false;
     }
 
     /** The cluster has heard this of the id. If that is more than these files have, another folder has the id too. */
@@ -86,6 +104,7 @@ public final class ArchiveWriter {
         if (isCopy) {
             var id = UUID.nameUUIDFromBytes((idIfNew + id()).getBytes(UTF_8)).toString();
             relabel(id, last == null ? 0 : last.index());
+            shelf.claim(place);
             isCopy = false;
         }
         if (last == null) {
@@ -99,8 +118,7 @@ public final class ArchiveWriter {
     }
 
     private void relabel(String id, long lastIndex) throws IOException {
-        boolean isPlaced = last != null && Envelope.open(last).format() >= 5;
-        var next = new Label(cluster(), id, Math.max(lastIndex, label.lastIndex()), isPlaced ? place : "");
+        var next = new Label(cluster(), id, Math.max(lastIndex, label.lastIndex()));
         next.writeTo(shelf);
         label = next;
     }

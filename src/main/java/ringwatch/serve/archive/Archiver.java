@@ -40,7 +40,7 @@ public final class Archiver {
          */
         void onCaughtUp(Archives.Archive own, boolean continuesBackup, boolean continuesBegun);
 
-        /** Its files were copied from another archive's, and it has taken an id of its own. */
+        /** Its files may have been copied from another archive's, and it has taken an id of its own. */
         void onCopyFound();
 
         /** It tries again by itself. */
@@ -126,7 +126,7 @@ public final class Archiver {
 
     private void tell() {
         var last = writer.last();
-        sources.tell(isOneHistory ? note() : null, answer -> {
+        sources.tell(isOneHistory && !writer.isUnclaimed() ? note() : null, answer -> {
             if (!(answer instanceof Answer.Standing standing)) {
                 sources.moveOn();
                 onNoAnswer(answer);
@@ -134,6 +134,7 @@ public final class Archiver {
                 onOtherHistory("its log ends before the archive's entry " + last.index());
             } else {
                 sources.learn(standing.members());
+                settleClaim(standing.format());
                 onStanding(standing.archives());
             }
             later(hasCaughtUp ? TELL_NANOS : PAUSE_NANOS, this::tell);
@@ -152,6 +153,14 @@ public final class Archiver {
         } catch (IOException e) {
             onDiskFailed(e);
             return noted == null || writer.isCopy() ? null : new Archives.Note.Reached(noted);
+        }
+    }
+
+    private void settleClaim(int formatInForce) {
+        try {
+            writer.settleClaim(formatInForce);
+        } catch (IOException e) {
+            onDiskFailed(e);
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +19,7 @@ import ringwatch.base.files.Folders;
 public record FolderShelf(Path folder) implements Shelf {
     private static final String LOCK = "lock";
     private static final String DRAFT = "draft";
+    private static final String PLACE = "place";
 
     /** Creates the folder if need be, and keeps other archivers out until it is closed or this process ends. Only its owner can read a new one. */
     public Closeable lock() throws IOException {
@@ -40,9 +42,22 @@ public record FolderShelf(Path folder) implements Shelf {
         return folder.toString();
     }
 
+    /** Another host may have the same path. But the lock's file is never written or replaced, and a copy of it is born anew. */
     @Override
     public String place() throws IOException {
-        return folder.toRealPath().toString();
+        var lock = folder.resolve(LOCK);
+        return folder.toRealPath() + "\n" + Files.getAttribute(lock, "unix:ino") + "\n"
+                + Files.getAttribute(lock, "creationTime") + "\n";
+    }
+
+    @Override
+    public String claimedPlace() throws IOException {
+        return Files.notExists(folder.resolve(PLACE)) ? "" : new String(read(PLACE), StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void claim(String place) throws IOException {
+        replace(PLACE, place.getBytes(StandardCharsets.UTF_8));
     }
 
     @Override
@@ -52,7 +67,7 @@ public record FolderShelf(Path folder) implements Shelf {
         }
         try (var files = Files.list(folder)) {
             return files.map(file -> folder.relativize(file).toString())
-                    .filter(name -> !List.of(LOCK, DRAFT, "lost+found").contains(name))
+                    .filter(name -> !List.of(LOCK, DRAFT, PLACE, "lost+found").contains(name))
                     .sorted()
                     .toList();
         }

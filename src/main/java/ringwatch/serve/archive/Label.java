@@ -1,17 +1,14 @@
 package ringwatch.serve.archive;
 
 import java.io.IOException;
-import ringwatch.base.model.Since;
 import ringwatch.base.wire.Sealed;
 
 /**
  * Says whose an archive is.
  *
  * @param lastIndex the files reach at least this far. What lies beyond may be torn, and the cluster still has it
- * @param place where the archive with this id lies. Empty until it has an entry of format 5
  */
-record Label(
-        String cluster, String id, long lastIndex, @Since(5) String place) {
+record Label(String cluster, String id, long lastIndex) {
     /** It sorts before the segments, so a copy of a growing archive has all that its label promises. */
     static final String FILE = "archive";
 

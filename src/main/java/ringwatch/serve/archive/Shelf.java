@@ -11,6 +11,12 @@ public interface Shelf {
     /** The same by whichever name it is reached, and another for a copy. */
     String place() throws IOException;
 
+    /** The place that the label's id belongs to, which a copy takes along. Empty if none was noted, as by 0.2.0. */
+    String claimedPlace() throws IOException;
+
+    /** In one durable step. */
+    void claim(String place) throws IOException;
+
     /** Sorted. */
     List<String> list() throws IOException;
 

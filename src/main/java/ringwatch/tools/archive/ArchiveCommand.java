@@ -114,9 +114,10 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
 
         @Override
         public void onCopyFound() {
-            say(to
-                    + " was copied, moved or set back, and is now an archive of its own. The cluster also keeps its log for"
-                    + " the original. If that is given up, run `archive --forget`");
+            say(
+                    to
+                            + " was copied, moved, set back or last written by 0.2.0, and is now an archive of its own, with a new name."
+                            + " The cluster also keeps its log for the old name. If no other folder goes on under that, run `archive --forget`");
         }
 
         @Override

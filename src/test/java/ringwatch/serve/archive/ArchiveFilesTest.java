@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -113,7 +115,7 @@ class ArchiveFilesTest {
 
     @Test
     void anArchiveOfALaterVersionIsRefusedByName() throws IOException {
-        shelf.replace(Label.FILE, new Sealed<>(Label.class, 2).seal(new Label("hub", "id", 0, "")));
+        shelf.replace(Label.FILE, new Sealed<>(Label.class, 2).seal(new Label("hub", "id", 0)));
 
         assertThatThrownBy(() -> writerOn(shelf)).hasMessageEndingWith("not version 2");
     }
@@ -130,6 +132,43 @@ class ArchiveFilesTest {
             assertThatThrownBy(() -> fill(writer, 6, 6)).hasMessageContaining("is gone");
         }
         assertThatThrownBy(() -> new FolderShelf(scratch).lock()).hasMessageContaining("neither empty nor an archive");
+    }
+
+    /** As on another host. */
+    @Test
+    void aCopyUnderItsOriginalsPathTakesAnIdOfItsOwnOnce(@TempDir Path scratch) throws IOException {
+        var path = scratch.resolve("to");
+        var originalId = idAfterRun(path, 1);
+        var original = Files.move(path, scratch.resolve("original"));
+        Files.createDirectory(path);
+        try (var files = Files.newDirectoryStream(original)) {
+            for (var file : files) {
+                Files.copy(file, path.resolve(original.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+
+        assertThat(idAfterRun(path, 2)).isNotEqualTo(originalId).isEqualTo(idAfterRun(path, 3));
+
+        Files.move(path, scratch.resolve("copy"));
+        assertThat(idAfterRun(Files.move(original, path), 2)).isEqualTo(originalId);
+    }
+
+    @Test
+    void anArchiveWithoutAPlaceKeepsItsIdIfItRunsBeforeFormat5AndItsLaterCopiesDoNot() throws IOException {
+        fill(writerOn(shelf), 1, 2);
+        shelf.claimed = "";
+
+        writerOn(shelf).settleClaim(4);
+
+        assertThat(fill(writerOn(shelf.copy()), 3, 3).id()).isNotEqualTo("id");
+        assertThat(fill(writerOn(shelf), 3, 3).id()).isEqualTo("id");
+    }
+
+    private static String idAfterRun(Path path, long index) throws IOException {
+        var folder = new FolderShelf(path);
+        try (var _ = folder.lock()) {
+            return fill(writerOn(folder), index, index).id();
+        }
     }
 
     private static ArchiveWriter writerOn(Shelf shelf) throws IOException {

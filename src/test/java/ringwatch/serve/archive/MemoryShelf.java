@@ -17,10 +17,13 @@ public final class MemoryShelf implements Shelf {
 
     public String place = "TO";
 
+    public String claimed = "";
+
     public MemoryShelf copy() {
         var copy = new MemoryShelf();
         copy.files.putAll(files);
         copy.place = place + " copy";
+        copy.claimed = claimed;
         return copy;
     }
 
@@ -32,6 +35,17 @@ public final class MemoryShelf implements Shelf {
     @Override
     public String place() {
         return place;
+    }
+
+    @Override
+    public String claimedPlace() {
+        return claimed;
+    }
+
+    @Override
+    public void claim(String own) throws IOException {
+        requireRoom();
+        claimed = own;
     }
 
     @Override
