@@ -12,4 +12,7 @@ Otherwise the check fails, its transfer times out, and the check stays owed.
 
 **Tests.** Both of `NothingFoundTest` failed before. The simulator could not show this, since it changes nothing within a step, and five real nodes cache no lists. The tester's case now misses 0 of 4,200.
 
+`ChangingListsIT` compares seven real nodes with the oracle, for other races of this kind. I did not run it without the fix.
+My first draft cached nothing, since nodes with so little memory that edges turn cold have no room for lists. In the second no list changed its state, probably because the rings' legs were known before the lists were cached.
+
 **Cost.** One small list for each plan after the first. It was not measured.
