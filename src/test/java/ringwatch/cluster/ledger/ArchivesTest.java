@@ -124,6 +124,20 @@ class ArchivesTest {
     }
 
     @Test
+    void underFormat4AllArchivesAreForgottenTogether() {
+        ledger = new Ledger(LedgerState.first(Clusters.of(5, 4)));
+        note(100, new Note.Began("a"));
+        note(101, new Note.Began("b"));
+        apply(102, MIB);
+        assertThat(heldBytes()).isEqualTo(MIB);
+
+        note(200, new Note.Forgotten());
+
+        assertThat(heldBytes()).isZero();
+        assertThat(trim(300, 280)).isEqualTo(280);
+    }
+
+    @Test
     void itKeepsOnlyAFewArchives() {
         IntStream.range(0, 9).forEach(i -> note(100 + i, new Note.Began("a" + i)));
 
@@ -153,6 +167,7 @@ class ArchivesTest {
     /** Each entry meets a ledger that has just been read from a checkpoint. */
     private List<Change> apply(long index, int bytes, Proposal... proposals) {
         ledger = new Ledger(STORED.decode(STORED.encode(ledger.state())));
-        return ledger.apply(new Envelope.Opened(index, 1, seconds * 1_000_000, List.of(proposals), bytes));
+        return ledger.apply(
+                new Envelope.Opened(ledger.format(), index, 1, seconds * 1_000_000, List.of(proposals), bytes));
     }
 }
