@@ -29,6 +29,10 @@ public interface Service {
         return casework().fileOf(stored);
     }
 
+    default CompletableFuture<Read<Boolean>> isExpiryPaused() {
+        return casework().isExpiryPaused();
+    }
+
     Backtests backtests();
 
     Controls controls();

@@ -34,7 +34,7 @@ final class RuleRoutes {
     private CompletionStage<Reply> show(Call call) {
         long version = CaseRoutes.number("version", call.query("version"), -1);
         if (version < 0) {
-            return call.read(service.casework().isExpiryPaused(), isPaused -> isPaused)
+            return call.read(service.isExpiryPaused(), isPaused -> isPaused)
                     .thenCompose(isPaused -> call.read(
                             service.results().policy(),
                             policy -> Reply.ok(json -> {

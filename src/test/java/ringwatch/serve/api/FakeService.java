@@ -118,6 +118,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public CompletableFuture<Read<Boolean>> isExpiryPaused() {
+        return found(false);
+    }
+
+    @Override
     public CompletableFuture<Read<TransferFile>> fileOf(StoredTransfer found) {
         return found(
                 new TransferFile(found, List.of(), List.of(), new History(List.of()), new OutcomeHistory(List.of())));
