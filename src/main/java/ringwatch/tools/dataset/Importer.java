@@ -66,6 +66,7 @@ public final class Importer {
         for (int i = imports.size() - 1; i >= 0; i--) {
             imports.get(i).begin(imports.subList(0, i + 1));
         }
+        var loaded = new ArrayList<TableImport>();
         for (var each : imports) {
             var current = each;
             if (each.table().file().hasChanged()) {
@@ -74,6 +75,10 @@ public final class Importer {
             }
             bankIds.add(new BankIds());
             clean &= current.run();
+            loaded.add(current);
+        }
+        for (var each : loaded) {
+            clean &= each.nameIdleFlags();
         }
         sharedValues.note().ifPresent(listener::problem);
         bankIds.stream().flatMap(ids -> ids.note(client).stream()).findFirst().ifPresent(listener::problem);

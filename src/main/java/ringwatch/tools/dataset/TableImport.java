@@ -44,6 +44,7 @@ final class TableImport {
     private final ChunkLoader loader;
     private final ImportReport report;
     private final GuardedRows guarded;
+    private final ContactRows contacts;
     private final boolean hasVersions;
 
     /** It is to overwrite what has been changed since an earlier run. */
@@ -62,6 +63,7 @@ final class TableImport {
         otherDialects = reading.others();
         loader = new ChunkLoader(run.client, saved).named(fileName());
         guarded = new GuardedRows(run.client, table.kind());
+        contacts = new ContactRows(run.client);
         report = new ImportReport(run.listener, table);
         hasVersions = table.kind() != FileKind.HISTORY;
     }
@@ -111,6 +113,11 @@ final class TableImport {
         }
         stopped.ifPresent(run.listener::problem);
         return report.finish() && stopped.isEmpty();
+    }
+
+    /** Once all files are loaded. Tells whether each mule flag can stop something. */
+    boolean nameIdleFlags() {
+        return contacts.name((line, cause) -> run.listener.problem(table.file().at(line) + cause));
     }
 
     /**
@@ -184,7 +191,8 @@ final class TableImport {
     private ChunkLoader.Part prepare(List<TableRow> rows, UnaryOperator<Parsed> onlyMissing) {
         var all = Parsed.of(rows);
         int read = all.size();
-        var missing = guarded.takeFrom(new ContactRows(run.client).takeFrom(onlyMissing.apply(withoutStale(all))));
+        contacts.note(all);
+        var missing = guarded.takeFrom(onlyMissing.apply(withoutStale(all)));
         table.file().requireUnchanged();
         long readBytes = table.file().readBytes();
         return new ChunkLoader.Part(missing.events(), loaded -> {

@@ -252,11 +252,25 @@ class StaleViewsIT extends CaseworkStory {
     }
 
     @Test
+    void aWalletThatOnlyTheHistoryNamesIsFlagged(@TempDir Path data) throws Exception {
+        Files.writeString(data.resolve("identifiers.csv"), "customer,kind,value\nCP,email,purse@mail.de\n");
+        Files.writeString(data.resolve("flags.csv"), "subject,flag\npurse@mail.de,mule\n");
+        Files.writeString(
+                data.resolve("history.csv"),
+                "id,payer,payee,amount,time\nHP,FRIEND,purse@mail.de,5,2026-01-15T10:00:00Z\n");
+
+        cluster.run("import", data).succeeded();
+
+        assertThat(admin.get("/v1/accounts/purse@mail.de").ok().get("flags").toString())
+                .contains("mule");
+    }
+
+    @Test
     void aKnownEmailOrPhoneIsNoMuleUnlessItIsAnAccountToo(@TempDir Path data) throws Exception {
         Files.writeString(data.resolve("accounts.csv"), "account,customer\nwallet@mail.de,CW\n");
         Files.writeString(
                 data.resolve("identifiers.csv"),
-                "customer,kind,value\nCW,email,wallet@mail.de\nCS,email,scam@mail.de\nCS,phone,+4917012340987\n");
+                "customer,kind,value\nCW,email,wallet@mail.de\nCS,email,scam@mail.de\nCS,email,con@mail.de\nCS,phone,+4917012340987\n");
         Files.writeString(
                 data.resolve("flags.csv"), "subject,flag\nScam@mail.de,mule\nwallet@mail.de,mule\nnew@mail.de,mule\n");
 
@@ -265,7 +279,7 @@ class StaleViewsIT extends CaseworkStory {
             assertThat(result.status()).isEqualTo(1);
             assertThat(result.err()).contains("flags.csv:2: subject").containsOnlyOnce("cannot be a mule");
         }
-        admin.post("/v1/flags", "{'subject':'scam@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
+        admin.post("/v1/flags", "{'subject':'con@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'+4917012340987','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'wallet@mail.de','flag':'mule'}").ok();
     }
