@@ -92,6 +92,13 @@ final class EverydayWork {
             post("/v1/flags", "{'subject':'#MULE','flag':'mule'}");
             pay("#N", "#ANN", "#KIN");
             awaitAlert("#N");
+            cluster.await(
+                    "the end of its check",
+                    () -> !client.get(fill("/v1/transfers/#N/file"))
+                            .join()
+                            .orThrow()
+                            .text()
+                            .contains("has not ended"));
             post("/v1/flags", "{'subject':'#ANN','flag':'mule'}");
             var objection = client.post(fill("/v1/transfers/#N/actions"), fill("{'action':'release','why':'Her son'}"))
                     .join();
