@@ -1,21 +1,17 @@
 package ringwatch.serve.signin;
 
+import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SECRET_BASIC;
+import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SECRET_POST;
 import static ringwatch.serve.signin.SignInFailed.Kind.UNPROVEN;
 
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jwt.JWT;
-import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.OAuth2Error;
 import com.nimbusds.oauth2.sdk.ParseException;
 import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
-import com.nimbusds.oauth2.sdk.auth.ClientAuthentication;
-import com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
 import com.nimbusds.oauth2.sdk.auth.Secret;
@@ -30,12 +26,12 @@ import com.nimbusds.openid.connect.sdk.Prompt;
 import com.nimbusds.openid.connect.sdk.UserInfoRequest;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
-import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Provider;
 
@@ -63,9 +59,15 @@ record CodeFlow(Provider provider, OIDCProviderMetadata metadata) {
                 .toURI();
     }
 
+    /**
+     * A code works once, so no step after its use throws what invites a resend. The keys are fetched each time, so a new one
+     * counts at once, and a withdrawn one never.
+     */
     Visitor finish(Attempt attempt, String code, ProviderLink link) throws IOException, ParseException {
+        var keys = keys(link);
         var tokens = redeem(attempt, code, link);
-        var claims = new HashMap<>(verified(tokens.getIDToken(), attempt, link));
+        var claims = new HashMap<>(
+                new IdTokenCheck(metadata.getIssuer(), client(), keys).claimsOf(tokens.getIDToken(), attempt.nonce()));
         if (Visitor.lacksDetails(claims, provider) && metadata.getUserInfoEndpointURI() != null) {
             details(tokens.getAccessToken(), String.valueOf(claims.get("sub")), link)
                     .forEach(claims::putIfAbsent);
@@ -73,61 +75,63 @@ record CodeFlow(Provider provider, OIDCProviderMetadata metadata) {
         return Visitor.of(claims, provider);
     }
 
-    private OIDCTokens redeem(Attempt attempt, String code, ProviderLink link) throws IOException, ParseException {
-        var grant = new AuthorizationCodeGrant(new AuthorizationCode(code), attempt.redirect(), attempt.verifier());
-        var address = ProviderLink.safe(metadata.getTokenEndpointURI());
-        var secret = provider.clientSecret();
-        var request = secret == null
-                ? new TokenRequest.Builder(address, client(), grant)
-                : new TokenRequest.Builder(address, authentication(new Secret(secret)), grant);
-        var answer = link.send(request.build().toHTTPRequest());
-        if (answer.getStatusCode() >= 500 || answer.getStatusCode() == 429) {
-            throw new IOException(address + " answers " + answer.getStatusCode());
-        }
-        var response = OIDCTokenResponseParser.parse(answer);
-        if (response instanceof OIDCTokenResponse success) {
-            return success.getOIDCTokens();
-        }
-        var error = response.toErrorResponse().getErrorObject();
-        var more = error.getDescription() == null ? "" : ", " + BadInput.shown(error.getDescription());
-        throw new SignInFailed(UNPROVEN, "the provider refused the code: " + error.getCode() + more);
-    }
-
-    private ClientAuthentication authentication(Secret secret) {
-        var methods = metadata.getTokenEndpointAuthMethods();
-        return methods == null || methods.contains(ClientAuthenticationMethod.CLIENT_SECRET_BASIC)
-                ? new ClientSecretBasic(client(), secret)
-                : new ClientSecretPost(client(), secret);
-    }
-
-    /** The keys are fetched each time, so a new one counts at once, and a withdrawn one never. */
-    private Map<String, Object> verified(@Nullable JWT idToken, Attempt attempt, ProviderLink link) throws IOException {
-        if (!(idToken instanceof SignedJWT signed
-                && JWSAlgorithm.Family.SIGNATURE.contains(signed.getHeader().getAlgorithm()))) {
-            throw new SignInFailed(UNPROVEN, "the provider gave no ID token that is signed with one of its keys");
-        }
+    private JWKSet keys(ProviderLink link) throws IOException {
         try {
-            var keys = JWKSet.parse(link.get(metadata.getJWKSetURI()));
-            return new IDTokenValidator(
-                            metadata.getIssuer(), client(), signed.getHeader().getAlgorithm(), keys)
-                    .validate(signed, attempt.nonce())
-                    .toJSONObject();
+            return JWKSet.parse(link.get(metadata.getJWKSetURI()));
         } catch (java.text.ParseException e) {
             throw new IOException("its keys cannot be read", e);
-        } catch (BadJOSEException | JOSEException e) {
-            throw new SignInFailed(UNPROVEN, "the provider's ID token is not valid: " + e.getMessage());
         }
     }
 
-    private Map<String, Object> details(AccessToken token, String subject, ProviderLink link)
-            throws IOException, ParseException {
-        var answer = link.send(new UserInfoRequest(metadata.getUserInfoEndpointURI(), token).toHTTPRequest());
-        answer.ensureStatusCode(200);
-        var claims = answer.getBodyAsJSONObject();
-        if (!subject.equals(claims.get("sub"))) {
-            throw new SignInFailed(UNPROVEN, "the provider's details are of another subject than its ID token");
+    private OIDCTokens redeem(Attempt attempt, String code, ProviderLink link) throws IOException, ParseException {
+        var grant = new AuthorizationCodeGrant(new AuthorizationCode(code), attempt.redirect(), attempt.verifier());
+        var requests = requestsFor(grant).iterator();
+        while (true) {
+            var answer = link.send(requests.next().build().toHTTPRequest());
+            if (answer.getStatusCode() >= 500 || answer.getStatusCode() == 429) {
+                throw new IOException(metadata.getTokenEndpointURI() + " answers " + answer.getStatusCode());
+            }
+            var response = OIDCTokenResponseParser.parse(answer);
+            if (response instanceof OIDCTokenResponse success) {
+                return success.getOIDCTokens();
+            }
+            var error = response.toErrorResponse().getErrorObject();
+            if (!OAuth2Error.INVALID_CLIENT.equals(error) || !requests.hasNext()) {
+                var more = error.getDescription() == null ? "" : ", " + BadInput.shown(error.getDescription());
+                throw new SignInFailed(UNPROVEN, "the provider refused the code: " + error.getCode() + more);
+            }
         }
-        return claims;
+    }
+
+    /** In the order to try them. The provider lists the methods of all its clients, and may hold ours to one. */
+    private List<TokenRequest.Builder> requestsFor(AuthorizationCodeGrant grant) throws IOException {
+        var address = ProviderLink.safe(metadata.getTokenEndpointURI());
+        if (provider.clientSecret() == null) {
+            return List.of(new TokenRequest.Builder(address, client(), grant));
+        }
+        var secret = new Secret(provider.clientSecret());
+        var basic = new TokenRequest.Builder(address, new ClientSecretBasic(client(), secret), grant);
+        var post = new TokenRequest.Builder(address, new ClientSecretPost(client(), secret), grant);
+        var methods = Objects.requireNonNullElse(metadata.getTokenEndpointAuthMethods(), List.of(CLIENT_SECRET_BASIC));
+        if (!methods.contains(CLIENT_SECRET_BASIC)) {
+            return List.of(post);
+        }
+        return methods.contains(CLIENT_SECRET_POST) ? List.of(basic, post) : List.of(basic);
+    }
+
+    private Map<String, Object> details(AccessToken token, String subject, ProviderLink link) {
+        try {
+            var answer = link.send(new UserInfoRequest(metadata.getUserInfoEndpointURI(), token).toHTTPRequest());
+            answer.ensureStatusCode(200);
+            var claims = answer.getBodyAsJSONObject();
+            if (!subject.equals(claims.get("sub"))) {
+                throw new SignInFailed(UNPROVEN, "the provider's details are of another subject than its ID token");
+            }
+            return claims;
+        } catch (IOException | ParseException e) {
+            throw new SignInFailed(
+                    UNPROVEN, "sign in again, since the provider's UserInfo cannot be read: " + e.getMessage());
+        }
     }
 
     private ClientID client() {

@@ -64,9 +64,16 @@ public record Visitor(String subject, String name, Grant.Role role) {
         return switch (at(claims, claim)) {
             case List<?> groups -> groups.stream().map(String::valueOf).toList();
             case String group -> List.of(group);
-            case null, default ->
-                throw new SignInFailed(UNWANTED, "the provider lists no groups of yours in the claim " + claim);
+            case null, default -> throw new SignInFailed(UNWANTED, whyNoGroups(claims, claim));
         };
+    }
+
+    /** Entra ID refers to another service in place of more than 200 groups. */
+    private static String whyNoGroups(Map<String, Object> claims, String claim) {
+        return at(claims, "_claim_names." + claim) == null
+                ? "the provider lists no groups of yours in the claim " + claim
+                : "the provider only says where to fetch the claim " + claim
+                        + ", as for someone in too many groups. Have it send only this client's groups, or roles";
     }
 
     private static Optional<String> text(@Nullable Object value) {

@@ -33,7 +33,7 @@ final class LocalProvider implements AutoCloseable {
     private int port;
 
     /** A sign-in that the provider has answered, and that a node has yet to finish. */
-    record Answered(String token, String code) {
+    record Answered(String token, String code, String nonce) {
         Caller.Got finishAt(Caller node) {
             return node.with(token).post("/v1/session" + REDIRECT + "&code=" + code, "");
         }
@@ -72,7 +72,11 @@ final class LocalProvider implements AutoCloseable {
         var begun = node.with("").post("/v1/sign-in" + REDIRECT, "").ok();
         var back = new QueryStringDecoder(fillIn(begun.get("url").asString(), subject, claims)).parameters();
         assertThat(back.get("state")).containsExactly(begun.get("state").asString());
-        return new Answered(begun.get("token").asString(), back.get("code").getFirst());
+        var asked = new QueryStringDecoder(begun.get("url").asString()).parameters();
+        return new Answered(
+                begun.get("token").asString(),
+                back.get("code").getFirst(),
+                asked.get("nonce").getFirst());
     }
 
     static Caller signIn(Caller node, String subject, String claims) {

@@ -1,19 +1,20 @@
 package ringwatch.serve.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.LocalProvider.beginAt;
 import static ringwatch.serve.api.LocalProvider.claims;
 
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
-import com.sun.net.httpserver.HttpServer;
+import com.nimbusds.jose.util.Base64URL;
+import com.nimbusds.jwt.JWTClaimsSet;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,9 @@ class SignInTest {
             {'groups':['ops'],'iss':'https://other.example'}               | 401 | issuer
             {'groups':['ops'],'nonce':'of another sign-in'}                | 401 | nonce
             {'groups':['ops'],'iat':4000000000}                            | 401 | issue time
+            {'preferred_username':'ana','groups':['ops'],'sub':''}         | 401 | names no subject
+            {'preferred_username':'ana','groups':['ops'],'sub':' '}        | 401 | names no subject
+            {'preferred_username':'ana','_claim_names':{'groups':'src1'}}  | 403 | too many groups
             """)
     void theClaimsGiveNameAndRole(String claims, int status, String words) {
         var got = beginAt(admin, "s1", claims).finishAt(admin);
@@ -79,8 +83,12 @@ class SignInTest {
         var hers = beginAt(admin, "s1", ANA);
         var his = beginAt(admin, "s2", claims("ben", "ops"));
 
-        new LocalProvider.Answered(hers.token(), his.code()).finishAt(admin).isProblem(401, "refused the code");
-        new LocalProvider.Answered(admin.token(), hers.code()).finishAt(admin).isProblem(401, "POST /v1/sign-in");
+        new LocalProvider.Answered(hers.token(), his.code(), his.nonce())
+                .finishAt(admin)
+                .isProblem(401, "refused the code");
+        new LocalProvider.Answered(admin.token(), hers.code(), hers.nonce())
+                .finishAt(admin)
+                .isProblem(401, "POST /v1/sign-in");
         assertThat(hers.finishAt(admin).ok()).isEqualTo(hers.finishAt(admin).ok());
         assertThat(signIns()).hasSize(1);
     }
@@ -98,29 +106,72 @@ class SignInTest {
 
     @Test
     void aKeyThatTheIssuerDoesNotPublishDoesNotCount() throws Exception {
-        var front = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        var issuer = "http://127.0.0.1:" + front.getAddress().getPort();
-        var keys = new JWKSet(new RSAKeyGenerator(2048).keyID("hub").generate()).toString();
-        var description = Caller.quoted("""
-                {'issuer':'%1$s','jwks_uri':'%1$s/keys','authorization_endpoint':'%2$s/authorize',
-                 'token_endpoint':'%2$s/token','subject_types_supported':['public']}""".formatted(issuer, provider.issuer()));
-        front.createContext("/", exchange -> {
-            var body = (exchange.getRequestURI().getPath().equals("/keys") ? keys : description).getBytes(UTF_8);
-            try (exchange) {
-                exchange.sendResponseHeaders(200, body.length);
-                exchange.getResponseBody().write(body);
-            }
-        });
-        front.start();
-        try {
-            admin.post("/v1/provider", provider.settings("").replace(provider.issuer(), issuer))
-                    .ok();
+        try (var front = new ProviderFront(provider, admin)) {
+            front.keys = new JWKSet(new RSAKeyGenerator(2048).keyID("hub").generate());
 
-            beginAt(admin, "s1", "{'groups':['ops'],'iss':'" + issuer + "'}")
-                    .finishAt(admin)
-                    .isProblem(401, "Invalid signature");
-        } finally {
-            front.stop(0);
+            front.begin().finishAt(admin).isProblem(401, "Invalid signature");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ringwatch,, 200",
+        "ringwatch, other, 401",
+        "ringwatch other,, 401",
+        "ringwatch other, other, 401",
+        "ringwatch other, ringwatch, 200"
+    })
+    void anIdTokenCountsOnlyIfItWasIssuedToThisClient(String audiences, @Nullable String party, int status)
+            throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            var answered = front.begin();
+            front.issue(
+                    answered,
+                    new JWTClaimsSet.Builder()
+                            .audience(List.of(audiences.split(" ")))
+                            .claim("azp", party));
+
+            assertThat(answered.finishAt(admin).status()).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void keysThatCannotBeFetchedLeaveTheCodeUnused() throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            var answered = front.begin();
+            front.failingPath = "/keys";
+            answered.finishAt(admin).isProblem(503, "/keys answers 503");
+
+            front.failingPath = "";
+
+            assertThat(answered.finishAt(admin).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aFailureAfterTheCodeIsUsedNamesItsCauseAndAsksForNoResend() throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            front.failingPath = "/userinfo";
+
+            front.begin().finishAt(admin).isProblem(401, "UserInfo cannot be read");
+        }
+    }
+
+    @Test
+    void aClientThatMustPostItsSecretSignsInThoughTheProviderListsBasicToo() throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            front.refusesBasic = true;
+
+            assertThat(front.begin().finishAt(admin).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void anAlgorithmThatCannotBeCheckedIsNamed() throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            front.idToken = Base64URL.encode("{\"alg\":\"EdDSA\"}") + ".e30.c2ln";
+
+            front.begin().finishAt(admin).isProblem(401, "signs with EdDSA");
         }
     }
 

@@ -1,0 +1,114 @@
+package ringwatch.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.text.ParseException;
+import java.time.Instant;
+
+/** An issuer in front of a {@link LocalProvider}, with faults and habits that the latter lacks. It sets itself as the provider. */
+final class ProviderFront implements AutoCloseable {
+    volatile JWKSet keys;
+    volatile String failingPath = "";
+    volatile String idToken = "";
+    volatile boolean refusesBasic;
+
+    private final LocalProvider provider;
+    private final Caller admin;
+    private final HttpServer server;
+    private final String issuer;
+
+    ProviderFront(LocalProvider provider, Caller admin) throws IOException, ParseException {
+        this.provider = provider;
+        this.admin = admin;
+        keys = JWKSet.load(URI.create(provider.issuer() + "/jwks").toURL());
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        issuer = "http://127.0.0.1:" + server.getAddress().getPort();
+        server.createContext("/", this::answer);
+        server.start();
+        var settings = provider.settings(",'client_secret':'hunter2'");
+        admin.post("/v1/provider", settings.replace(provider.issuer(), issuer)).ok();
+    }
+
+    /** The ID token has no name, so the node asks for the UserInfo too. */
+    LocalProvider.Answered begin() {
+        return LocalProvider.beginAt(admin, "s1", "{'groups':['ops'],'iss':'" + issuer + "'}");
+    }
+
+    /** Answers with an ID token of its own, since the provider behind it overwrites {@code azp}. */
+    void issue(LocalProvider.Answered answered, JWTClaimsSet.Builder claims) throws JOSEException {
+        claims.issuer(issuer).subject("s1").claim("groups", "ops").claim("nonce", answered.nonce());
+        claims.claim("iat", Instant.now().getEpochSecond())
+                .claim("exp", Instant.now().getEpochSecond() + 3600);
+        var key = new RSAKeyGenerator(2048).generate();
+        var token = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims.build());
+        token.sign(new RSASSASigner(key));
+        keys = new JWKSet(key);
+        idToken = token.serialize();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        var path = exchange.getRequestURI().getPath();
+        if (path.equals(failingPath)) {
+            send(exchange, 503, "{}");
+            return;
+        }
+        switch (path) {
+            case "/keys" -> send(exchange, 200, keys.toString());
+            case "/userinfo" -> send(exchange, 200, "{'sub':'s1'}");
+            case "/token" -> redeem(exchange);
+            default -> send(exchange, 200, description());
+        }
+    }
+
+    private String description() {
+        return """
+                {'issuer':'%1$s','jwks_uri':'%1$s/keys','authorization_endpoint':'%2$s/authorize',
+                 'token_endpoint':'%1$s/token','userinfo_endpoint':'%1$s/userinfo','subject_types_supported':['public'],
+                 'token_endpoint_auth_methods_supported':['client_secret_basic','client_secret_post']}""".formatted(issuer, provider.issuer());
+    }
+
+    private void redeem(HttpExchange exchange) throws IOException {
+        var authorization = exchange.getRequestHeaders().getFirst("Authorization");
+        if (refusesBasic && authorization != null) {
+            send(exchange, 401, "{'error':'invalid_client'}");
+        } else if (!idToken.isEmpty()) {
+            send(exchange, 200, "{'token_type':'Bearer','access_token':'a','id_token':'" + idToken + "'}");
+        } else {
+            var request = new HTTPRequest(HTTPRequest.Method.POST, URI.create(provider.issuer() + "/token"));
+            request.setAuthorization(authorization);
+            request.setHeader("Content-Type", "application/x-www-form-urlencoded");
+            request.setBody(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            var answer = request.send();
+            send(exchange, answer.getStatusCode(), answer.getBody());
+        }
+    }
+
+    private static void send(HttpExchange exchange, int status, String json) throws IOException {
+        var body = Caller.quoted(json).getBytes(UTF_8);
+        try (exchange) {
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}
