@@ -8,12 +8,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Bounds a port's connections from the moment that they are accepted. Each is a <i>stranger</i> until its caller has shown who
  * it is. At a bound the oldest stranger makes room, so strangers keep nobody out, however many they are and however long they
- * stay. It is the handler of the listening channel, and any thread may call.
+ * stay. Known callers leave an eighth of the places to strangers, so they keep nobody out either. It is the
+ * handler of the listening channel, and any thread may call.
  */
 @ChannelHandler.Sharable
 public final class Doorway extends ChannelInboundHandlerAdapter {
@@ -25,14 +25,16 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
 
     private final int mostConnections;
     private final int mostStrangers;
+    private final int mostKnown;
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
-    private final Set<Channel> known = ConcurrentHashMap.newKeySet();
+    private final KnownCallers known = new KnownCallers();
     private final Set<Channel> leaving = new HashSet<>();
     private boolean isClosed;
 
     public Doorway(int mostConnections, int mostStrangers) {
         this.mostConnections = mostConnections;
         this.mostStrangers = mostStrangers;
+        mostKnown = mostConnections - mostConnections / 8;
     }
 
     public static Doorway forNodes() {
@@ -51,14 +53,15 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
         });
     }
 
-    /** Its caller has shown who it is. */
+    /** Its caller has shown that it is a node. */
     public void keep(Channel channel) {
-        if (!known.contains(channel)) {
-            synchronized (this) {
-                if (strangers.remove(channel)) {
-                    known.add(channel);
-                }
-            }
+        keep(channel, "node");
+    }
+
+    /** Its caller has shown who it is, perhaps not for the first time. At the bound, the name with most connections makes room. */
+    public void keep(Channel channel, String name) {
+        if (!known.noteUse(channel)) {
+            admit(channel, name);
         }
     }
 
@@ -81,10 +84,10 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
             return;
         }
         if (strangers.size() >= Math.min(mostStrangers, mostConnections - known.size())) {
-            var oldest = strangers.removeFirst();
-            leaving.add(oldest);
-            port.channel().config().setAutoRead(leaving.size() < MOST_LEAVING);
-            drop(oldest);
+            sendAway(strangers.removeFirst());
+        }
+        if (leaving.size() >= MOST_LEAVING) {
+            port.channel().config().setAutoRead(false);
         }
         port.fireChannelRead(channel);
         // Vert.x listens a moment before it has an event loop. Netty shuts what comes in then, and tells no listener.
@@ -92,6 +95,20 @@ public final class Doorway extends ChannelInboundHandlerAdapter {
             strangers.add(channel);
             var _ = channel.closeFuture().addListener(_ -> onClosed(port.channel(), channel));
         }
+    }
+
+    private synchronized void admit(Channel channel, String name) {
+        if (strangers.remove(channel)) {
+            if (known.size() >= mostKnown) {
+                sendAway(known.removeLeastMissed());
+            }
+            known.add(channel, name);
+        }
+    }
+
+    private void sendAway(Channel channel) {
+        leaving.add(channel);
+        drop(channel);
     }
 
     private synchronized void onClosed(Channel port, Channel channel) {

@@ -123,7 +123,7 @@ final class Exchange {
     }
 
     private void admit(Routes.Route route, Grant grant) {
-        shared.doorway().keep(channel());
+        shared.doorway().keep(channel(), grant.name());
         bearer.admit(grant, route);
         reader.accept(grant.name());
         if (endedUnidentified) {
