@@ -31,6 +31,8 @@ public final class ChangeRequest {
     private static final int MAX_TRIES = 10;
     private static final Codec<Event> CODEC = Codec.of(Event.class);
     private static final Fate NOT_TRIED = new Fate.Failed(new Receipt.Refused("an earlier row may not be saved"));
+    private static final Fate REPLACED =
+            new Fate.Failed(new Receipt.Objected("a later line has another row for this account"));
 
     /** What became of one event. */
     public sealed interface Fate {
@@ -98,33 +100,55 @@ public final class ChangeRequest {
         through = conflicts.readAt();
         IntStream.range(from, to)
                 .forEach(i -> conflicts.of(events.get(i)).ifPresent(found -> fates.set(i, new Fate.InConflict(found))));
+        return service.results()
+                .imports()
+                .unlinkingAmong(rowsAt(freeAmong(from, to)), through)
+                .thenComposeAsync(
+                        found -> found instanceof Read.Found<List<Event.Account>>(var unlinking)
+                                ? offerFree(from, to, unlinking, triesLeft)
+                                : fail(from, to, new Receipt.Refused("The accounts' rows cannot be read")),
+                        executor);
+    }
+
+    private CompletableFuture<Result> offerFree(int from, int to, List<Event.Account> unlinking, int triesLeft) {
+        var guarded = new GuardedAccounts(unlinking, events);
+        freeAmong(from, to).stream()
+                .filter(i -> guarded.isReplaced(events.get(i)))
+                .forEach(i -> fates.set(i, REPLACED));
         var free = freeAmong(from, to);
         if (free.isEmpty()) {
             return saveFrom(to);
         }
-        var rows = free.stream().map(events::get).toList();
-        var read = preconditionAt(through);
-        return service.results()
-                .imports()
-                .unlinkingAmong(rows, through)
-                .thenComposeAsync(
-                        found -> found instanceof Read.Found<List<Event.Account>>(var unlinking)
-                                ? service.intake()
-                                        .save(new Amendment(
-                                                rows,
-                                                author,
-                                                Precondition.allOf(List.of(
-                                                        read, new Precondition(through, unlinkedBy(unlinking)))),
-                                                true))
-                                : CompletableFuture.<Receipt>completedFuture(
-                                        new Receipt.Refused("The accounts' rows cannot be read")),
-                        executor)
+        var premise =
+                Precondition.allOf(List.of(preconditionAt(through), new Precondition(through, guarded.unlinked())));
+        return service.intake()
+                .save(new Amendment(rowsAt(free), author, premise, true))
                 .thenComposeAsync(
                         receipt -> switch (receipt) {
                             case Receipt.Stored(long first) -> onSaved(free, first, List.of(), to);
                             case Receipt.Requested(long first, var requests) -> onSaved(free, first, requests, to);
                             case Receipt.Outdated _ when triesLeft > 1 -> judge(from, to, triesLeft - 1);
+                            case Receipt.Objected _
+                            when triesLeft > 1 ->
+                                refuseGuarded(free, premise, receipt)
+                                        .thenCompose(
+                                                any -> any ? judge(from, to, triesLeft - 1) : fail(from, to, receipt));
                             default -> fail(from, to, receipt);
+                        },
+                        executor);
+    }
+
+    /** The ledger objects to a whole batch if some of its rows cannot wait for their approval. False if it has no such row. */
+    private CompletableFuture<Boolean> refuseGuarded(List<Integer> offered, Precondition premise, Receipt objection) {
+        return service.results()
+                .imports()
+                .guardedAmong(rowsAt(offered), premise)
+                .thenApplyAsync(
+                        read -> {
+                            var guarded =
+                                    read instanceof Read.Found<List<Integer>>(var found) ? found : List.<Integer>of();
+                            guarded.forEach(i -> fates.set(offered.get(i), new Fate.Failed(objection)));
+                            return !guarded.isEmpty();
                         },
                         executor);
     }
@@ -152,7 +176,7 @@ public final class ChangeRequest {
 
     private List<Integer> freeAmong(int from, int to) {
         return IntStream.range(from, to)
-                .filter(i -> !(fates.get(i) instanceof Fate.InConflict))
+                .filter(i -> fates.get(i).equals(NOT_TRIED))
                 .boxed()
                 .toList();
     }
@@ -161,9 +185,7 @@ public final class ChangeRequest {
         return CompletableFuture.completedFuture(new Result(List.copyOf(fates), through));
     }
 
-    private static List<Precondition.Thing> unlinkedBy(List<Event.Account> rows) {
-        return rows.stream()
-                .<Precondition.Thing>map(row -> new Precondition.Thing.Unlinked(row.account()))
-                .toList();
+    private List<Event> rowsAt(List<Integer> indexes) {
+        return indexes.stream().map(events::get).toList();
     }
 }

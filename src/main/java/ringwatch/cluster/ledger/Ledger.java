@@ -335,6 +335,11 @@ public final class Ledger {
                 .or(() -> format < 5 ? objectionUntilFormat5(events, tokenHash, precondition) : Optional.empty());
     }
 
+    /** Whoever sends it. That includes what format 4 refuses, since it cannot hold it back. */
+    public boolean needsSecondName(Event event, Precondition precondition) {
+        return guard(5, precondition).of(event, grants.sign(null, 0)).isPresent();
+    }
+
     private Optional<String> objectionInLog(
             Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
         return approvals.objectionTo(toJudge(events), chunk != null, tokenHash, guard(format, precondition));

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.reads.Answers;
@@ -131,6 +132,14 @@ public final class ImportQueries implements Imports {
                 ledger -> ledger.policy().rules().hasSecondApprovals(),
                 isGuarded -> (_, reads, done) -> new Rows(isGuarded ? events : List.of(), position, reads)
                         .unlinking(found -> done.accept(new Read.Found<>(found))));
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> guardedAmong(List<Event> rows, Precondition precondition) {
+        return inquiries.ofLedger(ledger -> IntStream.range(0, rows.size())
+                .filter(i -> ledger.needsSecondName(rows.get(i), precondition))
+                .boxed()
+                .toList());
     }
 
     private <T> CompletableFuture<Read<T>> ofFile(String digest, List<Event> events, OfFile<T> query) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
+import ringwatch.base.model.Precondition;
 
 /**
  * What an import needs to know, so that it undoes nothing. A file's rows count as of the position at which its import began:
@@ -44,6 +45,9 @@ public interface Imports {
 
     /** The rows by which an account would lose its customer or country. There are none without second approvals. */
     CompletableFuture<Read<List<Event.Account>>> unlinkingAmong(List<Event> rows, long position);
+
+    /** The indexes of the rows that need a second approval, if they are offered on this precondition. */
+    CompletableFuture<Read<List<Integer>>> guardedAmong(List<Event> rows, Precondition precondition);
 
     /** The indexes of the rows that are not in force. */
     CompletableFuture<Read<List<Integer>>> notInForceAmong(List<Event> rows);

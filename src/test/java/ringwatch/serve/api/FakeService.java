@@ -23,6 +23,7 @@ import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Policy;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
@@ -345,6 +346,11 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public CompletableFuture<Read<List<Event.Account>>> unlinkingAmong(List<Event> rows, long position) {
+        return found(List.of());
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Integer>>> guardedAmong(List<Event> rows, Precondition precondition) {
         return found(List.of());
     }
 
