@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
@@ -74,6 +75,15 @@ class AccountNamesTest {
             }
         }
         assertThat(positions).isSorted();
+    }
+
+    @Test
+    @KnownBug("A wrong issuer in a payment to an account gets the account's own payments refused")
+    void aWrongIssuerForAPayeeDoesNotStopItsOwnPayments() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var _ = send(cluster, toAccount("S1", "A100", "South"));
+
+        assertThat(send(cluster, fromNorth("A100", transaction("N1", "5")))).containsExactly("Decided");
     }
 
     @Test
