@@ -10,10 +10,11 @@
 The next start then goes through the guard. A copy by 0.2.0 has no such file, so the log's lock file is stamped too, once, before it is locked.
 
 **What failed.** At first the stores listed the new file as theirs. The respelling of old names deletes what it does not know, and so ended every node, which `OldNamesIT` showed. It is now left out of every listing.
+Another tester (a model) then put back only the folder of Ratis inside `log/`, and the nodes stayed ready. The log now keeps such a file among its entries too, while it runs.
 Watching the inode's time of change would need no writes, but `chmod -R` or a backup by hard links would then end all nodes, so that was not tried.
 
 **Tests.** `ReplacedFolderIT`, which fails without the fix, and `PulseTest` for nine ways to replace a folder and for what is harmless.
 
 **Cost.** A thread, 80 `stat` calls and three changes of an inode a second.
 
-**Limit.** A node may acknowledge for 50 ms more. It does not notice single files that are replaced, the folder of Ratis inside `log/`, or a `graph/` by 0.2.0 that is laid over its own without `log/`.
+**Limit.** A node may acknowledge for 50 ms more. It does not notice single files that are replaced, or a `graph/` by 0.2.0 that is laid over its own without `log/`.

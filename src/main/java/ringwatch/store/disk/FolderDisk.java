@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import ringwatch.base.files.FolderMark;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.StoredFile;
 import ringwatch.base.files.Uncached;
@@ -190,7 +191,7 @@ public final class FolderDisk implements Disk {
             try (var files = Files.list(folder)) {
                 return files.filter(Files::isRegularFile)
                         .map(file -> folder.relativize(file).toString())
-                        .filter(name -> !name.endsWith(DRAFT_SUFFIX) && !name.equals(GraphFolder.PULSE))
+                        .filter(name -> !name.endsWith(DRAFT_SUFFIX) && !name.equals(FolderMark.NAME))
                         .sorted()
                         .toList();
             }

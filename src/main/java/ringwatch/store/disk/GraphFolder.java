@@ -6,9 +6,6 @@ import java.nio.file.Path;
 public record GraphFolder(Path root) {
     public static final String NAME = "graph";
 
-    /** An empty file in each store's folder, by which a running node knows the folder for its own. It is no part of the store, and never listed. */
-    public static final String PULSE = "pulse";
-
     public Path edges() {
         return root.resolve("edges");
     }

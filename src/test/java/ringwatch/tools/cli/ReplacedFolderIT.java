@@ -5,18 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.config.Blueprint;
 
 class ReplacedFolderIT {
-    @Test
-    void aNodeWhoseFolderIsPutBackWhileItRunsEndsAndSaysWhy(@TempDir Path scratch) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "log/ID", "log/ID/current"})
+    void aNodeWhoseFolderIsPutBackWhileItRunsEndsAndSaysWhy(String part, @TempDir Path scratch) throws Exception {
         try (var cluster = new LocalCluster(scratch, 5)) {
             cluster.folder().create(Blueprint.loopback(5, cluster.basePort()));
             var node = cluster.start(0);
-            cluster.await("node 0 to answer", () -> cluster.status().getFirst().version() != null);
-            var data = cluster.folder().dataFolder(0);
+            cluster.await(
+                    "its log to run",
+                    () -> String.valueOf(cluster.status().getFirst().problem()).contains("waits to hear"));
+            var data = cluster.folder()
+                    .dataFolder(0)
+                    .resolve(part.replace("ID", cluster.folder().config().id().toString()));
             var copy = scratch.resolve("copy");
 
             cluster.freeze(0);

@@ -1,6 +1,7 @@
 package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.files.FolderMark;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /** A running Ratis server and its copy of the log. Any thread may call. */
@@ -31,6 +33,7 @@ final class Replica implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final SegmentIndexes indexes;
+    private final FolderMark mark;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
 
@@ -40,6 +43,9 @@ final class Replica implements AutoCloseable {
         division = server.getDivision(context.group());
         VoteFile.install(division);
         indexes = new SegmentIndexes(division.getRaftLog());
+        mark = new FolderMark(
+                context.folder().segments().resolve(FolderMark.NAME),
+                Instant.now().getEpochSecond());
     }
 
     static Replica start(Context context, Seat self, Gate gate, MemberLinks peers) throws IOException {
@@ -90,6 +96,11 @@ final class Replica implements AutoCloseable {
         }
         var entry = division.getRaftLog().getTermIndex(index);
         return entry == null ? null : Place.of(entry);
+    }
+
+    /** On the keeper's thread. Throws if the folder of the entries is no longer the one that Ratis writes to. */
+    void beat() throws IOException {
+        mark.beat(Instant.now().getEpochSecond());
     }
 
     /** Ratis may close the log at any moment. */

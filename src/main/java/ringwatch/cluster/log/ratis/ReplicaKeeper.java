@@ -80,6 +80,7 @@ final class ReplicaKeeper {
 
     private void tend(Replica running, List<Seat> named) throws IOException, InterruptedException {
         try {
+            running.beat();
             guard.step(running, named);
             endFounding(running);
             dropDamagedLogs(running);
