@@ -4,15 +4,15 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A second payment under a used id got the first one's `approve`, unsaved and unchecked, though its payee was now near a mule | Where the first was saved with no key or `MsgId`, any equal payment was presumed to be its resend | `Match.unlessDoubtful`: with another time or none, or with only a `TxId`, it is a possible duplicate |
+| A second payment under a used id got the first one's `approve`, unsaved and unchecked, though its payee was now near a mule | Where the first was saved with no key or `MsgId`, any equal payment was presumed to be its resend | With another time or none it is a possible duplicate. So it is if `PayeeCheck`, which runs the mule check again, doubts its payee |
 | An acknowledged UETR was saved again in another letter case, through a node that was a moment behind | The look-up read as of that node's own ledger | An `Inquiry` first waits for a barrier. That also covers the holders of accounts' names |
 | A resend with `N/A` as its `resend_key` got 409 | The field was read as it was written | It is read like the other optional fields |
 
 **Tests.** `ResendsTest`, `OldResendsTest`, and `Pacs008ReaderTest.aTransferThatWasSavedWithNoKeyIsNotAnotherMessagesPayment`, which had been loosened to allow the presumption.
 
-**Turned down.** Checking the payee again would spare most true resends. But a second payment would still be approved unsaved, and be missing as a leg.
+**What failed.** The first fix gave 409 to every resend with only a `TxId` of a payment from before 0.2.0, and changed `IdentityIT` and `StoredClusterIT` to expect that. But a 409 invites the bank to pay again under a new id. Both tests are back as they were.
 
-**Cost.** A true resend with only a `TxId`, of a payment from before 0.2.0, gets 409 and must read its decision by id. In `IdentityIT`'s old messages that is 8 of 12. `StoredClusterIT` has one too, which we overlooked at first.
+**Cost.** A presumed resend waits for a mule check, and a node that only keeps the log gives it 409. A second payment with the same id, accounts, amount and time, to a clean payee, still passes for the resend.
 Each payment with a UETR or a qualifier waits for one more trip through the log. We did not time that. Beside nodes of 0.2.0, a resend with a mark as its key may get 409 from those.
 
 **Still open.** Two spellings of a UETR that are under way at once are both saved. They lie on different shards, so only the log could rule between them, and live transfers carry no precondition.

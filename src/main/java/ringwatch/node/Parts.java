@@ -37,6 +37,7 @@ import ringwatch.pipeline.check.Dispatcher;
 import ringwatch.pipeline.check.HeadStarts;
 import ringwatch.pipeline.check.Helpers;
 import ringwatch.pipeline.check.LogTail;
+import ringwatch.pipeline.check.PayeeCheck;
 import ringwatch.pipeline.check.Recorder;
 import ringwatch.pipeline.check.Takeover;
 import ringwatch.pipeline.check.Worker;
@@ -305,7 +306,8 @@ final class Parts {
 
         comingFlags =
                 new ComingFlags(front, mesh, mules, () -> ledger.placement().checkers(), presence::canCheck);
-        var lookup = new TransferLookup(keys, ledger, shards.front());
+        var payees = new PayeeCheck(front, ledger, shards.quick().getFirst(), onlyKeepsLog ? null : mules);
+        var lookup = new TransferLookup(keys, ledger, shards.front(), payees::isInDoubt);
         headroom = new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull);
         ingest = new Ingest(
                 front,

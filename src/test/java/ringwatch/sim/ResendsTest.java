@@ -14,6 +14,7 @@ import ringwatch.base.input.EventParser;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
@@ -38,6 +39,20 @@ class ResendsTest {
 
         assertThat(cluster.submit(cluster.leader(), later)).isInstanceOf(Outcome.PossibleDuplicate.class);
         assertThat(sendAtOnce(cluster.leader(), payment)).containsExactly(new Outcome.Decided(row));
+    }
+
+    @Test
+    void aPresumedResendGetsNoApprovalOnceItsPayeeIsNearAMule() {
+        var mule = Name.of("MULE");
+        var customer = Name.of("C1");
+        cluster.decide(cluster.leader(), asJson);
+        var staff = new Staff(cluster);
+        staff.save(null, new Event.Account(mule, customer, null, null));
+        staff.save(null, new Event.Account(payment.payee(), customer, null, null));
+        staff.save(null, new Event.Flagged(mule, Flag.MULE, false));
+
+        assertThat(sendAtOnce(cluster.followers().getFirst(), payment))
+                .containsExactly(new Outcome.PossibleDuplicate());
     }
 
     @Test

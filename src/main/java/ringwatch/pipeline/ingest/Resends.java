@@ -22,16 +22,20 @@ public final class Resends {
         if (!(first.payment() instanceof Event.Live(var saved))) {
             return Match.OTHER;
         }
+        if (lookup.predatesFingerprints(first)) {
+            // No message's id was kept then, so to ask for it would refuse each true resend.
+            return EarlierTransfers.match(again, saved).unlessTimesDiffer(again, saved);
+        }
         // In format 3 only JSON had no key. That is no doubt about a key, but its time may have been read otherwise.
-        boolean isEarlier = lookup.predatesFingerprints(first)
-                || (lookup.predates(4, first) && !again.print().hasKey());
+        boolean isEarlier = lookup.predates(4, first) && !again.print().hasKey();
         return (isEarlier ? EarlierTransfers.match(again, saved) : again.match(saved)).unlessDoubtful(again, saved);
     }
 
     void answer(Transfer again, StoredTransfer first, Job job, Consumer<Outcome> then) {
         var match = match(again, first);
         if (presumesApproval(match, first)) {
-            lookup.isMule(again.payee(), job, isMule -> then.accept(outcome(isMule ? Match.UNSURE : match, first)));
+            lookup.payees()
+                    .isInDoubt(again, job, inDoubt -> then.accept(outcome(inDoubt ? Match.UNSURE : match, first)));
         } else {
             then.accept(outcome(match, first));
         }

@@ -16,6 +16,7 @@ public final class AccountQuestions {
     @WireId(250)
     public record NumberingOf(Name account, long position, Question.Lane lane) implements Question<NameHolder> {}
 
+    /** Only nodes of 0.2.0 ask it. */
     @WireId(251)
     record IsMule(Name account, long position) implements Question<Boolean> {}
 

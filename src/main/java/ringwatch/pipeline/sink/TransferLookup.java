@@ -9,6 +9,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Retention;
+import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
@@ -16,12 +17,19 @@ import ringwatch.cluster.reads.Router;
 
 /** Finds the first transfer with an id, and its row if the ledger has given it one, and what else identifies a transfer. Owned by the front loop. */
 public final class TransferLookup {
+    /** Says whether a payee, as things stand now, may be paid only after a check of the payment itself. */
+    public interface Payees {
+        void isInDoubt(Transfer transfer, Job job, Consumer<Boolean> then);
+    }
+
+    private final Payees payees;
     private final Keys keys;
     private final Ledger ledger;
     private final Router router;
 
     /** The router is the front loop's. */
-    public TransferLookup(Keys keys, Ledger ledger, Router router) {
+    public TransferLookup(Keys keys, Ledger ledger, Router router, Payees payees) {
+        this.payees = payees;
         this.keys = keys;
         this.ledger = ledger;
         this.router = router;
@@ -50,8 +58,8 @@ public final class TransferLookup {
         ask(account, new AccountQuestions.NumberingOf(account, ledger.lastPosition(), Question.Lane.QUICK), job, then);
     }
 
-    public void isMule(Name account, Job job, Consumer<Boolean> then) {
-        ask(account, new AccountQuestions.IsMule(account, ledger.lastPosition()), job, then);
+    public Payees payees() {
+        return payees;
     }
 
     private <A> void ask(Name name, Question<A> question, Job job, Consumer<A> then) {

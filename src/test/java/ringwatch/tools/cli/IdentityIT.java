@@ -184,24 +184,11 @@ class IdentityIT {
                 folder, "--no-same-owner", "-xzf", archive.toAbsolutePath().toString());
         var message = Files.readString(folder.resolve("message.xml"));
         var rows = Files.readAllLines(folder.resolve("answers.ndjson")).stream()
-                .map(line -> JsonMapper.shared().readTree(line))
-                .toList();
+                .map(line -> row(JsonMapper.shared().readTree(line)));
         try (var cluster = restored()) {
-            var withMoreThanATxId = List.of(2, 3, 5, 6);
-            for (var resent : List.of(message, message.replace(UETR.toUpperCase(Locale.ROOT), UETR))) {
-                var answers = bothWays(cluster, resent);
-                assertThat(answers).hasSameSizeAs(rows);
-                for (int i = 0; i < rows.size(); i++) {
-                    var answer = answers.get(i);
-                    if (!withMoreThanATxId.contains(i)) {
-                        assertIsPossibleDuplicate(answer);
-                        answer = get(
-                                cluster,
-                                "/v1/transfers/" + rows.get(i).path("id").asString());
-                    }
-                    assertThat(row(answer)).isEqualTo(row(rows.get(i)));
-                }
-            }
+            assertThat(bothWays(cluster, message)).map(IdentityIT::row).isEqualTo(rows.toList());
+            assertThat(statuses(cluster, message.replace(UETR.toUpperCase(Locale.ROOT), UETR)))
+                    .containsOnly(200);
             assertThat(cluster.feed("decisions")).hasSize(12);
 
             post(cluster, "/v1/flags", "{'subject':'BNPAFRPP:LATER','flag':'mule'}");

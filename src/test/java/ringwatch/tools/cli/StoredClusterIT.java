@@ -151,22 +151,14 @@ class StoredClusterIT {
         cluster.run("audit").succeeded();
     }
 
-    private void assertIsAnsweredAsThen(LocalCluster cluster, JsonNode then) {
+    private static void assertIsAnsweredAsThen(LocalCluster cluster, JsonNode then) {
         var path = then.required("path").asString();
         var again = Call.post(
                 path,
                 then.required("type").asString(),
                 then.required("body").asString().getBytes(UTF_8));
-        var reply = cluster.client().call(again).join().orThrow().json();
-        var first = JsonMapper.shared().readTree(then.required("reply").asString());
-        // That release kept no MsgId, and only that tells this payment from an equal one of another message.
-        if (format.equals("842b30a7") && then.required("type").asString().equals("application/xml")) {
-            assertThat(reply.required("status").asInt()).isEqualTo(409);
-            assertThat(reply.required("detail").asString()).contains("a possible duplicate");
-            ((ObjectNode) first).remove("status");
-            reply = get(cluster, path + "/" + first.required("id").asString());
-        }
-        assertHasAllOf(first, reply, path);
+        var reply = cluster.client().call(again).join().orThrow();
+        assertHasAllOf(JsonMapper.shared().readTree(then.required("reply").asString()), reply.json(), path);
     }
 
     /** A later release may add fields to an answer. */
