@@ -61,6 +61,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [who-is-stopped](who-is-stopped.md) | What `bench` counts, ten million transfers, and evasive rings | Current |
 | [backtest](backtest.md) | Judging again without touching live checks | Current |
 | [near-mule](near-mule.md), [mule-crowds](mule-crowds.md), [storing-the-mule-filter](storing-the-mule-filter.md) | The first mule check | Replaced by mules-in-memory |
+| [a-mule-filter-for-a-year](a-mule-filter-for-a-year.md) | What a year needs of the mule filter, and a full filter that goes on | Current |
 
 ## Storage
 

@@ -11,14 +11,20 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A handshake outlived its authority](api/a-handshake-outlived-its-authority.md)
 - [A change that got 504 was saved however late, and undid newer ones](api/a-late-copy-undid-newer-changes.md)
 - [A position from before a restore guarded nothing](api/a-position-from-before-a-restore.md)
+- [A request outlived the sign-in or token that it rested on](api/a-request-outlived-its-authority.md)
+- [A restore revived an admin token that had been rotated](api/a-restore-revived-a-rotated-admin-token.md)
 - [A restore brought back revoked tokens, and did not say so](api/a-restore-revived-tokens-unsaid.md)
 - [A restore revived revoked tokens, and the metrics named banks](api/a-restore-revived-tokens.md)
 - [A request was carried out after its token's revocation had answered](api/a-revoked-token-ended-its-request.md)
 - [A cut of under a second hid a hang-up](api/a-short-cut-hid-a-hang-up.md)
+- [An ID token for another client, or for nobody, signed in](api/an-id-token-for-another-client-signed-in.md)
 - [An upgrade to HTTP/2 with a body hung](api/an-upgrade-that-expects-to-continue.md)
 - [A connection that broke in its first head wrote an error into the log](api/broken-connections-filled-the-log.md)
 - [A caller with no token could end a node, or keep everybody out](api/callers-with-no-token.md)
 - [The install recipe put every key on every host](api/every-host-got-every-key.md)
+- [Lines that need a second approval spoiled their neighbours](api/lines-that-wait-spoiled-their-neighbours.md)
+- [Under second approvals, one admin could get a held payment approved](api/one-admin-took-facts-from-the-checks.md)
+- [One bank's connections shut out the others](api/one-banks-connections-shut-out-the-others.md)
 - [One ping for each change ended HTTP/2 sessions](api/pings-ended-http2-sessions.md)
 - [`token revoke` reported 404 for the token that it had revoked](api/revoke-reported-404.md)
 - [`token rotate` as root left the old token working, and the nodes unable to start](api/rotate-as-root-locked-nodes-out.md)
@@ -26,51 +32,78 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Casework and the console
 
+- [A timeout never expired once a case had been opened from its weak alert](casework/a-cleared-weak-case-never-expired.md)
 - [An action that kept a case as it was got 200, and was not saved](casework/a-correction-was-taken-for-a-resend.md)
 - [A trace that `hops` had cut short said that it was complete](casework/a-cut-trace-said-complete.md)
+- [A mule flag on a customer's email succeeded, and stopped nothing](casework/a-flagged-email-stopped-nothing.md)
+- [A late action cleared a mule flag that was set after it was sent](casework/a-late-action-cleared-a-new-flag.md)
 - [A late copy of a request let an approval pass that had got 412](casework/a-late-copy-moved-a-request.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](casework/a-leg-outlived-its-confirmed-alert.md)
 - [A mule that was cleared and flagged anew was paid, with no objection](casework/a-mule-flagged-anew-was-paid.md)
 - [A note's position vouched for changes that its author had not seen](casework/a-note-vouched-for-unseen-changes.md)
 - [A page from before a restore undid a colleague's confirmation](casework/a-page-from-before-a-restore.md)
+- [A rejection passed on evidence that had been withdrawn](casework/a-rejection-passed-on-withdrawn-evidence.md)
+- [A release paid a transfer that a new alert had just cited](casework/a-release-passed-a-new-alert.md)
 - [A release that met a retention's cutoff paid a leg of confirmed fraud](casework/a-release-slipped-past-a-cutoff.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](casework/a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](casework/a-resent-unflag-got-404.md)
+- [A restored cluster released transfers that had been rejected](casework/a-restored-cluster-released-by-itself.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](casework/a-stale-action-undid-a-later-change.md)
 - [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
+- [An account's page lost the rings that passed through it](casework/an-accounts-page-lost-its-rings.md)
 - [During an import of flags, an analyst was told that a colleague had acted](casework/an-import-passed-for-a-colleague.md)
+- [Asking again counted against the limit of waiting requests](casework/asking-again-counted-against-the-limit.md)
+- [Asking again never renewed a waiting release](casework/asking-again-never-renewed-a-release.md)
 - [Search needed the prefix for a bank whose last token an older release revoked](casework/banks-that-an-older-release-revoked.md)
 - [Two bulk releases strayed from the question that they had asked](casework/bulk-releases-strayed-from-their-question.md)
 - [While a shard stalled, casework denied a decision that the bank had been told](casework/casework-denied-a-timeout.md)
+- [After a failed write, `changes` named a cursor past the items that it had lost](casework/changes-named-a-cursor-past-lost-items.md)
+- [Closed alerts hid the open cases from the queues](casework/closed-alerts-hid-open-cases.md)
 - [The console paid from stale pages, and paid a case that was not on screen](casework/console-paid-from-stale-pages.md)
 - [The console said untrue things](casework/console-said-untrue-things.md)
+- [The feed of changes lacked the end of three kinds of sign-in](casework/ends-of-sessions-were-not-in-the-feed.md)
+- [Expired tokens of banks slowed every search, until it got 503](casework/expired-bank-tokens-stopped-searches.md)
+- [Expiry of much-cited holds halted each leader in turn](casework/expiry-halted-every-leader.md)
+- [Full disks refused the approval that would free them](casework/full-disks-refused-the-approval-that-frees-them.md)
 - [*Release all clean* paid legs of a confirmed ring, and a mule's own payments](casework/known-fraud-was-called-clean.md)
 - [*Release all clean* paid the legs of a ring whose case was open](casework/legs-of-an-open-case-were-clean.md)
 - [Many readers of cases at one node all failed](casework/many-readers-of-cases-all-failed.md)
 - [A neighbour was shown with transfers that were forgotten](casework/neighbours-counted-forgotten-transfers.md)
+- [One hold that was dated ahead stopped all later ones from expiring](casework/one-hold-dated-ahead-stopped-expiry.md)
 - [One `reopen` that reached two nodes at once counted twice](casework/one-reopen-counted-twice.md)
+- [Pages and pictures misled](casework/pages-and-pictures-misled.md)
 - [Pages promised flags, passed over news, and hid transfers](casework/pages-that-hid-or-promised-things.md)
+- [Pages counted a colleague's warning as seen without showing it](casework/pages-vouched-for-unshown-warnings.md)
 - [*Release anyway* counted above a later confirmation of fraud](casework/release-counted-above-a-confirmation.md)
 - [Under a retention, a reused id took resolutions out of their feed](casework/reused-id-hid-resolutions.md)
 - [The answer to `take` vouched for a release that its author had not seen](casework/taking-a-case-vouches-for-a-release.md)
+- [The feed of cases lacks those that were opened from weak alerts](casework/the-feed-lacks-cases-from-weak-alerts.md)
+- [On a case, the header did not stand in for `seen`](casework/the-header-was-no-seen-on-a-case.md)
+- [A trace took a forgotten payment for none, and ignored partial returns](casework/trace-took-forgotten-for-absent.md)
+- [`despite` and second approvals overruled objections that nobody was shown](casework/unseen-objections-were-overruled.md)
+- [Under a retention, a weak alert named a false cause](casework/weak-alert-named-a-false-cause.md)
 - [A copy could remember for good that a shard had no confirmation of fraud](casework/what-was-read-under-a-drop-was-remembered.md)
 
 ## Checks and searches
 
-- [A node that got ready quickly inherited no checks](checks/a-rebuilt-node-inherited-no-checks.md)
-- [A cached list could be begun between two steps, and lack imported edges](checks/a-list-begun-between-two-steps.md)
 - [A ring that takes 0.1 s alone waited over 40 s behind its bank's hard searches](checks/a-cheap-ring-behind-hard-searches.md)
 - [A transfer beside an import got no alert until some other event was saved](checks/a-check-waits-for-the-next-notice.md)
+- [A disk read moved a cold hub's scan under another thread](checks/a-fetch-moved-a-shared-scan.md)
 - [A flagged hub stopped every check](checks/a-flagged-hub-stops-every-check.md)
 - [Every payment to the partner of a mule's former account timed out](checks/a-former-link-read-for-ever.md)
+- [A full mule filter made every check dearer, for good](checks/a-full-mule-filter-made-every-check-dearer.md)
+- [A cached list could be begun between two steps, and lack imported edges](checks/a-list-begun-between-two-steps.md)
 - [A mule that was given a wide identifier timed out other banks](checks/a-mule-was-given-a-wide-identifier.md)
-- [Under `ring_skips_exempt`, a search started again for each exempt account](checks/a-new-start-for-each-exempt-account.md)
 - [Imported rows left a neighbour's read-ahead stale, and `near_mule` was missed](checks/a-neighbours-read-ahead-went-stale.md)
+- [Under `ring_skips_exempt`, a search started again for each exempt account](checks/a-new-start-for-each-exempt-account.md)
 - [A payroll run whose payments share one time stalled everybody's checks](checks/a-payroll-run-at-one-instant.md)
+- [A node that got ready quickly inherited no checks](checks/a-rebuilt-node-inherited-no-checks.md)
 - [A search that is itself too large (open)](checks/a-search-that-is-too-large.md)
 - [`HardSearchesIT` failed on a busy machine](checks/a-test-of-hard-searches-turned-on-noise.md)
 - [A very large search waited for two other banks' to end](checks/a-very-large-search-waited-for-two-others.md)
 - [A transfer's alerts waited for its slowest check](checks/alerts-waited-for-the-slowest-check.md)
+- [An alert passed over the payee's own transfer with a mule](checks/an-alert-passed-over-a-direct-transfer.md)
+- [A payment that closed a ring was approved, when a cached list changed during its search](checks/an-empty-plan-counted-as-no-ring.md)
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](checks/an-older-sketch-replaced-a-newer.md)
 - [On a small heap, payments to a hub ended every copy of its shard](checks/caches-outgrew-a-small-heap.md)
 - [On two cores, hard searches made another bank's alert late](checks/hard-searches-on-two-cores.md)
@@ -81,7 +114,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One payment to a cleared mule stopped other banks for over a minute](checks/one-far-end-was-judged-for-each-edge.md)
 - [The first payments to a large hub got other banks refused](checks/reading-a-hub-fills-the-check-loops.md)
 - [A hub whose payers had paid twice ended every copy of its shard](checks/repeat-payers-ended-a-hubs-shard.md)
+- [Resending an unchanged list of mules filled every heap](checks/resent-flags-filled-the-heap.md)
 - [Two banks' floods kept a third bank's search from starting](checks/resting-searches-kept-their-leases.md)
+- [Saving the mule filter could fill the disk](checks/saving-the-mule-filter-could-fill-the-disk.md)
 - [With 400 sketched mules, every payment to an innocent hub timed out](checks/the-errors-of-sketches-added-up.md)
 - [Trails that met at one account were tried in pairs, in one step](checks/trails-joined-in-pairs.md)
 - [Payments between two accounts that often pay each other timed out other banks](checks/two-accounts-that-pay-each-other.md)
@@ -103,26 +138,34 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 - [A bridged partition timed transfers out](cluster/a-bridged-partition-timed-out.md)
 - [A node that had been cut off saved a transfer a second time](cluster/a-cut-off-node-saved-a-transfer-again.md)
+- [A node that gave up its seat kept its whole log for good](cluster/a-former-member-kept-its-log.md)
 - [`init` took host names that no node could call](cluster/a-host-that-no-node-could-call.md)
-- [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
 - [A link of the log connected to itself, and a killed node could not start again](cluster/a-link-connected-to-itself.md)
+- [A log-only node never regained its seat](cluster/a-log-only-node-never-regained-its-seat.md)
+- [A lost name server froze all sites](cluster/a-lost-name-server-froze-all-sites.md)
+- [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
+- [A one-way firewall hid alerts](cluster/a-one-way-firewall-hid-alerts.md)
 - [A proposal that met its leader stepping down could end the node](cluster/a-proposal-met-a-leader-stepping-down.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](cluster/a-ready-node-that-shows-no-alert.md)
+- [A renewal cut all connections](cluster/a-renewal-cut-all-connections.md)
+- [A returning node knew nobody](cluster/a-returning-node-knew-nobody.md)
 - [A start of all nodes waits for a dead member (mended for planned stops)](cluster/a-start-waits-for-a-dead-member.md)
 - [An `up` that waited for a node kept another `up` from starting it](cluster/a-waiting-up-kept-another-out.md)
+- [Certificates passed their check and failed in use](cluster/certificates-passed-their-check-and-failed-in-use.md)
 - [`down` depended on the folder's lock, and did not hold it](cluster/down-and-the-folders-lock.md)
 - [Former members started a second log](cluster/former-members-started-a-second-log.md)
 - [`nodes add` started a node that was declared lost](cluster/nodes-add-started-a-lost-node.md)
+- [`nodes lost` skipped running nodes](cluster/nodes-lost-skipped-running-nodes.md)
 - [Nodes that joined together got too few shards](cluster/nodes-that-joined-together-got-too-few-shards.md)
 - [A node that reached only a copy which was cut off from the log stayed ready](cluster/ready-beside-a-stale-copy.md)
 - [Removing all five members of the log never ended](cluster/removing-all-members-never-ended.md)
 - [A graph node that returned after a loan was ready with no shards](cluster/returned-node-held-nothing.md)
 - [An old cluster's `nodes.json` locked a restored node out](cluster/roster-of-another-cluster.md)
-- [`status` called a sound cluster down](cluster/status-called-a-sound-cluster-down.md)
 - [A node that could not be seated held up every replacement](cluster/seat-offered-to-a-node-out-of-reach.md)
-- [A node that gave up its seat kept its whole log for good](cluster/a-former-member-kept-its-log.md)
 - [The simulator missed long rebuilds, and two planted bugs](cluster/simulator-missed-rebuilds.md)
 - [Five small mismatches with libraries and standards](cluster/small-mismatches-with-standards.md)
+- [`status` called a sound cluster down](cluster/status-called-a-sound-cluster-down.md)
+- [The archiver kept the old authority](cluster/the-archiver-kept-the-old-authority.md)
 - [After three nodes were killed, the log came back before the shards](cluster/the-log-came-back-before-the-shards.md)
 - [The only member that all could reach went unelected](cluster/the-only-reachable-member-went-unelected.md)
 - [Two commands created one cluster, and it refused its own admin token](cluster/two-commands-created-one-cluster.md)
@@ -130,8 +173,11 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Exports and feeds
 
+- [A bank's feed skipped a report of fraud](exports/a-banks-feed-skipped-a-report.md)
 - [A feed's cursor from before a restore skipped items](exports/a-cursor-from-before-a-restore.md)
 - [A half-copied `nodes.json` ended an exporter](exports/a-half-copied-roster-ended-the-export.md)
+- [A NUL in the provider's settings stopped the export of changes](exports/a-nul-stopped-the-export.md)
+- [An export ended for good under a retention](exports/an-export-ended-under-a-retention.md)
 - [An old exporter's bookmark stopped the new one for good](exports/an-old-exporter-spoiled-the-bookmark.md)
 - [A cursor from an empty feed never got 410](exports/empty-feed-cursor-missed-the-retention.md)
 - [The exporter skipped cases after a restore, and died under a retention](exports/export-cursor-of-cases.md)
@@ -140,31 +186,40 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`export --once` never ended beside another exporter, and lost commits stayed lost](exports/export-waited-for-nothing.md)
 - [An exporter kept to PostgreSQL's standby](exports/exporter-kept-to-a-standby.md)
 - [An exporter kept to nodes that had left](exports/exporter-kept-to-nodes-that-had-left.md)
+- [Half a statement kept its lock, and no standby could export](exports/half-a-statement-kept-its-lock.md)
 - [Kafka lost results and kept their bookmark](exports/kafka-lost-results-and-kept-their-bookmark.md)
 - [An exporter that was lost in the middle of a page locked out the others](exports/lost-exporter-locked-out-the-others.md)
 
 ## Files and imports
 
 - [A rejection with a bare `OrgnlTxId` undid another bank's payment](files/a-bare-txid-matched-another-payment.md)
-- [A `TxId` led to a payment that never had it](files/a-txid-led-to-a-payment-that-never-had-it.md)
 - [A changed file undid later changes](files/a-changed-file-undid-later-changes.md)
 - [A chunk of valid rows ended an import with 413](files/a-chunk-grew-past-its-limit.md)
 - [A damaged `.gz` saved altered rows, and what followed a member vanished](files/a-damaged-archive-was-saved.md)
 - [A file that was replaced during its import was read as the old one](files/a-file-replaced-during-its-import.md)
 - [A status report did not find a UETR that was saved in mixed case](files/a-follow-up-missed-a-uetr-in-mixed-case.md)
+- [A state, zone or currency under an unknown name was ignored](files/a-meaning-under-an-unknown-name.md)
+- [A return that was only pending undid its payment](files/a-pending-return-was-booked.md)
 - [A refused row decided how a whole file was read](files/a-refused-row-settled-the-spelling.md)
+- [A rejected group in a pacs.002 got no line](files/a-rejected-group-got-no-line.md)
+- [An import counted rows as saved because their chunk was](files/a-remembered-chunk-passed-for-its-rows.md)
 - [A resumed import set things back](files/a-resumed-import-set-things-back.md)
 - [A second table was read by the first one's header](files/a-second-table-read-by-the-first-header.md)
 - [The chunks of a stopped import landed above the next import](files/a-stopped-import-undid-the-next.md)
+- [A `TxId` led to a payment that never had it](files/a-txid-led-to-a-payment-that-never-had-it.md)
 - [An import undid changes that were made meanwhile](files/an-import-undid-changes-made-meanwhile.md)
 - [The files that an earlier release's import had not reached undid later changes](files/an-old-imports-unreached-files.md)
+- [An outcome undid another payment, or one that stands](files/an-outcome-undid-a-payment-that-stands.md)
 - [A rerun with an option called unsaved rows saved](files/another-reading-hid-rows.md)
 - [A currency, state or zone in another column was ignored](files/columns-that-change-a-rows-meaning.md)
+- [An import that went back to a file's first dialect saved nothing](files/going-back-to-a-dialect-saved-nothing.md)
 - [`import` misjudged how earlier releases had learnt a file's spellings](files/import-and-how-earlier-releases-learnt.md)
 - [After an upgrade, `import` called unsaved rows saved, and known files new](files/import-counts-across-an-upgrade.md)
 - [Two lone quotes swallowed the rows between them](files/lone-quotes-swallow-rows.md)
 - [A command whose output could not be written exited 0](files/lost-output-passed-for-success.md)
 - [`submit` named no cause for JSON from Windows](files/ndjson-from-windows.md)
+- [One byte that was not UTF-8 stopped a file of outcomes](files/one-byte-stopped-a-file-of-outcomes.md)
+- [Under second approvals, one changed account ended a whole import](files/one-guarded-row-ended-an-import.md)
 - [`--overwrite` did nothing for a file that was known](files/overwrite-skipped-a-known-file.md)
 - [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](files/signed-amounts-and-dotted-dates.md)
 - [Accounts above their header were skipped as a title](files/sorted-accounts-taken-for-a-title.md)
@@ -176,6 +231,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## Names and resends
 
 - [The mark "no resend" rejected saved payments](names/a-mark-for-no-resend.md)
+- [A presumed resend got another payment's approval](names/a-presumed-resend-was-approved.md)
 - [A resend under a former name got 409 once its edges were forgotten](names/a-resend-under-a-former-name.md)
 - [A second payment under one UETR got `ACCP`, unsaved](names/a-second-payment-under-one-uetr.md)
 - [A second payment under one `TxId` got `ACCP` if only the first had its own time](names/a-twin-with-its-own-time.md)
@@ -190,15 +246,16 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Names that are wrongly one, and why they stay](names/names-that-cannot-be-mended.md)
 - [In a stall, the resend of a transfer that 0.1.0 saved got 400](names/old-resend-called-invalid.md)
 - [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](names/one-txid-in-a-message.md)
+- [Real email addresses were taken for a mask and a filler](names/real-addresses-were-taken-for-masks.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](names/unicode-forms-trunk-zeros-and-padded-customers.md)
 - [In version 13 of pacs.008, a payment's own time was not read](names/version-13-had-its-time-elsewhere.md)
 
 ## Overload and timeouts
 
-- [A calm bank was shed for what it seemed as a flood began](overload/a-share-was-judged-too-early.md)
 - [The burst after a pause timed itself out (open in part)](overload/a-burst-timed-itself-out.md)
 - [One bank's flood timed out a calm bank for as long as it lasted](overload/a-flood-timed-out-a-calm-bank.md)
 - [A restored cluster refused banks for the checks that it had inherited](overload/a-restored-cluster-refused.md)
+- [A calm bank was shed for what it seemed as a flood began](overload/a-share-was-judged-too-early.md)
 - [A cluster that started under load timed out hundreds of transfers](overload/a-start-under-load-timed-out.md)
 - [A short stall early in a load passed for a surge](overload/an-early-stall-passed-for-a-surge.md)
 - [One line with the payee `N/A` timed out the good lines of its request](overload/bad-line-timed-out-its-neighbours.md)
@@ -207,27 +264,45 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Some overload stories fail on other seeds (open)](overload/overload-stories-turn-on-their-seeds.md)
 - [Promises of time that still miss (open)](overload/promises-of-time-that-still-miss.md)
 - [Refusals outlast a stall of all writers (open)](overload/refusals-outlast-a-stall.md)
+- [A dozen status reports from the hub ended a node](overload/status-reports-filled-the-heap.md)
 
 ## Disks, backups and upgrades
 
-- [A node that healed kept its old edges in memory for good](storage/a-healed-node-kept-its-old-edges.md)
 - [A bad sector was not taken for damage](storage/a-bad-sector-was-no-damage.md)
 - [The index of blocks was outside the heap's account](storage/a-block-index-outside-the-account.md)
+- [A copy of an archive still broke its original](storage/a-copy-of-an-archive-still-broke-its-original.md)
+- [A copy of an archive took its original's progress for its own](storage/a-copy-of-an-archive-took-its-originals-progress.md)
 - [A flipped bit in the list of seats spread to other members](storage/a-flipped-bit-in-the-seats.md)
+- [A folder was put back under a running node](storage/a-folder-was-put-back-under-a-running-node.md)
 - [An election on a full disk cost a member its whole log](storage/a-full-disk-emptied-the-log.md)
+- [One dead node made a half empty cluster forget edges](storage/a-half-empty-cluster-forgot-edges.md)
+- [A node that healed kept its old edges in memory for good](storage/a-healed-node-kept-its-old-edges.md)
+- [A limit on records took old history out of the graph](storage/a-limit-on-records-forgot-old-history.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](storage/a-log-that-was-out-of-reach-was-deleted.md)
+- [On a nearly full cluster, a new floor forgot edges with no confirmation](storage/a-new-floor-forgot-edges-unasked.md)
 - [A node that the log had outrun gave up its data without looking for another copy](storage/a-node-gave-up-its-last-copy.md)
 - [A read that met a parcel's deletion stopped the node](storage/a-read-met-a-parcels-deletion.md)
+- [The restore of an upgraded cluster erased second approvers](storage/a-restore-erased-second-approvers.md)
 - [A restore that was unpacked over old data folders never respelt its names](storage/a-restore-over-old-folders-never-respelt.md)
+- [The restore of an upgraded cluster put every `TxId` in doubt](storage/a-restore-put-txids-in-doubt.md)
+- [`restore` refused nodes that had all been started first](storage/a-restore-refused-nodes-that-all-started-first.md)
+- [A restore took another result for its own](storage/a-restore-took-another-result-for-its-own.md)
+- [An archive could not begin on a fresh volume](storage/an-archive-on-a-fresh-volume.md)
+- [An old copy was put back for ever](storage/an-old-copy-was-put-back-for-ever.md)
 - [A peer's old disk could vouch for files that were then deleted](storage/an-old-disk-vouched-for-a-copy.md)
 - [An old release moved sound logs aside](storage/an-old-release-moved-sound-logs-aside.md)
+- [A node that was never heard counted as a copy](storage/an-unheard-node-counted-as-a-copy.md)
 - [An upgrade forgot that a node had been declared lost](storage/an-upgrade-forgot-a-lost-node.md)
+- [Archives shared one fate](storage/archives-shared-one-fate.md)
 - [After the upgrade, `audit` called a sound cluster broken](storage/audit-after-an-upgrade.md)
+- [`audit` took the reports of two transfers for one that was raised twice](storage/audit-took-two-reports-for-one.md)
 - [A node that had much to catch up with ran out of heap at every start](storage/catching-up-ran-out-of-heap.md)
 - [Disks that filled one after another ended three nodes](storage/dead-full-disks-did-not-count.md)
+- [Each repair of damage leaked the heap's account](storage/each-repair-leaked-the-heaps-account.md)
 - [A node that had missed an import in parcels ran out of heap](storage/handles-counted-for-nothing-in-the-backlog.md)
 - [A node whose disk hung stayed ready, and pinned the log](storage/hung-disk-pinned-the-log.md)
 - [A member whose log volume hung stayed ready, and kept its seat](storage/hung-log-volume-kept-its-seat.md)
+- [Lost keepers of parcels were never replaced](storage/lost-keepers-were-never-replaced.md)
 - [A node that was given another's data folder dropped its shards](storage/mixed-up-folders-lost-shards.md)
 - [A lost node's copies went nowhere, or where they did not fit](storage/no-room-for-a-third-copy.md)
 - [One old `facts/` folder gave wrong answers, and made three copies delete themselves](storage/old-facts-wiped-three-copies.md)
@@ -236,11 +311,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restore held every node's edges in its own memory](storage/restore-held-all-edges.md)
 - [Six ways in which a node's room was misjudged](storage/room-was-misjudged.md)
 - [A node deleted sound files on a suspicion](storage/sound-files-were-deleted.md)
+- [The log and the parcels were never scrubbed](storage/the-log-and-parcels-were-never-scrubbed.md)
+- [The log's scrub turned old rot into an outage](storage/the-scrub-turned-old-rot-into-an-outage.md)
 
 ## Clocks and retention
 
-- [A stamp was refused just after a seat had moved](time/a-moved-seat-cost-a-stamp.md)
 - [A clock that stepped back and forth made a retention forget early](time/a-flapping-clock-forgot-early.md)
+- [A stamp was refused just after a seat had moved](time/a-moved-seat-cost-a-stamp.md)
 - [A shorter retention needed room before it gave any](time/a-retention-needed-room-first.md)
 - [A node that woke repeated a refusal of stamps that had ended](time/a-woken-node-repeated-a-refusal.md)
 - [An outage in which the log kept its leader counted as age](time/an-outage-counted-as-age.md)
