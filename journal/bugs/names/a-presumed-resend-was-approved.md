@@ -11,6 +11,7 @@
 **Tests.** `ResendsTest`, `OldResendsTest`, and `Pacs008ReaderTest.aTransferThatWasSavedWithNoKeyIsNotAnotherMessagesPayment`, which had been loosened to allow the presumption.
 
 **What failed.** The first fix gave 409 to every resend with only a `TxId` of a payment from before 0.2.0, and changed `IdentityIT` and `StoredClusterIT` to expect that. But a 409 invites the bank to pay again under a new id. Both tests are back as they were.
+The second read only the country that the transfer states. An independent reviewer (a model) saw that the flow check also goes by the IBAN and the account's row, so the two now share that code.
 
 **Cost.** A presumed resend waits for a mule check, and a node that only keeps the log gives it 409. A second payment with the same id, accounts, amount and time, to a clean payee, still passes for the resend.
 Each payment with a UETR or a qualifier waits for one more trip through the log. We did not time that. Beside nodes of 0.2.0, a resend with a mark as its key may get 409 from those.

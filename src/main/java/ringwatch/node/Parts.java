@@ -37,7 +37,6 @@ import ringwatch.pipeline.check.Dispatcher;
 import ringwatch.pipeline.check.HeadStarts;
 import ringwatch.pipeline.check.Helpers;
 import ringwatch.pipeline.check.LogTail;
-import ringwatch.pipeline.check.PayeeCheck;
 import ringwatch.pipeline.check.Recorder;
 import ringwatch.pipeline.check.Takeover;
 import ringwatch.pipeline.check.Worker;
@@ -58,6 +57,7 @@ import ringwatch.pipeline.ingest.Amendments;
 import ringwatch.pipeline.ingest.Headroom;
 import ringwatch.pipeline.ingest.Ingest;
 import ringwatch.pipeline.ingest.Intake;
+import ringwatch.pipeline.ingest.PayeeCheck;
 import ringwatch.pipeline.order.Sequencer;
 import ringwatch.pipeline.retention.Holds;
 import ringwatch.pipeline.retention.Kept;
@@ -306,7 +306,7 @@ final class Parts {
 
         comingFlags =
                 new ComingFlags(front, mesh, mules, () -> ledger.placement().checkers(), presence::canCheck);
-        var payees = new PayeeCheck(front, ledger, shards.quick().getFirst(), onlyKeepsLog ? null : mules);
+        var payees = new PayeeCheck(keys, front, ledger, shards.quick().getFirst(), onlyKeepsLog ? null : mules);
         var lookup = new TransferLookup(keys, ledger, shards.front(), payees::isInDoubt);
         headroom = new Headroom(id, ledger, presence, outbox, machine.maxBacklogBytes(), machine::isHeapNearlyFull);
         ingest = new Ingest(

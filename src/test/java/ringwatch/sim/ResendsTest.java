@@ -56,6 +56,16 @@ class ResendsTest {
     }
 
     @Test
+    void aPresumedResendGetsNoApprovalOnceItsPayeesRowNamesAHighRiskCountry() {
+        cluster.decide(cluster.leader(), asJson);
+        new Staff(cluster)
+                .save(null, new Event.Account(payment.payee(), null, null, "MM"), new Event.HighRisk("MM", false));
+
+        assertThat(sendAtOnce(cluster.followers().getFirst(), payment))
+                .containsExactly(new Outcome.PossibleDuplicate());
+    }
+
+    @Test
     void aMarkForNoneIsNoKey() {
         var row = cluster.decide(cluster.leader(), withKey("N/A"));
 

@@ -84,20 +84,31 @@ public final class FlowCheck implements Check {
         };
     }
 
-    private void ifHighRisk(Subject subject, Reads reads, Consumer<Optional<Evidence>> done, Runnable then) {
-        if (mayFlow(subject) && saysHighRisk(subject)) {
-            then.run();
-        } else if (!mayFlow(subject) || !rowMayBeHighRisk.test(subject)) {
-            done.accept(Optional.empty());
+    /** Tells whether the payee is in a high-risk country, by the transfer or by its account's row. */
+    public static void judgeCountry(Keys keys, Subject subject, Reads reads, Consumer<Boolean> then) {
+        if (saysHighRisk(subject)) {
+            then.accept(true);
         } else {
-            new Reader(keys, subject, reads).describe(List.of(subject.transfer().payee()), payee -> {
-                if (isHighRisk(subject, payee.getFirst().country())) {
-                    then.run();
-                } else {
-                    done.accept(Optional.empty());
-                }
-            });
+            new Reader(keys, subject, reads)
+                    .describe(
+                            List.of(subject.transfer().payee()),
+                            payee -> then.accept(
+                                    isHighRisk(subject, payee.getFirst().country())));
         }
+    }
+
+    private void ifHighRisk(Subject subject, Reads reads, Consumer<Optional<Evidence>> done, Runnable then) {
+        if (!mayFlow(subject) || !(saysHighRisk(subject) || rowMayBeHighRisk.test(subject))) {
+            done.accept(Optional.empty());
+            return;
+        }
+        judgeCountry(keys, subject, reads, isHighRisk -> {
+            if (isHighRisk) {
+                then.run();
+            } else {
+                done.accept(Optional.empty());
+            }
+        });
     }
 
     private static boolean mayFlow(Subject subject) {
