@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.files.Volume;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
+import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.ingest.Outcome;
 
 /** Where a lost node's copies go when graph nodes, or their room, are scarce. */
@@ -315,7 +316,7 @@ class RoomForCopiesTest {
         var drive = cluster.hosts.getFirst().drive;
         cluster.flood(400, ofSeconds(4));
         cluster.runFor(ofSeconds(8));
-        int files = drive.disk.list().size();
+        int files = filesButTheFilters(drive);
         drive.freeBytes = 1000;
 
         cluster.retain(new Retention(7_000_000, Retention.FOREVER));
@@ -323,9 +324,16 @@ class RoomForCopiesTest {
         int most = files;
         for (int i = 0; i < 500; i++) {
             cluster.runFor(ofMillis(10));
-            most = Math.max(most, drive.disk.list().size());
+            most = Math.max(most, filesButTheFilters(drive));
         }
         assertThat(most).isBetween(files + 1, files + 2);
+    }
+
+    /** A nearly full disk gives up the mule filter's files, which would hide as many new runs. */
+    private static int filesButTheFilters(Drive drive) {
+        return (int) drive.disk.list().stream()
+                .filter(name -> !name.startsWith(FilterFiles.HEAD))
+                .count();
     }
 
     private static void awaitLoan(SimulatedCluster hub) {

@@ -279,6 +279,9 @@ class StaleViewsIT extends CaseworkStory {
             assertThat(result.status()).isEqualTo(1);
             assertThat(result.err()).contains("flags.csv:2: subject").containsOnlyOnce("cannot be a mule");
         }
+        assertThat(admin.get("/v1/accounts/scam@mail.de").ok().get("flags").toString())
+                .contains("mule");
+        admin.post("/v1/flags", "{'subject':'scam@mail.de','flag':'mule'}").ok();
         admin.post("/v1/flags", "{'subject':'con@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'+4917012340987','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'wallet@mail.de','flag':'mule'}").ok();

@@ -192,7 +192,7 @@ class AgedFilterTest extends MuleStory {
         graph.settle();
         graph.stop(check);
         var files = Optional.of(new FilterFiles(from, "cluster"));
-        var heap = new HeapAccount(SHARED_BYTES + (1 << 20));
+        var heap = new HeapAccount(SHARED_BYTES);
         check = graph.restart(
                 new MuleCheck(
                         graph.keys(),

@@ -13,7 +13,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Cutoff;
@@ -41,10 +42,15 @@ import ringwatch.store.reference.ReferenceData;
 import ringwatch.tools.oracle.Oracle;
 
 /** Compares the check with brute force on small worlds in which everything changes while checks are under way. */
+@ParameterizedClass
+@ValueSource(ints = {4, 5})
 class MuleOracleTest {
     private static final int WORLDS = Integer.getInteger("worlds", 400);
     private static final String GERMAN_IBAN = "DE89370400440532013000";
     private static final int EVENTS = 300;
+
+    @Parameter
+    int format;
 
     @Test
     void agreesWithBruteForceThroughChangesRestartsSlowReadsAndCollisions() {
@@ -144,13 +150,12 @@ class MuleOracleTest {
     }
 
     /** Until the upgrade, quiet mules become hubs too. Filters are replaced for their size. */
-    @ParameterizedTest
-    @ValueSource(ints = {EVENTS / 2, Integer.MAX_VALUE})
-    void agreesWhileFiltersRunOutOfRoom(int upgradedAt) {
+    @Test
+    void agreesWhileFiltersRunOutOfRoom() {
         var found = new EnumMap<Reason, Long>(Reason.class);
         for (long seed = 0; seed < WORLDS; seed++) {
             var world = new World(seed, found, (int) (seed % 3), 500L << (seed % 7));
-            world.upgradedAt = upgradedAt;
+            world.upgradedAt = Math.max(world.upgradedAt, EVENTS / 2);
             world.preparePercent = seed % 2 == 0 ? 0 : 4;
             world.keptPositions = seed % 5 == 0 ? 50 : Long.MAX_VALUE;
             world.run();
@@ -198,7 +203,7 @@ class MuleOracleTest {
 
     private record Node(MuleCheck check, MemoryDisk disk) {}
 
-    private static final class World {
+    private final class World {
         private static final int MAX_ROUNDS = 100_000;
         private static final List<String> SLOW_KINDS =
                 List.of("SketchPage", "SketchPage", "SketchPage", "MuleEdges", "MuleLeg", "Related", "Related");
@@ -232,7 +237,7 @@ class MuleOracleTest {
         private final Set<String> shapes = new HashSet<>();
 
         private final int keyBits;
-        private int upgradedAt;
+        private int upgradedAt = format == 4 ? Integer.MAX_VALUE : 0;
         private int preparePercent;
         private int linkPercent;
         private int rowsSpared;
