@@ -145,6 +145,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 
 | Entry | Measures | Code |
 | --- | --- | --- |
+| [what-the-fixes-of-0.3.0-cost](what-the-fixes-of-0.3.0-cost.md) | Latency and processor time, in turns with 0.2.0 | 0.3.0 |
 | [the-targets-at-full-size](the-targets-at-full-size.md) | Busy hosts, sites, cold edges, a backup and a restore at full size | 0.2.0 |
 | [five-nodes-on-32-cores](five-nodes-on-32-cores.md) | What limits one machine, and the last release beside this one | 0.2.0 |
 | [an-outside-check](an-outside-check.md) | The promises under faults of nodes and sites, by a separate recorder and judge | 0.2.0 |

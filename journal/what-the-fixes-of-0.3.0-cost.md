@@ -1,0 +1,20 @@
+# What the fixes of 0.3.0 cost
+
+Several fixes lie on a transfer's path, and their own entries say that they were not timed. These runs time them together, so they cannot tell one from another.
+
+## The ways in
+
+`bench/ways_in.py`, one round at scale 0.002, on five nodes of one idle machine with 32 cores. 0.2.0 and `6f25782d` took turns, three times each.
+That commit has the proof at a search's end, alerts in the ledger, the barrier before a UETR is looked up, and the mended transport. It lacks the marks of the mule filter, and the judging of unknown fields by their values.
+
+| Request | Median in ms, 0.2.0 | With the fixes | p99 in ms, 0.2.0 | With the fixes |
+| --- | --- | --- | --- | --- |
+| NDJSON of 1 | 15, 16, 15 | 16, 15, 15 | 35, 35, 35 | 35, 35, 35 |
+| pacs.008 of 1 | 16, 17, 16 | 17, 16, 16 | 35, 36, 36 | 37, 35, 36 |
+| pacs.008 of 1, with a UETR | 20, 21, 20 | **24, 23, 23** | 39, 39, 37 | 41, 43, 40 |
+| NDJSON of 100 | 37, 38, 37 | 38, 38, 38 | 47, 51, 50 | 49, 48, 47 |
+| pacs.008 of 100 | 39, 40, 38 | 41, 39, 37 | 51, 48, 52 | 50, 58, 57 |
+| pacs.008 of 100, with UETRs | 39, 40, 39 | 40, 39, 38 | 85, 62, 53 | 65, 91, 54 |
+
+A single payment with a UETR takes about 3 ms longer, which fits its barrier. No other median moved by more than the runs differ.
+The processor time of a whole run was 1,413, 1,329 and 1,368 s before, and 1,361, 1,379 and 1,408 s after.
