@@ -116,7 +116,7 @@ final class OldResends {
                 transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
         return ifFound(results.transfer(again.id()), first -> {
             var match = first.payment() instanceof Event.Live(var saved)
-                    ? EarlierTransfers.match(again, saved).unlessDoubtful(again, saved)
+                    ? EarlierTransfers.match(again, saved).unlessTimesDiffer(again, saved)
                     : Match.OTHER;
             if (match == Match.OTHER) {
                 return completedFuture(new Read.Missing<>());
