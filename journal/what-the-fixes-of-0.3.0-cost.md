@@ -18,3 +18,17 @@ That commit has the proof at a search's end, alerts in the ledger, the barrier b
 
 A single payment with a UETR takes about 3 ms longer, which fits its barrier. No other median moved by more than the runs differ.
 The processor time of a whole run was 1,413, 1,329 and 1,368 s before, and 1,361, 1,379 and 1,408 s after.
+
+## Processor time
+
+`bench/costs 11 0.002 3000 15000`, on such a machine. 0.2.0 and `a5b5e765`, which has the marks and the judging of fields too, took turns, three times each. No run had a timeout or a wrong answer.
+
+| | 0.2.0 | With the fixes |
+| --- | --- | --- |
+| The nodes' cores at 3,000 a second | 3.59, 2.99, 3.13 | 3.88, 4.35, 3.39 |
+| At 15,000 a second | 6.59, 6.77, 7.15 | **7.89, 8.08, 7.38** |
+| Median at 15,000, in ms | 18.0, 18.6, 19.1 | 20.0, 20.2, 18.9 |
+| p99 at 15,000, in ms | 37.4, 37.9, 38.6 | 39.6, 39.3, 38.1 |
+| Seconds that the machine waited for its host | 1.2, 3.6, 3.0 | 23.2, 8.6, 5.6 |
+
+The median at the high rate is 17 percent higher, and every run with the fixes took more than every run without. The host was busier during those runs, so some of that may not be ours. We have not traced it to a fix.
