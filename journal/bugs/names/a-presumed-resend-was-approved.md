@@ -17,4 +17,4 @@ It also left the first fix's 409 in `OldResends`, for payments whose accounts ar
 **Cost.** A presumed resend waits for its payee's row and a mule check, and a node that only keeps the log gives it 409. A second payment with the same id, accounts, amount and time, to a clean payee, still passes for the resend.
 Each payment with a UETR or a qualifier waits for one more trip through the log. That takes [about 3 ms](../../what-the-fixes-of-0.3.0-cost.md). Beside nodes of 0.2.0, a resend with a mark as its key may get 409 from those.
 
-**Still open.** Two spellings of a UETR that are under way at once are both saved. They lie on different shards, so only the log could rule between them, and live transfers carry no precondition.
+Two spellings that are under way at once needed [a fix in the log](one-uetr-in-two-spellings-at-once.md).

@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
@@ -81,12 +82,15 @@ class ResendsTest {
         assertThat(sendAtOnce(behind, payment)).containsExactly(new Outcome.Decided(row));
     }
 
-    @Test
-    @KnownBug("a UETR that comes as a pacs.008 and, in capitals, as JSON at the same moment is saved twice")
-    void twoSpellingsThatComeAtOnceAreOnePayment() {
-        var outcomes = sendAtOnce(cluster.leader(), payment, inCapitals.with(Fingerprint.NONE, payment.asRead()));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoSpellingsThatComeAtOnceAreOnePayment(boolean jsonIsFirst) {
+        var json = inCapitals.with(Fingerprint.NONE, payment.asRead());
 
-        assertThat(outcomes.getLast()).isEqualTo(outcomes.getFirst());
+        var outcomes =
+                jsonIsFirst ? sendAtOnce(cluster.leader(), json, payment) : sendAtOnce(cluster.leader(), payment, json);
+
+        assertThat(outcomes.getLast()).isInstanceOf(Outcome.Decided.class).isEqualTo(outcomes.getFirst());
     }
 
     /** The cluster's own clients resend only under the very same id and key, and their checker takes no other resend. */

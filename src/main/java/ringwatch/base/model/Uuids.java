@@ -33,6 +33,25 @@ public final class Uuids {
         return respelt(id, uuid -> uuid.toLowerCase(Locale.ROOT));
     }
 
+    /** A bit for each capital in the UUID that ends an id, the lowest for its last character. */
+    public static long capitals(Name id) {
+        var text = id.toString();
+        long bits = 0;
+        for (int at = text.lastIndexOf(':') + 1; at < text.length(); at++) {
+            bits = bits << 1 | (Character.isUpperCase(text.charAt(at)) ? 1 : 0);
+        }
+        return bits;
+    }
+
+    public static Name withCapitals(Name inSmallLetters, long capitals) {
+        var text = inSmallLetters.toString().toCharArray();
+        long bits = capitals;
+        for (int at = text.length - 1; at >= 0; at--, bits >>>= 1) {
+            text[at] = (bits & 1) == 1 ? Character.toUpperCase(text[at]) : text[at];
+        }
+        return Name.of(new String(text));
+    }
+
     private static Optional<Name> respelt(Name id, UnaryOperator<String> spelling) {
         var text = id.toString();
         int start = text.lastIndexOf(':') + 1;

@@ -50,8 +50,8 @@ final class AcceptedTransfers {
         }
     }
 
-    SavedEvents.Batch transfers() {
-        return new SavedEvents.Batch(new Events.Live(packed, offsets.toIntArray(), times.elements()));
+    Events.Live transfers() {
+        return new Events.Live(packed, offsets.toIntArray(), times.elements());
     }
 
     Change.Accepted savedAs(SavedEvents events) {

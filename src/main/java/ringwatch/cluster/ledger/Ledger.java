@@ -412,6 +412,11 @@ public final class Ledger {
         preconditions.forgetThrough(() -> aging.progressAtAge(RecentWrites.KEPT_MICROS));
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1, format)
                 .ifPresent(cutoff -> saveOwn(new Event.Forgot(cutoff), changes));
+        preconditions
+                .uuids()
+                .forgetThrough(() -> Math.max(
+                        aging.progressAtAge(RecentUuids.KEPT_MICROS).position(),
+                        policy.cutoff().records()));
     }
 
     private Saved saveOwn(Event event, List<Change> changes) {
@@ -504,7 +509,10 @@ public final class Ledger {
         for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
             accepted.read(batch, isInTurn(batch.sender, batch.sequence, changes));
         }
-        var transfers = accepted.transfers();
+        var transfers = new SavedEvents.Batch(
+                format >= 5
+                        ? preconditions.uuids().inFirstSpellings(accepted.transfers(), lastPosition + 1)
+                        : accepted.transfers());
         var events = SavedEvents.of(lastPosition + 1, transfers);
         if (!events.isEmpty()) {
             owed.add(new Block(lastPosition + 1, transfers, policy), BatchId.ANY);

@@ -4,6 +4,7 @@ import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
@@ -92,8 +93,25 @@ final class LiveBatches {
         return all;
     }
 
-    /** The transfers with a tag, as all with a fingerprint have, or whose ids {@linkplain Name#mayEndInMixedUuid may be UUIDs in mixed case}. */
-    static BitSet aliased(byte[] packed, int[] offsets) {
+    /** Some of the transfers give way to others, which are packed behind all. */
+    static Events.Live replace(Events.Live transfers, Map<Integer, Transfer> byIndex) {
+        var out = new Output(transfers.packed().length + byIndex.size() * USUAL_TRANSFER_BYTES, -1);
+        out.writeBytes(transfers.packed());
+        int[] offsets = transfers.offsets().clone();
+        byIndex.forEach((index, transfer) -> {
+            offsets[index] = out.position();
+            TRANSFER.write(out, transfer);
+        });
+        return new Events.Live(out.toBytes(), offsets, transfers.stamps());
+    }
+
+    /** A test of a packed name that lies among other bytes. */
+    interface IdTest {
+        boolean passes(byte[] bytes, int offset, int length);
+    }
+
+    /** The transfers with a tag, as all with a fingerprint have, or whose ids pass the test. */
+    static BitSet taggedOr(IdTest test, byte[] packed, int[] offsets) {
         var found = new BitSet(0);
         var in = new Input(packed);
         for (int i = 0; i < offsets.length; i++) {
@@ -101,7 +119,7 @@ final class LiveBatches {
             FormatTag.pass(in);
             boolean isTagged = in.position() > offsets[i];
             int length = in.readVarInt(true);
-            if (isTagged || Name.mayEndInMixedUuid(packed, in.position(), length)) {
+            if (isTagged || test.passes(packed, in.position(), length)) {
                 found.set(i);
             }
         }

@@ -25,15 +25,17 @@ public final class Preconditions {
             List<RecentWrites.Batch> recent,
             List<SettingHistory.Entry> settings,
             List<Saved> conditions,
-            @Since(5) RecentAlerts.@Nullable State alerts) {
+            @Since(5) RecentAlerts.@Nullable State alerts,
+            @Since(5) List<RecentUuids.Batch> uuids) {
         State withoutRecentWrites() {
-            return new State(List.of(), settings, conditions, null);
+            return new State(List.of(), settings, conditions, null, List.of());
         }
     }
 
     private final RecentWrites recent;
     private final SettingHistory settings;
     private final Conditions conditions;
+    private final RecentUuids uuids;
     private RecentAlerts alerts;
 
     Preconditions(LedgerState ledger) {
@@ -41,6 +43,7 @@ public final class Preconditions {
         recent = new RecentWrites(state.recent);
         settings = new SettingHistory(state.settings);
         conditions = new Conditions(state.conditions);
+        uuids = new RecentUuids(state.uuids);
         alerts = state.alerts != null
                 ? new RecentAlerts(state.alerts)
                 : RecentAlerts.after(ledger.decisions().alerts());
@@ -93,8 +96,17 @@ public final class Preconditions {
         return settings;
     }
 
+    RecentUuids uuids() {
+        return uuids;
+    }
+
     State state(int format) {
-        return new State(recent.state(), settings.state(), conditions.state(), format >= 5 ? alerts.state() : null);
+        return new State(
+                recent.state(),
+                settings.state(),
+                conditions.state(),
+                format >= 5 ? alerts.state() : null,
+                uuids.state());
     }
 
     /** Those formats kept recent changes among the events, and no history of the settings. */
@@ -107,6 +119,6 @@ public final class Preconditions {
         }
         var settings =
                 SettingHistory.assumed(ledger.policy().rules(), ledger.aging().retention(), ledger.lastPosition());
-        return new State(recent, settings.state(), ledger.kept(), null);
+        return new State(recent, settings.state(), ledger.kept(), null, List.of());
     }
 }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 
 /**
@@ -89,7 +90,7 @@ public final class SavedEvents extends AbstractList<Saved> {
         BitSet aliased() {
             var some = new BitSet(0);
             return switch (rows) {
-                case Events.Live live -> LiveBatches.aliased(live.packed(), live.offsets());
+                case Events.Live live -> LiveBatches.taggedOr(Name::mayEndInMixedUuid, live.packed(), live.offsets());
                 case Events.History history -> history.mixedIds();
                 case Events.Accounts _, Events.Identifiers _ -> some;
                 default -> {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
@@ -291,6 +292,10 @@ public final class Ingest implements Intake {
             } else if (fate.size() == 0) {
                 identification.refuse(ticket.submission, GIVEN_UP);
             } else {
+                if (Inquiry.isNeededBy(ticket.transfer)
+                        && fate.events().get(fate.from() + saved).event() instanceof Event.Live(var asSaved)) {
+                    ticket.idInLog = asSaved.id();
+                }
                 replies.onSaved(ticket, fate.firstPosition() + saved++);
             }
         }

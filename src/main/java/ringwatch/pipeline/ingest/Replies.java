@@ -111,7 +111,11 @@ final class Replies {
 
     private void ask(Ticket ticket, Job job) {
         lookup.find(ticket.transfer.id(), Question.Lane.QUICK, job, found -> {
-            if (found.isEmpty()) {
+            if (found.isEmpty() && ticket.idInLog != null && !ticket.idInLog.equals(ticket.transfer.id())) {
+                ticket.transfer = ticket.transfer.under(ticket.idInLog);
+                ask(ticket, job);
+                return;
+            } else if (found.isEmpty()) {
                 // If it was saved, the first with its id has been forgotten since the ruling.
                 answer(
                         ticket,

@@ -1,6 +1,7 @@
 package ringwatch.pipeline.ingest;
 
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Stamps;
 import ringwatch.cluster.reads.Job;
@@ -27,7 +28,11 @@ final class Ticket {
     /** Where it was saved, or 0 until that is known. */
     long position;
 
-    /** How long that took, from being let in. */
+    /** Its id as the log spelt it, if that can be another: a copy in another letter case may have come just before it. */
+    @Nullable
+    Name idInLog;
+
+    /** How long saving took, from being let in. */
     long savingNanos;
 
     /** The position of the first transfer with its id, once that is known to be this one or its like. Else 0. */
