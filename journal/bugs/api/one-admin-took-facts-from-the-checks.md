@@ -13,4 +13,4 @@ The ledger has no accounts' rows, so the node reads them, and names in the preco
 
 **Cost.** Under second approvals, each saved account's row takes one more read, and an import stops at a chunk that would unlink an account. Without them, a request or chunk with accounts takes one more barrier. Neither was timed.
 
-**Still open.** An outcome can undo a ring's leg, and history or further holders of an identifier can weaken a finding. The hub sends all of these in bulk, so guarding them by kind would stop its daily work.
+**Still open.** History or further holders of an identifier can weaken a finding. The hub sends all of these in bulk, so guarding them by kind would stop its daily work. [Outcomes](one-admin-undid-a-leg.md) were guarded later.

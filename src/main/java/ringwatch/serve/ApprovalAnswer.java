@@ -13,12 +13,14 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Guarded;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.SenderView;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.casework.OutcomeRules;
 import ringwatch.serve.casework.ReadMark;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.query.Read;
@@ -32,6 +34,7 @@ import ringwatch.serve.query.Read;
 public record ApprovalAnswer(
         Service service, Grant sender, Author author, boolean approves, ReadMark seen, Executor executor) {
     private static final int MAX_TRIES = 8;
+    private static final Fate FORGOTTEN = new Fate.Refused("the transfer has outlived the retention");
 
     /** What came of it. */
     public sealed interface Fate {
@@ -91,6 +94,7 @@ public record ApprovalAnswer(
                         .map(flag -> judgeFlag(request, flag, then))
                         .orElseGet(() -> judgeRelease(request, action, triesLeft, then));
             case Event.Flagged flag -> judgeFlag(request, flag, then);
+            case Guarded.Data(Event.OutcomeTold(var outcome)) -> judgeOutcome(outcome, then);
             case Event.RulesChanged _, Event.ProviderChanged _, Guarded.Data _ ->
                 judgeChange(request, List.of(request.change().event()), List.of(), then);
             case Event.TokenGranted(var grant)
@@ -103,7 +107,7 @@ public record ApprovalAnswer(
     private CompletableFuture<Fate> judgeRelease(ApprovalRequest request, Action release, int triesLeft, IfSound then) {
         return after(service.casework().standings(List.of(release.subject())), found -> {
             if (found.isEmpty()) {
-                return completedFuture(new Fate.Refused("the transfer has outlived the retention"));
+                return completedFuture(FORGOTTEN);
             }
             var standing = found.getFirst();
             if (standing.file().history().resolution().isPresent()
@@ -113,6 +117,24 @@ public record ApprovalAnswer(
             return ResolutionRules.barToApproval(request, release, sender.name(), seen, standing)
                     .map(cause -> CompletableFuture.<Fate>completedFuture(new Fate.Refused(cause)))
                     .orElseGet(() -> then.on(standing.precondition(release.verb())));
+        });
+    }
+
+    private CompletableFuture<Fate> judgeOutcome(PaymentOutcome outcome, IfSound then) {
+        long position = outcome.transferPosition();
+        return after(service.casework().filesWithAliases(List.of(outcome.transfer())), files -> {
+            var file = files.items().stream()
+                    .filter(each -> each.position() == position)
+                    .findFirst();
+            if (file.isEmpty()) {
+                return completedFuture(FORGOTTEN);
+            }
+            return OutcomeRules.barToApproval(outcome, file.get())
+                    .map(cause -> CompletableFuture.<Fate>completedFuture(new Fate.Refused(cause)))
+                    .orElseGet(() -> then.on(Precondition.at(
+                            files.readAt(),
+                            new Precondition.Thing.TransferRecord(position),
+                            new Precondition.Thing.Outcomes(position))));
         });
     }
 

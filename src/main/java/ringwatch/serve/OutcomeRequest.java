@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
@@ -58,6 +59,9 @@ public final class OutcomeRequest {
         /** By this line, or by an earlier copy of it. */
         record Saved(OutcomeSink.Told told) implements Fate {}
 
+        /** It waits for a second approval. */
+        record Requested(ApprovalRequest request) implements Fate {}
+
         /** By this line, or by anyone before. */
         record Reported(Name transfer, String caseId) implements Fate {}
 
@@ -84,6 +88,9 @@ public final class OutcomeRequest {
 
     /** It halves whenever a part does not fit in the log. */
     private int partLines = PART_IDS;
+
+    /** The ledger objects to a whole part if its outcomes that undo cannot wait for their approval. */
+    private @Nullable Receipt barToUndoing;
 
     private OutcomeRequest(Service service, List<Line> lines, String by, Author author, Executor executor) {
         this.service = service;
@@ -178,6 +185,9 @@ public final class OutcomeRequest {
                 case OutcomeRules.Verdict.Resent(var first) -> new Fate.Saved(first);
                 case OutcomeRules.Verdict.Contradicts(var cause) -> new Fate.Refused(cause);
                 case OutcomeRules.Verdict.New(var outcome) -> {
+                    if (outcome.undoes() && barToUndoing != null) {
+                        yield new Fate.Failed(barToUndoing);
+                    }
                     var told = new OutcomeSink.Told(events.size() - PART_IDS, outcome);
                     events.add(new Event.OutcomeTold(outcome));
                     grown.put(file.position(), history.with(told));
@@ -204,14 +214,20 @@ public final class OutcomeRequest {
 
         CompletableFuture<List<Fate>> offer(int triesLeft) {
             if (events.isEmpty()) {
-                return onSaved(0);
+                return onSaved(0, List.of());
             }
 
             return service.intake()
                     .save(new Amendment(events, author, new Precondition(readAt, List.copyOf(reads))))
                     .thenComposeAsync(
                             receipt -> switch (receipt) {
-                                case Receipt.Stored(long first) -> onSaved(first);
+                                case Receipt.Stored(long first) -> onSaved(first, List.of());
+                                case Receipt.Requested(long first, var requests) -> onSaved(first, requests);
+                                case Receipt.Objected _
+                                when barToUndoing == null -> {
+                                    barToUndoing = receipt;
+                                    yield saveNextPart(triesLeft);
+                                }
                                 case Receipt.Outdated _ when triesLeft > 1 -> saveNextPart(triesLeft - 1);
                                 case Receipt.TooLarge _
                                 when judged.size() > 1 -> {
@@ -223,11 +239,18 @@ public final class OutcomeRequest {
                             executor);
         }
 
-        private CompletableFuture<List<Fate>> onSaved(long first) {
-            judged.forEach(fate -> fates.add(
-                    fate instanceof Fate.Saved(var told) && told.position() < 0
-                            ? new Fate.Saved(new OutcomeSink.Told(first + told.position() + PART_IDS, told.outcome()))
-                            : fate));
+        private CompletableFuture<List<Fate>> onSaved(long first, List<ApprovalRequest> requests) {
+            var waiting = new HashMap<Long, Fate>();
+            requests.forEach(request -> waiting.put(request.position(), new Fate.Requested(request)));
+            for (var fate : judged) {
+                if (fate instanceof Fate.Saved(var told) && told.position() < 0) {
+                    long position = first + told.position() + PART_IDS;
+                    fates.add(waiting.getOrDefault(
+                            position, new Fate.Saved(new OutcomeSink.Told(position, told.outcome()))));
+                } else {
+                    fates.add(fate);
+                }
+            }
             return saveNextPart(MAX_TRIES);
         }
     }

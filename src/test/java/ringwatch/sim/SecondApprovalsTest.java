@@ -106,11 +106,11 @@ class SecondApprovalsTest {
 
         assertThat(staff.waiting())
                 .extracting(request -> request.change().event())
-                .containsExactly(UNFLAG, exempt, phone, analyst, admin, off);
+                .containsExactly(UNFLAG, exempt, phone, analyst, admin, bank, off);
         assertThat(staff.waiting())
                 .filteredOn(request -> request.barTo("ana", Grant.Role.ANALYST).isEmpty())
                 .hasSize(2);
-        assertThat(staff.save(null, admin)).isInstanceOf(Receipt.Stored.class);
+        assertThat(staff.save(null, admin, bank)).isInstanceOf(Receipt.Stored.class);
         assertThat(staff.save(null, analyst)).isInstanceOf(Receipt.Requested.class);
     }
 

@@ -70,10 +70,16 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
     /** Whether one name asks for the same in both, as in a resend. */
     public boolean repeats(ApprovalRequest first) {
         return signature.who().equals(first.signature.who())
-                && ((change instanceof Event.Acted(var action) && first.change instanceof Event.Acted(var earlier))
-                        ? action.subject().equals(earlier.subject())
+                && switch (change.event()) {
+                    case Event.Acted(var action)
+                    when first.change instanceof Event.Acted(var earlier) ->
+                        action.subject().equals(earlier.subject())
                                 && action.repeats(earlier)
-                                && action.overruled().equals(earlier.overruled())
-                        : change.equals(first.change));
+                                && action.overruled().equals(earlier.overruled());
+                    case Event.OutcomeTold(var outcome)
+                    when first.change.event() instanceof Event.OutcomeTold(var earlier) ->
+                        outcome.at(earlier.atMicros()).equals(earlier);
+                    default -> change.equals(first.change);
+                };
     }
 }

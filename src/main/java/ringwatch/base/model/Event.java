@@ -120,7 +120,7 @@ public sealed interface Event {
     }
 
     @Since(4)
-    record OutcomeTold(PaymentOutcome outcome) implements Event {}
+    record OutcomeTold(PaymentOutcome outcome) implements Event, Guarded.OfData {}
 
     /** It ends every session. */
     @Since(4)

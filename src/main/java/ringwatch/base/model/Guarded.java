@@ -11,7 +11,12 @@ public sealed interface Guarded
                 Guarded.Data {
     /** Kinds of event that are older than the format which guards them. */
     sealed interface OfData
-            permits Event.Account, Event.Identifier, Event.HighRisk, Event.RetentionChanged, Event.Numbered {}
+            permits Event.Account,
+                    Event.Identifier,
+                    Event.HighRisk,
+                    Event.RetentionChanged,
+                    Event.Numbered,
+                    Event.OutcomeTold {}
 
     @Since(5)
     record Data(OfData change) implements Guarded {

@@ -24,4 +24,8 @@ public record PaymentOutcome(
         REJECTED,
         RETURNED
     }
+
+    public PaymentOutcome at(long micros) {
+        return new PaymentOutcome(transfer, transferPosition, kind, returnId, amountMinor, reason, undoes, by, micros);
+    }
 }

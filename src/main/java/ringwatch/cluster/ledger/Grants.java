@@ -42,9 +42,15 @@ final class Grants {
 
     /** Whether a restore has disabled the token that signed, and nobody has enabled it since. */
     boolean isDisabled(Signature signature) {
-        return byHash.values().stream()
-                .anyMatch(grant ->
-                        grant.disabled() && Grant.idOf(grant.tokenHash()).equals(signature.tokenId()));
+        return behind(signature).anyMatch(Grant::disabled);
+    }
+
+    boolean isOfBank(Signature signature) {
+        return behind(signature).anyMatch(grant -> grant.role() == Grant.Role.BANK);
+    }
+
+    private Stream<Grant> behind(Signature signature) {
+        return byHash.values().stream().filter(grant -> grant.id().equals(signature.tokenId()));
     }
 
     /** Null stands for the token of the cluster's folder. Any other must be in force. */

@@ -16,7 +16,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Precon
     /** The change that has to wait, if the event is one. */
     Optional<Guarded> of(Event event, Signature sender) {
         return rules.hasSecondApprovals()
-                ? loosening(event, sender).filter(change -> format >= 5 || !(change instanceof Guarded.Data))
+                ? loosening(event, sender).filter(change -> format >= 5 || waitsInFormat4(change))
                 : Optional.empty();
     }
 
@@ -27,18 +27,18 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Precon
             case Event.RulesChanged change -> Optional.of(change);
             case Event.ProviderChanged change -> Optional.of(change);
             case Event.Acted acted -> when(loosens(acted.action()), acted);
-            // The two exceptions for the folder's token see to it that nobody is locked out, not after a restore
-            // either.
-            case Event.TokenGranted granted -> {
-                var role = granted.grant().role();
-                yield when(role != Grant.Role.BANK && !(role == Grant.Role.ADMIN && sender.isOfFolder()), granted);
-            }
+            // That the folder's token may make an admin, and enable anyone after a restore, keeps all from being locked
+            // out.
+            case Event.TokenGranted granted ->
+                when(!sender.isOfFolder() || granted.grant().role() == Grant.Role.ANALYST, granted);
             case Event.TokenEnabled enabled ->
+                when(!sender.isOfFolder() && grantOf(enabled).anyMatch(Grant::disabled), enabled);
+            // Of any amount, since a small leg can be what links a large payment to a mule. A bank answers for its own
+            // payments, and the folder's token could make a bank's.
+            case Event.OutcomeTold told ->
                 when(
-                        !sender.isOfFolder()
-                                && Stream.ofNullable(grants.byHash().get(enabled.tokenHash()))
-                                        .anyMatch(grant -> grant.disabled() && grant.role() != Grant.Role.BANK),
-                        enabled);
+                        told.outcome().undoes() && !sender.isOfFolder() && !grants.isOfBank(sender),
+                        new Guarded.Data(told));
             case Event.Account row ->
                 when(
                         precondition.reads().contains(new Precondition.Thing.Unlinked(row.account())),
@@ -49,8 +49,8 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Precon
                 when(numbered.verb() != Event.Numbered.Verb.CLAIM, new Guarded.Data(numbered));
             case Event.RetentionChanged change ->
                 when(change.retention().isShorterThan(retention), new Guarded.Data(change));
-            // What banks, or the hub for them, say about payments.
-            case Event.Live _, Event.History _, Event.OutcomeTold _ -> Optional.empty();
+            // These add legs.
+            case Event.Live _, Event.History _ -> Optional.empty();
             // These take rights away, or rest on the provider, which is guarded.
             case Event.TokenRevoked _, Event.SignedOut _, Event.SignedIn _ -> Optional.empty();
             // These follow from other changes, or change nothing that a check reads.
@@ -65,6 +65,19 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Precon
                     Event.BackupBegan _,
                     Event.MemberChanged _ -> Optional.empty();
         };
+    }
+
+    private boolean waitsInFormat4(Guarded change) {
+        return switch (change) {
+            case Guarded.Data _ -> false;
+            case Event.TokenGranted(var grant) -> grant.role() != Grant.Role.BANK;
+            case Event.TokenEnabled enabled -> grantOf(enabled).anyMatch(grant -> grant.role() != Grant.Role.BANK);
+            default -> true;
+        };
+    }
+
+    private Stream<Grant> grantOf(Event.TokenEnabled enabled) {
+        return Stream.ofNullable(grants.byHash().get(enabled.tokenHash()));
     }
 
     private boolean loosens(Action action) {

@@ -14,7 +14,6 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
-import ringwatch.base.model.Guarded;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Policy;
@@ -352,12 +351,11 @@ public final class Ledger {
             return Optional.of(
                     "the sign-in that asked for it ended with a restore or a change of the provider. Decline it, and ask anew");
         }
+        var now = guard(format, precondition);
         var later = guard(5, precondition);
         var sender = grants.sign(tokenHash, 0);
         boolean wouldWait = precondition.reads().stream().anyMatch(Precondition.Thing.Unlinked.class::isInstance)
-                || batch.stream()
-                        .flatMap(event -> later.of(event, sender).stream())
-                        .anyMatch(Guarded.Data.class::isInstance);
+                || batch.stream().anyMatch(event -> !later.of(event, sender).equals(now.of(event, sender)));
         return wouldWait
                 ? Optional.of("this needs a second approval, which it can get only after `upgrade --finish`")
                 : Optional.empty();

@@ -13,6 +13,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Numbering;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.SignedChange;
 import ringwatch.cluster.ledger.Approvals;
@@ -122,6 +123,7 @@ record ChangeViews(Currency currency) {
                                         RetentionRoutes.shortestEdgesOf(kept)),
                                 json -> json.writeBooleanProperty("history_by_time", kept.historyByTime())));
             case Event.Acted(var action) -> new What("action", action(action));
+            case Event.OutcomeTold(var outcome) -> new What("outcome", outcome(outcome));
             case Event.TokenGranted(var grant) -> new What("token", both(texts("action", "create"), grant(grant)));
             case Event.TokenEnabled(var hash) -> new What("token", texts("action", "enable", "id", Grant.idOf(hash)));
             case Event.TokenRevoked(var hash) -> new What("token", texts("action", "revoke", "id", Grant.idOf(hash)));
@@ -163,6 +165,18 @@ record ChangeViews(Currency currency) {
                 json.writeStringProperty("amount", Amounts.format(action.amountMinor(), currency));
             }
         };
+    }
+
+    private Json.Members outcome(PaymentOutcome outcome) {
+        return texts(
+                "transfer",
+                outcome.transfer(),
+                "outcome",
+                Choices.label(outcome.kind()),
+                "amount",
+                outcome.amountMinor() == 0 ? null : Amounts.format(outcome.amountMinor(), currency),
+                "reason",
+                outcome.reason().isEmpty() ? null : outcome.reason());
     }
 
     private static Json.Members member(Member member, Event.MemberChanged.Step verb) {

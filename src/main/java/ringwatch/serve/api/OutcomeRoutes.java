@@ -199,6 +199,7 @@ final class OutcomeRoutes {
                             CaseViews.outcome(told, currency).write(json);
                         },
                         true);
+            case Fate.Requested(var request) -> new ChangeViews(currency).accepted(request);
             case Fate.Reported(var id, var caseId) ->
                 new Answer(200, json -> {
                     json.writeStringProperty("transfer", shown.apply(id));

@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.PaymentOutcome.Kind;
@@ -45,6 +46,16 @@ public final class OutcomeRules {
 
     public static boolean meansDuplicate(String reason) {
         return DUPLICATE.matcher(reason.strip()).find();
+    }
+
+    /** Why an outcome that was asked for may not be approved now. */
+    public static Optional<String> barToApproval(PaymentOutcome asked, TransferFile file) {
+        var wish = new Wish(asked.kind(), asked.returnId(), asked.amountMinor(), 0, asked.reason());
+        return switch (judge(wish, file, file.outcomes(), asked.by(), asked.atMicros())) {
+            case Verdict.New _ -> Optional.empty();
+            case Verdict.Resent _ -> Optional.of("that outcome has been saved since");
+            case Verdict.Contradicts(var cause) -> Optional.of(cause);
+        };
     }
 
     /** The history may go beyond that in the file. */

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
 
 class TwoNamesIT extends CaseworkStory {
     private static Caller eve;
@@ -52,15 +51,50 @@ class TwoNamesIT extends CaseworkStory {
     }
 
     @Test
-    @KnownBug("An outcome needs no second approval")
-    void oneAdminUndoesNoLargeLeg() throws InterruptedException {
+    void oneAdminUndoesNoLeg() throws InterruptedException {
+        save(eve, "leg");
+
+        var asked = tell(eve, "leg", "rejected");
+
+        assertThat(asked.status()).isEqualTo(202);
+        assertThat(tell(eve, "leg", "rejected").json().get("id"))
+                .isEqualTo(asked.json().get("id"));
+        assertThat(eve.get("/v1/transfers/leg").ok().path("outcomes")).isEmpty();
+        approve(asked).ok();
+        assertThat(eve.get("/v1/transfers/leg").ok().path("outcomes")).hasSize(1);
+        tell(eve, "leg", "rejected").ok();
+    }
+
+    @Test
+    void anApprovalUndoesNoLegThatHasBeenSettledSince() throws InterruptedException {
+        save(eve, "paid");
+        var asked = tell(eve, "paid", "rejected");
+
+        tell(eve, "paid", "settled").ok();
+
+        assertThat(approve(asked).status()).isEqualTo(409);
+    }
+
+    @Test
+    void aBankUndoesItsOwnLegOnceTwoNamesHaveMadeItsToken() throws InterruptedException {
+        var asked = eve.post("/v1/tokens", "{'name':'north','role':'bank'}");
+        var north = eve.with(asked.json().get("token").asString());
+        assertThat(north.get("/v1/me").status()).isEqualTo(401);
+
+        approve(asked).ok();
+
+        save(north, "own");
+        tell(north, "own", "rejected").ok();
+    }
+
+    private static void save(Caller sender, String id) throws InterruptedException {
         cluster.await(
                 "its saving",
-                () -> eve.submit(Caller.transfer("leg", "P", "Q", "50000")).status() == 200);
+                () -> sender.submit(Caller.transfer(id, "P", "Q", "50")).status() == 200);
+    }
 
-        assertThat(eve.post("/v1/transfers/leg/outcome", "{'outcome':'rejected'}")
-                        .status())
-                .isNotEqualTo(200);
+    private static Caller.Got tell(Caller sender, String id, String outcome) {
+        return sender.post("/v1/transfers/" + id + "/outcome", "{'outcome':'" + outcome + "'}");
     }
 
     private static Caller.Got approve(Caller.Got asked) {
