@@ -6,8 +6,8 @@
 
 **Fix.** `Premises` works out the rows that a transfer's own alerts rest on. A rejection with `seen`, single or in bulk, gets 409 if one of them has been given another value since.
 
-**Still open.** That is judged at the read, so a withdrawal in the moment between the read and the save passes.
+At first that was judged only at the read, so a withdrawal between the read and the save passed. Now the rows are in the precondition, and the ledger judges them at the rejection's place in the log. Under format 4 only the sending node can, as the rejection leaves it.
 
 **Cost.** Two more queries for such a rejection.
 
-**Tests.** `StaleViewsIT.aRejectionPassesNoWithdrawalOfTheIdentifierInItsAlert` and `aRejectionPassesNoWithdrawalOfTheCountryInItsAlert`.
+**Tests.** `StaleViewsIT.aRejectionPassesNoWithdrawalOfTheIdentifierInItsAlert` and `aRejectionPassesNoWithdrawalOfTheCountryInItsAlert`, and `StandingsTest.noRejectionIsSavedAfterARowThatItRestsOnWasWithdrawn`.

@@ -6,6 +6,6 @@
 
 **Fix.** The ledger saves an end for each, signed as the change that caused it. That takes positions, so it begins with format 5.
 
-**Still open.** A restore ends all sessions with no item.
+[A restore](a-restore-ended-sessions-untold.md) had the same fault.
 
 **Test.** `SessionsTest.theFeedHasTheEndOfEachSessionThatAnotherChangeEnds`.

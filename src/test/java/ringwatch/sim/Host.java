@@ -240,6 +240,10 @@ final class Host {
         return machine;
     }
 
+    void rotateAdminToken(String hash) {
+        Objects.requireNonNull(service).setAdminTokenHash(hash);
+    }
+
     Optional<NodeStatus> status() {
         return Optional.ofNullable(service).map(Service::status);
     }

@@ -134,6 +134,21 @@ class SecondApprovalsTest {
     }
 
     @Test
+    void aRotationEndsTheRequestsOfTheOldFolderTokenAndNoOthers() {
+        var analyst = new Event.TokenGranted(new Grant("1", "cy", Grant.Role.ANALYST));
+        cluster.hosts.forEach(host -> host.rotateAdminToken("leaked"));
+        var ofFolder = ask(new Grant("leaked", Signature.FOLDER, Grant.Role.ADMIN), analyst);
+        var hers = ask(ana, UNFLAG);
+
+        cluster.hosts.forEach(host -> host.rotateAdminToken("rotated"));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(staff.waiting()).containsExactly(hers);
+        assertThat(staff.answer(ada, ofFolder, true))
+                .isEqualTo(new Fate.Refused("the token that asked for it is no longer in force"));
+    }
+
+    @Test
     void anApprovalUndoesNothingThatCameAfterItsRequest() {
         var request = ask(ana, UNFLAG);
         staff.save(ada, FLAG);

@@ -68,6 +68,20 @@ class SessionsTest {
     }
 
     @Test
+    void theFeedHasTheEndOfASessionThatARestoreEnds() {
+        providerPosition = set(PROVIDER);
+        var session = signIn("s1", "ana");
+        var backup = new SimulatedBackup(cluster);
+        backup.start();
+        cluster.runUntil("it is taken", backup::isDone);
+
+        assertThat(new Staff(SimulatedCluster.restoredFrom(backup, 2)).changes())
+                .filteredOn(change -> change.event().equals(new Event.SignedOut(session.tokenHash())))
+                .extracting(change -> change.signature().who())
+                .containsExactly("restore");
+    }
+
+    @Test
     void onePersonCannotBeBothNames() {
         var herToken = staff.hire("ana-script", Grant.Role.ANALYST);
         var hisToken = staff.hire("ben", Grant.Role.ANALYST);

@@ -52,6 +52,10 @@ public record Precondition(long readAt, List<Thing> reads) {
          */
         @Since(5)
         record Alerts(long through, Name transfer, List<Name> openCases, List<Name> closedCases) implements Thing {}
+
+        /** A row of reference data. Only another value for its thing changes it. */
+        @Since(5)
+        record Row(Event row) implements Thing {}
     }
 
     public static Precondition at(long readAt, Thing... reads) {
@@ -66,10 +70,13 @@ public record Precondition(long readAt, List<Thing> reads) {
     }
 
     /** As much of it as a log of format 4 can judge. */
-    public Precondition withoutAlerts() {
+    public Precondition inFormat4() {
+        return without(Thing.Alerts.class).without(Thing.Row.class);
+    }
+
+    public Precondition without(Class<? extends Thing> kind) {
         return new Precondition(
-                readAt,
-                reads.stream().filter(read -> !(read instanceof Thing.Alerts)).toList());
+                readAt, reads.stream().filter(read -> !kind.isInstance(read)).toList());
     }
 
     /** One that fails whenever one of these would. */

@@ -20,6 +20,9 @@ public record Signature(
     /** The name under which holds and tokens end. */
     public static final String EXPIRY = "expiry";
 
+    /** The name under which a backup's sessions end. */
+    public static final String RESTORE = "restore";
+
     /** The name of someone whose own was taken. No token that an admin made has a colon in its name. */
     public static String namesake(String name, int number) {
         return name + ":" + number;

@@ -18,6 +18,7 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.SignedChange;
+import ringwatch.base.model.Since;
 
 /**
  * The changes that wait for a second name. Every batch passes here at its place in the log, under the rules in force there, so no
@@ -39,12 +40,25 @@ public final class Approvals {
         DECLINED,
         /** Its transfer was released or rejected in another way. */
         OVERTAKEN,
-        /** The token that asked for it was revoked, or has expired. */
+        /** The token that asked for it was revoked or rotated, or has expired. */
         REVOKED
     }
 
-    /** A request, and unless it waits, who answered it or resolved its transfer, and at which position. */
-    public record Entry(ApprovalRequest request, Status status, String endedBy, long endedAt) {
+    /**
+     * A request, and unless it waits, who answered it or resolved its transfer, and at which position.
+     *
+     * @param folderTokenId which token of the cluster's folder it rests on, while it waits and once that is known
+     */
+    public record Entry(
+            ApprovalRequest request,
+            Status status,
+            String endedBy,
+            long endedAt,
+            @Since(5) String folderTokenId) {
+        public Entry(ApprovalRequest request, Status status, String endedBy, long endedAt) {
+            this(request, status, endedBy, endedAt, "");
+        }
+
         /** The token of the earlier cluster's folder is now a grant like any other, and what it asked for depends on that. */
         Entry restoredWith(Grant formerFolderToken) {
             var asker = request.signature();
@@ -185,6 +199,30 @@ public final class Approvals {
     /** Ends the requests whose authority has ended. From format 5 on. */
     void endOrphans(long position) {
         endAll(this::isOrphan, Status.REVOKED, "", position);
+    }
+
+    /** Ends the requests of any other token of the cluster's folder. Those that name none yet are of this one. */
+    void onFolderToken(String id, long position) {
+        if (id.isEmpty()) {
+            return;
+        }
+        for (var entry : ofFolder().toList()) {
+            if (entry.folderTokenId.isEmpty()) {
+                waiting.put(entry.request.id(), new Entry(entry.request, Status.WAITING, "", 0, id));
+            } else if (!entry.folderTokenId.equals(id)) {
+                end(entry.request, Status.REVOKED, "", position);
+            }
+        }
+    }
+
+    /** Whether a request waits that another token of the cluster's folder than this may have made. */
+    public boolean outlivesRotationTo(String folderTokenHash) {
+        return ofFolder().anyMatch(entry -> !entry.folderTokenId.equals(Grant.idOf(folderTokenHash)));
+    }
+
+    private Stream<Entry> ofFolder() {
+        return waiting.values().stream()
+                .filter(entry -> entry.request.signature().isOfFolder());
     }
 
     /** Ends the requests that would put a revoked token in force. From format 5 on. */

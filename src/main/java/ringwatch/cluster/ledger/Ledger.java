@@ -142,13 +142,8 @@ public final class Ledger {
             switch (ending.cut(proposal, lastPosition)) {
                 case null -> {}
                 case Proposal.Transfers(var packed) -> save(packed, ending, changes);
-                case Proposal.Amended(var batch, var permit, var precondition)
-                when holds(permit)
-                        && holds(precondition, batch.events(), batch.chunk())
-                        && objectionInLog(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
-                                .isEmpty() ->
-                    amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
-                case Proposal.Amended amended -> lapse(amended.batch().id(), changes);
+                case Proposal.Amended(var batch, var permit, var precondition) ->
+                    amendOrLapse(batch, permit, precondition, wallMicros, changes);
                 case Proposal.Batch batch -> save(batch, this::asOnceSaved, WriteSet::of, changes);
                 case Proposal.Provided(var batch, var proviso)
                 when holds(proviso, batch) -> save(batch, this::asOnceSaved, WriteSet::of, changes);
@@ -431,6 +426,12 @@ public final class Ledger {
     }
 
     private void endTokens(long wallMicros, List<Change> changes) {
+        for (var hash : grants.signIns.takeEndedByRestore()) {
+            saveOwn(
+                    new Event.SignedOut(hash),
+                    new Signature(Signature.RESTORE, null, wallMicros, null, false),
+                    changes);
+        }
         for (var grant : grants.expiredAt(wallMicros)) {
             saveOwn(
                     grant.isSession()
@@ -450,6 +451,24 @@ public final class Ledger {
                 : order.event() instanceof Event.BackupBegan(var id) && !hasBegunBackup(id);
         if (counts) {
             saveOwn(order.event(), grants.sign(order.tokenHash(), wallMicros), changes);
+        }
+    }
+
+    private void amendOrLapse(
+            Proposal.Batch batch, Permit permit, Precondition precondition, long wallMicros, List<Change> changes) {
+        if (!holds(permit)) {
+            lapse(batch.id(), changes);
+            return;
+        }
+        // Before the batch, so that it approves no request of a rotated token, and after it, for its own requests.
+        approvals.onFolderToken(permit.folderTokenId(), lastPosition);
+        if (holds(precondition, batch.events(), batch.chunk())
+                && objectionInLog(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
+                        .isEmpty()) {
+            amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
+            approvals.onFolderToken(permit.folderTokenId(), lastPosition);
+        } else {
+            lapse(batch.id(), changes);
         }
     }
 

@@ -185,6 +185,10 @@ public record LedgerState(
         var owed = decisions.owed.stream()
                 .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.recorded))
                 .toList();
+        // A backup of format 4 must give the same ledger as 0.2.0 makes of it.
+        var sessions = new FormatHistory(this).inForce() >= 5
+                ? grants.stream().filter(Grant::isSession).map(Grant::tokenHash).toList()
+                : List.<String>of();
         return new LedgerState(
                 RestoredLog.BACKUP_INDEX,
                 0,
@@ -208,7 +212,7 @@ public record LedgerState(
                 approvals.stream()
                         .map(entry -> entry.restoredWith(furtherGrant))
                         .toList(),
-                signIns == null ? null : signIns.restored(),
+                signIns == null ? null : signIns.restored(sessions),
                 backups,
                 parcels == null ? null : parcels.restoredOnto(Placement.first(config)),
                 null);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Digests;
 import ringwatch.base.model.Event;
@@ -15,6 +16,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Provider;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
 
 /**
@@ -30,20 +32,27 @@ public final class SignIns {
 
     public record Person(String subject, String name) {}
 
-    public record State(Setting setting, List<Person> people) {
+    /** The sessions that a restore has ended are named by their hashes, until the log has their ends. */
+    public record State(
+            Setting setting, List<Person> people, @Since(5) List<String> endedByRestore) {
         /** The provider may have been replaced since the backup, so it waits for an admin as the tokens do. */
-        State restored() {
-            return new State(new Setting(setting.provider.withEnabled(false), setting.position), people);
+        State restored(List<String> sessions) {
+            return new State(
+                    new Setting(setting.provider.withEnabled(false), setting.position),
+                    people,
+                    Stream.concat(endedByRestore.stream(), sessions.stream()).toList());
         }
     }
 
     private final Map<String, Person> bySubject = new LinkedHashMap<>();
     private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private volatile @Nullable Setting setting;
+    private List<String> endedByRestore = List.of();
 
     SignIns(@Nullable State state) {
         if (state != null) {
             setting = state.setting;
+            endedByRestore = state.endedByRestore;
             state.people.forEach(this::add);
         }
     }
@@ -57,7 +66,13 @@ public final class SignIns {
     @Nullable
     State state() {
         var now = setting;
-        return now == null ? null : new State(now, List.copyOf(bySubject.values()));
+        return now == null ? null : new State(now, List.copyOf(bySubject.values()), endedByRestore);
+    }
+
+    List<String> takeEndedByRestore() {
+        var ended = endedByRestore;
+        endedByRestore = List.of();
+        return ended;
     }
 
     /** Any thread may ask. */

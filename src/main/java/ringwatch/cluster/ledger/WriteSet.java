@@ -102,6 +102,11 @@ final class WriteSet {
     static WriteSet claimsOf(Events events, List<Thing> reads) {
         var claims = of(events);
         var _ = claims.rows();
+        for (var read : reads) {
+            if (read instanceof Thing.Row(var row)) {
+                claims.add(row);
+            }
+        }
         claims.isReading = true;
         reads.forEach(claims::put);
         if (events instanceof Events.Plain(var plain) && reads.contains(new Thing.Removed())) {
@@ -279,7 +284,7 @@ final class WriteSet {
             case Thing.AllRules _ -> Rules.Field.ALL.stream().mapToLong(this::rule);
             case Thing.Outcomes(long position) ->
                 LongStream.of(thing(Kind.OUTCOMES).putLong(position).getAsLong());
-            case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _, Thing.Alerts _ ->
+            case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _, Thing.Alerts _, Thing.Row _ ->
                 LongStream.empty(); // None has a hash of its own.
         };
         hashes.forEach(hashed -> put(thing instanceof Thing.Outcomes ? rows : others, hashed, TOUCHED));

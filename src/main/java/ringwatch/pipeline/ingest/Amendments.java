@@ -57,6 +57,7 @@ public final class Amendments {
     private final Supplier<String> folderTokenHash;
     private final Set<Pending> open = new LinkedHashSet<>();
     private final Waking waking;
+    private String toldFolderTokenHash = "";
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
     public Amendments(
@@ -109,6 +110,18 @@ public final class Amendments {
                 .filter(pending -> now - pending.dueNanos >= 0)
                 .toList()
                 .forEach(pending -> pending.fail(pending.isOffered ? new Receipt.Unknown() : UNREACHABLE));
+        tellOfRotation(now);
+    }
+
+    /** Any later batch would end the old token's requests too. An empty one takes them off the list at once. */
+    private void tellOfRotation(long now) {
+        var hash = folderTokenHash.get();
+        if (!hash.equals(toldFolderTokenHash) && ledger.format() >= 5 && outbox.isInTouch()) {
+            toldFolderTokenHash = hash;
+            if (ledger.approvals().outlivesRotationTo(hash)) {
+                save(new Amendment(List.of(), new Author(Author.NODE, now, () -> true)), _ -> {});
+            }
+        }
     }
 
     private static Receipt receiptFor(List<Saved> saved) {
@@ -127,7 +140,7 @@ public final class Amendments {
         };
     }
 
-    /** For an offer that only this node can hold against the alerts, and only as it leaves. */
+    /** For an offer that only this node can hold against all that it read, and only as it leaves. */
     private long shortLifeNanos() {
         return Math.clamp(3 * outbox.tripNanos(), SHORTEST_LIFE_NANOS, LIFE_NANOS);
     }
@@ -202,13 +215,19 @@ public final class Amendments {
         }
 
         private void send(@Nullable String loggedToken, long now) {
-            var logged = ledger.format() >= 5 ? precondition : precondition.withoutAlerts();
+            var logged = ledger.format() >= 5 ? precondition : precondition.inFormat4();
             long lifeNanos = chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS;
             isOffered = true;
             dueNanos = now + lifeNanos + MARGIN_NANOS;
             var permit = ledger.permit(
                     NANOSECONDS.toMicros(logged.equals(precondition) ? lifeNanos : shortLifeNanos()), loggedToken);
-            outbox.send(chunk, amendment.events(), permit, logged, this::succeed, this::offer)
+            outbox.send(
+                            chunk,
+                            amendment.events(),
+                            ledger.format() >= 5 ? permit.naming(folderTokenHash.get()) : permit,
+                            logged,
+                            this::succeed,
+                            this::offer)
                     .map(Amendments::receiptFor)
                     .ifPresent(this::fail);
         }

@@ -39,7 +39,11 @@ final class Actions {
     private static final int MAX_ACTIONS = 1000;
 
     /** An action, and what must be unchanged for it to be saved. */
-    record Attempt(Action action, Precondition precondition) {}
+    record Attempt(Action action, Precondition precondition) {
+        Attempt and(Precondition further) {
+            return new Attempt(action, Precondition.allOf(List.of(precondition, further)));
+        }
+    }
 
     /** What a try saved. It is empty if its precondition failed, or it had too many actions for one batch. */
     record Effect(List<History.Entry> entries, List<ApprovalRequest> requests) {
@@ -153,10 +157,10 @@ final class Actions {
                 });
     }
 
-    /** A rejection is final, so it does not pass on evidence that was withdrawn after its author had read it. */
-    CompletionStage<Boolean> refuseIfWithdrawn(Call call, List<TransferFile> toReject, long seen) {
+    /** A rejection is final, so it does not pass on evidence that was withdrawn after its author had read it. Gives what keeps that so until it is saved. */
+    CompletionStage<Precondition> refuseIfWithdrawn(Call call, List<TransferFile> toReject, long seen) {
         if (toReject.isEmpty() || seen == Long.MAX_VALUE) {
-            return CompletableFuture.completedFuture(true);
+            return CompletableFuture.completedFuture(Precondition.NONE);
         }
         return call.read(service.casework().premisesOf(toReject), rows -> rows)
                 .thenCompose(rows -> call.read(service.results().conflicts(rows, SenderView.at(seen)), conflicts -> {
@@ -168,7 +172,11 @@ final class Actions {
                                         "a country, identifier or account in the transfer's alerts has been changed since (position %d)"
                                                 .formatted(change.position()));
                             });
-                    return true;
+                    return new Precondition(
+                            conflicts.readAt(),
+                            rows.stream()
+                                    .<Precondition.Thing>map(Precondition.Thing.Row::new)
+                                    .toList());
                 }));
     }
 

@@ -118,7 +118,7 @@ final class BulkResolution {
                     .collect(Collectors.toSet());
             var toReject = standings.stream().map(Standing::file).filter(file -> rejected.contains(file.position()));
             return actions.refuseIfWithdrawn(call, toReject.toList(), seen)
-                    .thenCompose(_ -> save(attempts, standings))
+                    .thenCompose(evidence -> save(restingOn(evidence, attempts), standings))
                     .thenApply(effect -> {
                         resolved += (int) effect.entries().stream()
                                 .filter(History.Entry::counts)
@@ -129,6 +129,14 @@ final class BulkResolution {
                         return effect.isEmpty() ? left.toList() : List.of();
                     });
         });
+    }
+
+    /** They are saved all or none, so the first can carry it for all. */
+    private static List<Actions.Attempt> restingOn(Precondition evidence, List<Actions.Attempt> attempts) {
+        return Stream.concat(
+                        attempts.stream().limit(1).map(first -> first.and(evidence)),
+                        attempts.stream().skip(1))
+                .toList();
     }
 
     private Stream<Actions.Attempt> attempt(Standing standing) {

@@ -119,7 +119,7 @@ final class ResolutionRoutes {
                         call,
                         rejects ? List.of(file) : List.of(),
                         request.view.seen().position())
-                .thenCompose(_ -> actions.act(call, attempt, file.history()));
+                .thenCompose(evidence -> actions.act(call, attempt.and(evidence), file.history()));
     }
 
     private static Reply reply(Ruling.Objected objected) {

@@ -224,7 +224,10 @@ public final class Expiry {
                     List<DueTransfers.Due> offered, List<Event> events, Precondition read) {
                 var author = new Author(host.folderTokenHash.get(), host.front.nowNanos(), () -> true);
                 return host.intake
-                        .save(new Amendment(events, author, verb == Action.Verb.RELEASE ? read : read.withoutAlerts()))
+                        .save(new Amendment(
+                                events,
+                                author,
+                                verb == Action.Verb.RELEASE ? read : read.without(Precondition.Thing.Alerts.class)))
                         .thenApplyAsync(
                                 receipt -> switch (receipt) {
                                     case Receipt.Stored _ -> List.of();

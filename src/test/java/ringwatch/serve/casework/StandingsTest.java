@@ -169,6 +169,21 @@ class StandingsTest {
     }
 
     @Test
+    void noRejectionIsSavedAfterARowThatItRestsOnWasWithdrawn() {
+        var standing = office.standing(office.timeout("T"), office.position);
+        var country = new Event.HighRisk("IR", false);
+        var phone = new Event.Identifier(Name.of("c"), Name.of("phone:1"), false);
+        var read = Precondition.at(1, new Precondition.Thing.Row(country), new Precondition.Thing.Row(phone));
+
+        assertThat(List.<Event>of(
+                        new Event.HighRisk("IR", true),
+                        new Event.Identifier(phone.customer(), phone.identifier(), true)))
+                .noneMatch(change -> isSavedAfter(change, standing, Verb.REJECT, read));
+        assertThat(List.<Event>of(country, phone, new Event.HighRisk("SY", true)))
+                .allMatch(change -> isSavedAfter(change, standing, Verb.REJECT, read));
+    }
+
+    @Test
     void noReleaseIsSavedOnceARetentionHasForgottenItsTransfer() {
         var older = office.standing(office.timeout("older"), office.position);
         var newer = office.standing(office.timeout("newer"), office.position);
@@ -201,13 +216,16 @@ class StandingsTest {
     }
 
     private static boolean isSavedAfter(Event change, Standing standing, Verb verb) {
+        return isSavedAfter(change, standing, verb, standing.precondition(verb));
+    }
+
+    private static boolean isSavedAfter(Event change, Standing standing, Verb verb, Precondition read) {
         var id = standing.file().transfer().id();
         var resolution = new Event.Acted(new Action(Target.TRANSFER, id, verb, "ana", 1, "why", 0, 0)
                 .forTransferAt(standing.file().position()));
         var beforeTheRead = new Event.HighRisk("KP", false);
-        var batches = List.<Proposal>of(
-                amended(1, Precondition.at(0), beforeTheRead, change),
-                amended(2, standing.precondition(verb), resolution));
+        var batches =
+                List.<Proposal>of(amended(1, Precondition.at(0), beforeTheRead, change), amended(2, read, resolution));
         return new Ledger(LedgerState.first(Clusters.of(5)))
                 .apply(new Envelope.Opened(1, 1, 1, batches, 0)).stream()
                         .filter(Change.Accepted.class::isInstance)
