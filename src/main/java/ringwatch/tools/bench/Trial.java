@@ -67,9 +67,10 @@ public final class Trial {
         long startNanos = Math.max(System.nanoTime(), calledNanos + delay.toNanos());
         var sender = new Sender(requests, answers, startNanos, errors);
         var follower = new AlertFollower(records, answers, alertsBefore, startNanos, wrong);
+        long refusedEarlier = records.client().refusals();
         var sending = CompletableFuture.supplyAsync(() -> sender.run(giveUpBehind), OWN_THREAD);
         var following = CompletableFuture.runAsync(follower::run, OWN_THREAD);
-        var seconds = watch(sender, sending, startNanos, progress);
+        var seconds = watch(sender, sending, startNanos, refusedEarlier, progress);
         long owedAtEnd = 0;
         var checks = new Report.Checks(new PlantScores(), new Innocents(), 0, Approvals.Checked.NONE, wrong);
         try {
@@ -118,13 +119,20 @@ public final class Trial {
     }
 
     private List<Second> watch(
-            Sender sender, CompletableFuture<Boolean> sending, long startNanos, Consumer<Second> progress) {
+            Sender sender,
+            CompletableFuture<Boolean> sending,
+            long startNanos,
+            long refusedEarlier,
+            Consumer<Second> progress) {
         var seconds = new ArrayList<Second>();
         var asking = CompletableFuture.<Void>completedFuture(null);
         long sentBefore = 0;
-        long refusedBefore = records.client().refusals();
-        for (int number = 1; !sending.isDone(); number++) {
+        long refusedBefore = refusedEarlier;
+        boolean isLast = false;
+        for (int number = 1; !isLast; number++) {
             Sender.parkUntil(startNanos + number * NANOS_PER_SECOND);
+            // Asked before the counts are taken, so that no answer comes after the last second's.
+            isLast = sending.isDone();
             boolean warmUp = number <= answers.schedule.warmUp().toSeconds();
             long sent = sender.sent();
             long refused = records.client().refusals();
