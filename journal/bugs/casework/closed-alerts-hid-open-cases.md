@@ -10,6 +10,6 @@ and at the open alerts of each case that the writer has reported as changed. A c
 A stored index of open cases would need no warming. But facts are never rewritten, and it would need a new format and a rewrite of old data.
 
 **Still open.** The memory is lost at a start, when the node's shards change, and after 10,000 changes on a shard that no query has asked. Each query then gets further than the last, but it may take several.
-One open case with over 240,000 alerts still hides the later cases of its shard, and `mine` still walks over all worked cases. Each such answer has `"complete": false`.
+[A huge open case](a-huge-case-hid-later-ones.md) was mended later. `mine` still walks over all worked cases. Each such answer has `"complete": false`.
 
 **Tests.** `QueuesTest.closedAlertsAreWalkedOverOnlyOnce`. `whatIsRememberedAsClosedHidesNothingThatIsOpenedLater` holds the queues to those of a copy with no memory, and `OpenedCasesTest` has the writer's part.

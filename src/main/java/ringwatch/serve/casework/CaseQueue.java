@@ -63,10 +63,10 @@ public final class CaseQueue {
 
     private final Archive archive;
     final WaitingTransfers waiting;
-    private final ShardMemory<ClosedAlerts> closedAlerts;
+    private final ShardMemory<PassedAlerts> passedAlerts;
 
     CaseQueue(Archive archive, Supplier<Object> holdings) {
-        this.closedAlerts = new ShardMemory<>(holdings, shard -> new ClosedAlerts(archive, shard));
+        this.passedAlerts = new ShardMemory<>(holdings, shard -> new PassedAlerts(archive, shard));
         this.archive = archive;
         this.waiting = new WaitingTransfers(archive);
     }
@@ -77,7 +77,7 @@ public final class CaseQueue {
     }
 
     void onChanged(String caseId) {
-        closedAlerts.of(AlertSink.shardOf(archive.keys, caseId)).onChanged(caseId);
+        passedAlerts.of(AlertSink.shardOf(archive.keys, caseId)).onChanged(caseId);
     }
 
     private Row row(int shard, RowOf ask) {
@@ -122,12 +122,12 @@ public final class CaseQueue {
                 view == View.UNRESOLVED ? Math.max(scan.wanted, MIN_CLOSED_PER_QUESTION) : scan.wanted);
         switch (view) {
             case LARGEST, OLDEST, NEWEST ->
-                closedAlerts
+                passedAlerts
                         .of(shard)
                         .lend(
                                 scan.filter,
                                 scan.through,
-                                closed -> new OpenAlertScan(archive, shard, scan, closed, hits).run());
+                                passed -> new OpenAlertScan(archive, shard, scan, passed, hits).run());
             case MINE, CLOSED, UNRESOLVED -> {
                 var prefix = new Indexes.Worklist.Worked().prefix();
                 archive.facts.scan(

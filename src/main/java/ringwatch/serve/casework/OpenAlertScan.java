@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
@@ -21,34 +19,34 @@ import ringwatch.serve.casework.CaseQueue.View;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
-/** Answers one question for a shard's open cases, by the order of their alerts. It jumps over the closed runs, and extends them. */
+/** Answers one question for a shard's open cases, by the order of their alerts. It jumps over the {@link PassedAlerts}, and extends them. */
 final class OpenAlertScan {
     /** There are no reverse scans, so the newest come from a stretch of the feed with about this many on each shard. */
     private static final int STRETCH_PER_SHARD = 64;
 
-    /** A closed alert of a case that was met already needs no look-up, so this many count as one step. */
+    /** So many alerts that are passed with no look-up count as one step. */
     private static final int KNOWN_PER_STEP = 10;
 
     private final Archive archive;
     private final int shard;
     private final Filter filter;
     private final long through;
-    private final Runs<Rank> closed;
+    private final PassedAlerts.Passed passed;
     private final BoundedScan<Hit> hits;
     private final Map<String, Long> closedThrough = new HashMap<>();
-    private final Set<String> listed = new HashSet<>();
+    private final Map<String, Hit> listed = new HashMap<>();
     private int known;
     private @Nullable Rank toSeek;
 
-    /** The last alert that was visited, if it was closed. */
-    private @Nullable Rank lastClosed;
+    /** The last alert that was visited, if it was passed. */
+    private @Nullable Rank lastPassed;
 
-    OpenAlertScan(Archive archive, int shard, CaseQueue.Scan scan, Runs<Rank> closed, BoundedScan<Hit> hits) {
+    OpenAlertScan(Archive archive, int shard, CaseQueue.Scan scan, PassedAlerts.Passed passed, BoundedScan<Hit> hits) {
         this.archive = archive;
         this.shard = shard;
         this.filter = scan.filter();
         this.through = scan.through();
-        this.closed = closed;
+        this.passed = passed;
         this.hits = hits;
         this.toSeek = scan.from();
     }
@@ -106,7 +104,7 @@ final class OpenAlertScan {
     private boolean visit(Alert alert) {
         var caseId = alert.evidence().weak() ? OpenedCases.idOf(alert) : alert.caseId();
         return visit(
-                new Hit(ClosedAlerts.rankIn(filter.view(), alert), caseId, alert.number()),
+                new Hit(PassedAlerts.rankIn(filter.view(), alert), caseId, alert.number()),
                 alert.amountMinor() >= filter.minAmountMinor()
                         && filter.reasons().contains(alert.evidence().kind()));
     }
@@ -114,24 +112,33 @@ final class OpenAlertScan {
     /** Tells whether to go on with the next alert. */
     private boolean visit(Hit alert, boolean passesFilter) {
         var rank = alert.rank();
-        if (lastClosed != null) {
-            closed.add(lastClosed, rank);
+        if (lastPassed != null) {
+            passed.runs.add(lastPassed, rank);
         }
-        boolean wasMet = closedThrough.containsKey(alert.caseId());
-        if (alert.number() > closedThrough.computeIfAbsent(alert.caseId(), this::lastClosedOf)) {
-            lastClosed = null;
-            return hits.step(
-                    rank,
-                    () -> Optional.of(alert)
-                            .filter(_ -> passesFilter && alert.number() <= through && listed.add(alert.caseId())));
+        boolean isLookedUp = passesFilter && !closedThrough.containsKey(alert.caseId());
+        if (passesFilter && alert.number() > closedThrough.computeIfAbsent(alert.caseId(), this::lastClosedOf)) {
+            var head = listed.get(alert.caseId());
+            if (head == null) {
+                lastPassed = null;
+                return hits.step(rank, () -> list(alert));
+            }
+            passed.relyOn(head);
         }
-        lastClosed = rank;
-        if ((!wasMet || ++known % KNOWN_PER_STEP == 0) && !hits.step(rank, Optional::empty)) {
+        lastPassed = rank;
+        if ((isLookedUp || ++known % KNOWN_PER_STEP == 0) && !hits.step(rank, Optional::empty)) {
             return false;
         }
-        var end = closed.skip(rank);
+        var end = passed.runs.skip(rank);
         toSeek = end.equals(rank) ? null : end;
         return toSeek == null;
+    }
+
+    private Optional<Hit> list(Hit alert) {
+        if (alert.number() > through) {
+            return Optional.empty();
+        }
+        listed.put(alert.caseId(), alert);
+        return Optional.of(alert);
     }
 
     /** A restored cluster may list a weak alert whose case it does not have. */

@@ -21,6 +21,8 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.pipeline.check.OneProcessReads;
+import ringwatch.pipeline.retention.Cutoffs;
+import ringwatch.pipeline.retention.Kept;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
@@ -40,16 +42,20 @@ final class Office {
     final Keys keys;
     final Readers readers;
     final OneProcessReads reads;
+    final Cutoffs cutoffs = new Cutoffs();
     long position;
     long alerts;
 
     private final FactStore facts;
+    private final AlertSink sink;
     private long rows;
 
     Office(long seed, int shards, FactStore facts) {
         this.keys = new Keys(seed, shards);
         this.facts = facts;
-        readers = new Readers(keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), facts, () -> keys);
+        this.sink = new AlertSink(facts);
+        readers = new Readers(
+                keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new Kept(facts, cutoffs), () -> keys);
         var node = new OneProcessReads.Node();
         readers.serve(node);
         reads = new OneProcessReads(List.of(node), new SplittableRandom(seed));
@@ -129,7 +135,7 @@ final class Office {
     List<FactStore.Fact> factsOf(Alert alert, boolean indexed) {
         var id = alert.caseId();
         int shard = AlertSink.shardOf(keys, id);
-        var batch = new ArrayList<>(new AlertSink(facts).factsOf(shard, id, alert));
+        var batch = new ArrayList<>(sink.factsOf(shard, id, alert));
         if (indexed) {
             batch.addAll(Citations.factsOf(keys, shard, id, alert));
             batch.add(Indexes.byValue(shard, id, alert));

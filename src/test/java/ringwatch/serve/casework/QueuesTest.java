@@ -10,9 +10,11 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.serve.casework.CaseQueue.View;
@@ -90,7 +92,7 @@ class QueuesTest {
 
     @Test
     void whatIsRememberedAsClosedHidesNothingThatIsOpenedLater() {
-        for (int seed = 0; seed < 10; seed++) {
+        for (int seed = 0; seed < 20; seed++) {
             var random = new SplittableRandom(seed);
             var facts = new MemoryFacts();
             var office = new Office(seed, 2, facts);
@@ -114,10 +116,14 @@ class QueuesTest {
                 var view = View.values()[random.nextInt(3)];
                 var afresh = new Office(seed, 2, facts);
                 afresh.alerts = office.alerts;
+                int least = 5 * random.nextInt(2);
+                var cutoff = new Cutoff(step, 0, 0, 0, seed < 10 ? 0 : office.alerts / 2, 0, 0);
+                office.cutoffs.add(cutoff);
+                afresh.cutoffs.add(cutoff);
 
-                assertThat(office.queue(view, Office.ALL, 0, 200))
+                assertThat(office.queue(view, Office.ALL, least, 200))
                         .as("seed %d, step %d", seed, step)
-                        .isEqualTo(afresh.queue(view, Office.ALL, 0, 200));
+                        .isEqualTo(afresh.queue(view, Office.ALL, least, 200));
             }
         }
     }
@@ -141,14 +147,50 @@ class QueuesTest {
     }
 
     @Test
-    void aSearchThatReachesItsBoundSaysSo() {
-        var office = new Office(1, 250, new MemoryFacts());
-        IntStream.range(0, 245_000).forEach(_ -> office.alert(SOME, Reason.MULE, "HUGE", 9));
+    void openCasesOfAnySizeHideNoOtherAndAreWalkedOverOnlyOnce() {
+        var office = new Office(1, 1, new MemoryFacts());
+        office.alert(SOME, Reason.MULE, "BEFORE", 1);
+        IntStream.range(0, 260_000).forEach(i -> office.alert(SOME, Reason.MULE, "HUGE" + i % 2, 2 + i));
+        office.alert(SOME, Reason.MULE, "AFTER", 1);
 
-        var queue = office.queue(View.LARGEST, Office.ALL, 0, 50);
+        for (var view : ORDERS.keySet()) {
+            var first = office.queue(view, List.of(Reason.MULE), 0, 50);
+            long before = office.reads.questions();
 
-        assertThat(queue.items()).hasSize(1);
-        assertThat(queue.complete()).isFalse();
+            assertThat(first.items()).hasSize(4);
+            assertThat(first.complete()).isTrue();
+            assertThat(office.queue(view, List.of(Reason.MULE), 0, 50)).isEqualTo(first);
+            assertThat(office.reads.questions() - before)
+                    .as("one scan and four rows")
+                    .isEqualTo(5);
+        }
+        assertThat(office.queue(View.OLDEST, List.of(Reason.RING), 0, 50)).isEqualTo(new Listing<>(List.of(), true));
+    }
+
+    @Test
+    void aSearchThatReachesItsBoundSaysSoAndTheNextGoesOn() {
+        var office = behindVeryManyClosedCases();
+
+        assertThat(office.queue(View.LARGEST, Office.ALL, 0, 50).complete()).isFalse();
+        assertThat(office.queue(View.LARGEST, Office.ALL, 0, 50).items()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("After a start, a queue behind very many closed cases needs several queries to be complete")
+    void theFirstQueryFindsACaseBehindAnyNumberOfClosedOnes() {
+        assertThat(behindVeryManyClosedCases()
+                        .queue(View.LARGEST, Office.ALL, 0, 50)
+                        .items())
+                .hasSize(1);
+    }
+
+    private static Office behindVeryManyClosedCases() {
+        var office = new Office(1, 1, new MemoryFacts());
+        IntStream.range(0, 245_000)
+                .mapToObj(i -> office.alert(SOME, Reason.MULE, "OLD" + i, 9).caseId())
+                .forEach(id -> office.act(Target.CASE, Name.of(id), Verb.CONFIRM));
+        office.alert(SOME, Reason.MULE, "NEW", 1);
+        return office;
     }
 
     @Test
