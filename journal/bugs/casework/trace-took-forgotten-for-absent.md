@@ -14,4 +14,4 @@ Asking last covers a cutoff that comes meanwhile. From format 5 on, a leg counts
 
 **Cost.** One more trip through the log for each trace. Once any edge is forgotten, traces of imported history are marked as incomplete, also those that lack nothing.
 
-**Not closed.** Nothing records the latest time among forgotten transfers. So the loss of a payment that was dated ahead by about the retention goes unnoticed.
+[Payments that were dated ahead](a-trace-missed-a-payment-dated-ahead.md) were mended later.

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
@@ -142,7 +141,6 @@ class TraceTest {
     }
 
     @Test
-    @KnownBug("A trace does not notice that a payment which was dated ahead has been forgotten")
     void isIncompleteIfTheForgottenPaymentWasDatedAhead() {
         var cluster = SimulatedCluster.withSeed(1);
         load(cluster, List.of(transfer("ahead", "A", "B", 95, cluster.leader().wallMicros() + 60_000_000)));
@@ -153,6 +151,26 @@ class TraceTest {
         load(cluster, List.of(origin));
 
         assertThat(trace(new Staff(cluster), origin, 5, WEEK_MICROS).complete()).isFalse();
+    }
+
+    @Test
+    void aForgottenLivePaymentThatWasDatedAheadCastsDoubtOnlyWhereItCouldBelong() {
+        var cluster = SimulatedCluster.withSeed(1);
+        long now = cluster.leader().wallMicros();
+        cluster.decide(cluster.leader(), transfer("ahead", "A", "B", 95, now + 60_000_000));
+        cluster.decide(cluster.leader(), transfer("far", "C", "B", 95, now + 2 * WEEK_MICROS));
+        cluster.runFor(ofSeconds(12));
+        cluster.retain(new Retention(10_000_000, Retention.FOREVER));
+        cluster.runUntil("both have left the graph", () -> cluster.witness.cutoff.edges() >= 2);
+        now = cluster.leader().wallMicros();
+        var reachesA = transfer("1", "V", "W", 100, now);
+        var reachesC = transfer("2", "V", "C", 100, now);
+        load(cluster, List.of(reachesA, transfer("3", "W", "A", 100, now + 1), reachesC));
+        var staff = new Staff(cluster);
+
+        assertThat(trace(staff, reachesA, 5, WEEK_MICROS).complete()).isFalse();
+        assertThat(trace(staff, reachesC, 5, WEEK_MICROS).complete()).isTrue();
+        assertThat(trace(staff, reachesC, 5, 3 * WEEK_MICROS).complete()).isFalse();
     }
 
     @Test

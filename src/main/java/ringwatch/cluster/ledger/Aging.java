@@ -3,9 +3,11 @@ package ringwatch.cluster.ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Since;
 
@@ -41,11 +43,14 @@ public final class Aging {
             long leaderMicros,
             List<Mark> marks,
             @Since(4) long earlyThrough,
-            @Since(4) HistoryDates.@Nullable State dates) {
-        static final State FIRST = new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)), 0, null);
+            @Since(4) HistoryDates.@Nullable State dates,
+            @Since(5) List<DatedAhead.Group> ahead) {
+        static final State FIRST =
+                new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)), 0, null, List.of());
     }
 
     private final Marks marks;
+    private final DatedAhead ahead;
 
     /** Null until format 4 is in force. */
     private @Nullable HistoryDates dates;
@@ -55,12 +60,16 @@ public final class Aging {
     private long leaderMicros;
     private volatile long earlyThrough;
 
+    /** A payment of the present entry is dated ahead if it is later than this. Before format 5 none is noted. */
+    private long aheadOfMicros = Long.MAX_VALUE;
+
     Aging(State state) {
         retention = state.retention;
         clockMicros = state.clockMicros;
         leaderMicros = state.leaderMicros;
         earlyThrough = state.earlyThrough;
         marks = new Marks(state.marks);
+        ahead = new DatedAhead(state.ahead);
         dates = state.dates == null ? null : new HistoryDates(state.dates);
     }
 
@@ -138,6 +147,7 @@ public final class Aging {
         if (dates != null && agreement == Agreement.AGREED) {
             dates.onAgreedTime(entry.wallMicros(), clockMicros);
         }
+        aheadOfMicros = dates != null && entry.format() >= 5 ? dates.wallAt(clockMicros) : Long.MAX_VALUE;
     }
 
     /** For each batch that may have transfers. */
@@ -145,6 +155,7 @@ public final class Aging {
         if (dates == null || events.size() == 0) {
             return;
         }
+        ahead.onSaved(events, lastPosition - events.size() + 1, aheadOfMicros);
         switch (events) {
             case Events.History rows -> dates.onChunk(lastPosition, rows.newestMicros(), clockMicros);
             case Events.Parcelled handle -> dates.onChunk(lastPosition, handle.newestMicros(), clockMicros);
@@ -181,7 +192,22 @@ public final class Aging {
 
     State state() {
         return new State(
-                retention, clockMicros, leaderMicros, marks.all(), earlyThrough, dates == null ? null : dates.state());
+                retention,
+                clockMicros,
+                leaderMicros,
+                marks.all(),
+                earlyThrough,
+                dates == null ? null : dates.state(),
+                ahead.state());
+    }
+
+    /**
+     * Whether one of some payers may have a payment through a position whose time is in a range. Running time is never more than the
+     * wall's, so an outage errs towards doubt.
+     */
+    public boolean mayHavePaid(Stream<Name> payers, long through, long fromMicros, long untilMicros, long nowMicros) {
+        long savedFromMicros = fromMicros - ahead.mostLeadMicros(payers, through, fromMicros, untilMicros);
+        return through > progressAtAge(Math.max(0, nowMicros - savedFromMicros)).position;
     }
 
     /** How far the ledger had come so long ago, or a little earlier. */

@@ -37,6 +37,11 @@ final class HistoryDates {
         wallAheadMicros = wallMicros - clockMicros;
     }
 
+    /** By the time that was last agreed, so never ahead of the true one. */
+    long wallAt(long clockMicros) {
+        return clockMicros + wallAheadMicros;
+    }
+
     /** For a transfer that ages from now, whatever its time. */
     void onUndated(long clockMicros) {
         newestMicros = clockMicros;

@@ -206,9 +206,10 @@ public final class Casework {
         // The ledger is asked last, since a cutoff may come while the edges are read.
         return after(
                 traced,
-                trace -> inquiries.ofLedger(ledger -> !origin.isUndone() && Tracer.mayHaveForgotten(ledger, origin)
-                        ? trace.overForgottenEdges()
-                        : trace));
+                trace -> inquiries.ofLedger(
+                        ledger -> !origin.isUndone() && Tracer.mayHaveForgotten(ledger, origin, trace, withinMicros)
+                                ? trace.overForgottenEdges()
+                                : trace));
     }
 
     /** A page of the strong alerts on one bank's accounts. Its cursors are those of the feed of alerts. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
@@ -99,17 +100,21 @@ final class Tracer {
         });
     }
 
-    /**
-     * Whether a payment that was made after a transfer may have left the graph. None has if all that have left were saved before the
-     * transfer was saved, and before it was made. Running time is never more than the wall's, so an outage errs towards doubt.
-     */
-    static boolean mayHaveForgotten(Ledger ledger, TransferFile origin) {
-        long ageMicros = Math.max(
-                0, ledger.stamps().standing().timeMicros() - origin.transfer().timeMicros());
-        return ledger.policy().cutoff().edges()
-                > Math.min(
-                        origin.position() - 1,
-                        ledger.aging().progressAtAge(ageMicros).position());
+    /** Whether a payment that belongs in a trace may have left the graph. */
+    static boolean mayHaveForgotten(Ledger ledger, TransferFile origin, Trace trace, long withinMicros) {
+        long forgotten = ledger.policy().cutoff().edges();
+        long fromMicros = origin.transfer().timeMicros();
+        var reached = Stream.concat(
+                        Stream.of(origin.transfer()), trace.legs().stream().map(Trace.Leg::transfer))
+                .map(Transfer::payee);
+        return origin.position() <= forgotten
+                || ledger.aging()
+                        .mayHavePaid(
+                                reached,
+                                forgotten,
+                                fromMicros,
+                                fromMicros + withinMicros,
+                                ledger.stamps().standing().timeMicros());
     }
 
     private Stretch stretch(PaidAfter ask) {
