@@ -16,11 +16,11 @@ A ring through a payment that was undone like this was weak, and its last leg wa
 **Tests.** In `FollowUpsIT`: `anyStatedFactThatDiffersRulesAMatchOut` and the seven after it.
 
 **What the first fix got wrong.** Another independent tester (a model) *returned* a duplicate with `AM05`, which still undid the payment, and so did a rejection for `possible_duplicate`. The rule now covers returns, and a code anywhere in the reason.
-That tester also found sound outcomes refused: an agent's id with a colon, a whole return with `ccy` or a null field, and a group that states no status. They pass now. A return's `"reference":"INV2027"` still looks like an amount, and gets 400.
+That tester also found sound outcomes refused: an agent's id with a colon, a whole return with `ccy` or a null field, and a group that states no status. They pass now. [Returns with a reference or a date](sound-returns-were-refused.md) took a second fix.
 The tests are `norDoesAReturnOfOneOrAReasonInOtherWords` and `whatLeavesNoDoubtIsTaken`, which both failed before.
 
 **Turned down.** Ignoring every `AM05` would lose true rejections with a 200. Keeping the `MsgId` of a payment under a UETR would refuse nearly every report that has crossed a second agent, which names its own message, and would not tell a copy that came in the same message.
 
 **Cost.** Some true outcomes are refused, and must be sent as JSON: a rejection for a duplicate, and a rejection or return under a `TxId` that an agent on the way has changed.
 
-**What cannot be seen.** A copy that is rejected under a scheme's private code, with all of the payment's ids, looks just like the payment's own rejection. Outcomes that were booked wrongly before stay as they are.
+**What cannot be seen.** Some rejections [do not show what they are about](a-duplicate-under-a-schemes-own-code.md). Outcomes that were booked wrongly before stay as they are.

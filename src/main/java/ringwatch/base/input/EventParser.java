@@ -88,7 +88,7 @@ public final class EventParser {
         Fields others = name -> name.equals("outcome") ? null : row.anyValue(name);
         var states = kind == PaymentOutcome.Kind.REJECTED ? States.LIVE : States.SETTLED;
         var qualifiers = row.qualifiers(states);
-        requirePlainMoney(others, qualifiers, amount == null ? "1" : amount, states);
+        requirePlainMoney(others, qualifiers, amount == null ? "1.0" : amount, states);
         qualifiers.requireFinal(others);
         return amount == null ? 0 : Amounts.parse(amount, currency);
     }

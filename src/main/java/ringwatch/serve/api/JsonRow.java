@@ -6,14 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.input.Qualifier;
 import ringwatch.base.input.Qualifiers;
 import ringwatch.base.input.States;
 import tools.jackson.core.JacksonException;
@@ -27,9 +24,10 @@ final class JsonRow implements Fields {
 
     private static final int MAX_STRINGS = 100;
 
-    /** Digits, with any marks between them, and any sign or code of a currency beside them. */
-    private static final Pattern NUMBER =
-            Pattern.compile("(\\p{L}{3} ?|[\\p{Sc} +-]*+)\\d[\\d.,' ]*+(\\p{L}{3}|\\p{Sc})?");
+    static final String AN_ARRAY = "an array";
+
+    /** Of a nested field's path, so that long names cannot multiply a row's size. */
+    private static final int MAX_PARENT_CHARS = 64;
 
     /** Beyond this no exponent gives a valid amount, and writing its zeros out could take gigabytes. */
     private static final int MAX_SCALE = 1000;
@@ -39,11 +37,22 @@ final class JsonRow implements Fields {
             JsonToken token,
             String text,
             boolean isHollow,
-            @Nullable List<String> strings) {}
+            @Nullable List<String> strings) {
+        boolean isLeaf() {
+            return !isHollow && token != JsonToken.VALUE_NULL && token != JsonToken.START_OBJECT;
+        }
+
+        String plainText() {
+            return token.isNumeric() ? withoutExponent(text) : text;
+        }
+    }
 
     private static final Value REPEATED = new Value(JsonToken.NOT_AVAILABLE, "", false, null);
 
     private final Map<String, Value> values = new HashMap<>();
+
+    /** The fields of its objects, under paths such as {@code fee.currency}. */
+    private Map<String, Value> nested = Map.of();
 
     /** Throws {@link BadInput} unless the bytes are exactly one object. The fields before the fault can still be read. */
     JsonRow read(byte[] bytes, int from, int to) {
@@ -69,35 +78,23 @@ final class JsonRow implements Fields {
 
     /** For settings, where a misspelt field would otherwise leave things as they are without a word. */
     void requireOnly(List<String> known) {
-        refuseUnknown(known, _ -> true);
-    }
-
-    /** Refuses each unknown field that has a value, but for the row's currency and state, which the parser judges. */
-    void requireValuesOnlyIn(List<String> known) {
-        var judged = qualifiers().all().stream()
-                .filter(field -> field.kind() == Qualifier.Kind.CURRENCY || field.kind() == Qualifier.Kind.STATE)
-                .map(Qualifier::name);
-        refuseUnknown(Stream.concat(known.stream(), judged).toList(), value -> value.token() != JsonToken.VALUE_NULL);
-    }
-
-    /** Refuses each unknown field that is a number or could hold one, whatever its name. */
-    void requireNumbersOnlyIn(List<String> known) {
-        refuseUnknown(
-                known,
-                value -> !value.isHollow()
-                        && (!value.token().isScalarValue()
-                                || value.token().isNumeric()
-                                || NUMBER.matcher(value.text()).matches()));
-    }
-
-    private void refuseUnknown(List<String> known, Predicate<Value> matters) {
         values.keySet().stream()
-                .filter(name -> !known.contains(name) && matters.test(values.get(name)))
-                .sorted()
-                .findFirst()
+                .filter(name -> !known.contains(name))
+                .min(String::compareTo)
                 .ifPresent(name -> {
-                    throw new BadInput(BadInput.shown(name) + ": unknown field, expected " + String.join(", ", known));
+                    throw unknownField(name, known);
                 });
+    }
+
+    static BadInput unknownField(String name, List<String> known) {
+        return new BadInput(BadInput.shown(name) + ": unknown field, expected " + String.join(", ", known));
+    }
+
+    /** The path and text of each field that has a value and is no object. */
+    Stream<Map.Entry<String, String>> leaves() {
+        return Stream.concat(values.entrySet().stream(), nested.entrySet().stream())
+                .filter(field -> field.getValue().isLeaf())
+                .map(field -> Map.entry(field.getKey(), field.getValue().plainText()));
     }
 
     /** A whole number serves as text. A fraction does only as an amount, where {@code 1.0} and {@code 1.00} are one. */
@@ -172,18 +169,35 @@ final class JsonRow implements Fields {
             throw new BadInput("JSON: expected an object. Send many as " + Reply.NDJSON + ", one on each line");
         }
         for (var name = json.nextName(); name != null; name = json.nextName()) {
-            var token = json.nextToken();
-            var value =
-                    token.isStructStart() ? readContent(json, token) : new Value(token, json.getString(), false, null);
-            values.merge(name, value, (_, _) -> REPEATED);
+            values.merge(name, readValue(json, name), (_, _) -> REPEATED);
         }
         if (json.nextToken() != null) {
             throw new BadInput("JSON: got more after the object. Send many as " + Reply.NDJSON + ", one on each line");
         }
     }
 
-    /** Reads to the end of an array or object. */
-    private static Value readContent(JsonParser json, JsonToken start) {
+    private Value readValue(JsonParser json, String path) {
+        var token = json.nextToken();
+        return switch (token) {
+            case START_OBJECT -> readNested(json, path.substring(0, Math.min(path.length(), MAX_PARENT_CHARS)));
+            case START_ARRAY -> readArray(json);
+            default -> new Value(token, json.getString(), false, null);
+        };
+    }
+
+    private Value readNested(JsonParser json, String parent) {
+        boolean isHollow = true;
+        for (var name = json.nextName(); name != null; name = json.nextName()) {
+            var path = parent + "." + name;
+            var value = readValue(json, path);
+            nested = nested.isEmpty() ? new HashMap<>() : nested;
+            nested.put(path, value);
+            isHollow = false;
+        }
+        return new Value(JsonToken.START_OBJECT, "an object", isHollow, null);
+    }
+
+    private static Value readArray(JsonParser json) {
         var strings = new ArrayList<String>();
         int items = 0;
         for (; !json.nextToken().isStructEnd(); items++) {
@@ -192,9 +206,7 @@ final class JsonRow implements Fields {
             }
             json.skipChildren();
         }
-        return start == JsonToken.START_ARRAY
-                ? new Value(start, "an array", items == 0, strings.size() == items ? strings : null)
-                : new Value(start, "an object", items == 0, null);
+        return new Value(JsonToken.START_ARRAY, AN_ARRAY, items == 0, strings.size() == items ? strings : null);
     }
 
     private static String withoutExponent(String number) {

@@ -33,8 +33,6 @@ import ringwatch.store.Aliases;
 /** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
 final class OutcomeRoutes {
     private static final int MAX_REASON_CHARS = 35;
-    private static final List<String> FIELDS =
-            List.of("amount", "currency", "id", "outcome", "payee", "payer", "reason", "transfer");
 
     /** About what a line holds until it is answered, beyond its share of the body: its statement, its fate and its answer. */
     private static final int LINE_BYTES = 1024;
@@ -146,12 +144,13 @@ final class OutcomeRoutes {
     private Statement fromJson(Call call, String transfer, Fields row) {
         var kind = Choices.one("outcome", row.get("outcome"), List.of(PaymentOutcome.Kind.values()));
         long amountMinor = parser.amountIfAny(row, kind);
+        String rival = null;
         if (kind == PaymentOutcome.Kind.RETURNED && row instanceof JsonRow json) {
-            // A part that is given under another name would be booked as all of it, for good.
+            var fields = new ReturnFields(json);
             if (amountMinor == 0) {
-                json.requireValuesOnlyIn(FIELDS);
+                fields.requireNothingUnknown();
             } else {
-                json.requireNumbersOnlyIn(FIELDS);
+                rival = fields.rivalOf(amountMinor, currency).orElse(null);
             }
         }
         var reason = Objects.requireNonNullElse(row.get("reason"), "");
@@ -159,7 +158,7 @@ final class OutcomeRoutes {
             throw new BadInput("reason", reason, "a code of up to " + MAX_REASON_CHARS + " characters");
         }
         var returnId = kind == PaymentOutcome.Kind.RETURNED ? Names.id("id", required(row, "id")) : "";
-        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason);
+        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason, false, rival);
         var sought = new Sought.ById(Name.of(call.idPrefix() + transfer), account(row, "payer"), account(row, "payee"));
         return new Statement(new OutcomeRequest.Line(sought, wish, null), "");
     }

@@ -3,6 +3,7 @@ package ringwatch.serve.casework;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.PaymentOutcome.Kind;
 import ringwatch.pipeline.sink.OutcomeSink;
@@ -21,11 +22,18 @@ public final class OutcomeRules {
      * @param amountMinor 0 for the transfer's whole amount
      * @param keptMinor what a return states as charges, less what it adds as compensation
      * @param lacksOwnId the return's id is made from its place in a message, so a resend may have another
+     * @param rivalField one that may hold the returned part, if the amount is the whole
      */
     public record Wish(
-            Kind kind, String returnId, long amountMinor, long keptMinor, String reason, boolean lacksOwnId) {
+            Kind kind,
+            String returnId,
+            long amountMinor,
+            long keptMinor,
+            String reason,
+            boolean lacksOwnId,
+            @Nullable String rivalField) {
         public Wish(Kind kind, String returnId, long amountMinor, long keptMinor, String reason) {
-            this(kind, returnId, amountMinor, keptMinor, reason, false);
+            this(kind, returnId, amountMinor, keptMinor, reason, false, null);
         }
 
         public static Wish of(Kind kind) {
@@ -82,6 +90,9 @@ public final class OutcomeRules {
             return new Verdict.Contradicts(
                     "the reason " + wish.reason + " may undo only a copy of a payment that stands."
                             + " If it is about the payment itself, send it as JSON without that reason");
+        } else if (wish.rivalField != null && returned == whole) {
+            return new Verdict.Contradicts("its amount is the transfer's, and " + wish.rivalField
+                    + " may be the part that is returned. Give that part as the amount, or leave the field out");
         } else if (wish.lacksOwnId
                 && history.entries().stream().anyMatch(told -> told.outcome().amountMinor() == returned)) {
             return new Verdict.Contradicts(

@@ -36,6 +36,11 @@ final class Elements {
         if (faults.contains(path)) {
             throw new BadInput(path + ": got an element, too long a text or too many of them, expected a value");
         }
+        return readable(path);
+    }
+
+    /** For free text, whose faults refuse nothing. */
+    List<Value> readable(String path) {
         return values.getOrDefault(path, List.of());
     }
 

@@ -33,6 +33,10 @@ public final class FollowUp {
         private Stream<String> reasonPaths() {
             return Stream.of(reasons + "/Rsn/Cd", reasons + "/Rsn/Prtry");
         }
+
+        private String explanationPath() {
+            return reasons + "/AddtlInf";
+        }
     }
 
     /** Of a header, a group or a transaction. */
@@ -55,6 +59,7 @@ public final class FollowUp {
                             "ChrgsInf/Amt",
                             "CompstnAmt"),
                     Stream.of(Kind.STATUS, Kind.RETURN, Kind.RECALL).flatMap(Kind::reasonPaths),
+                    Stream.of(Kind.STATUS, Kind.RETURN).map(Kind::explanationPath),
                     Stream.of(Party.PAYER, Party.PAYEE).flatMap(StatedAccount::paths))
             .flatMap(paths -> paths)
             .toList();
@@ -162,7 +167,7 @@ public final class FollowUp {
 
     /** Nothing if it tells of none. */
     public Optional<OutcomeRules.Wish> outcome(Currency currency) {
-        var reason = reasons()
+        var reason = Stream.concat(reasons(), explanations())
                 .filter(OutcomeRules::meansDuplicate)
                 .findFirst()
                 .or(() -> reasons().findFirst().filter(code -> code.length() <= MAX_REASON_CHARS))
@@ -183,7 +188,8 @@ public final class FollowUp {
                     Amounts.parse(returned.text(), currency),
                     kept,
                     reason,
-                    own.id("RtrId").isEmpty()));
+                    own.id("RtrId").isEmpty(),
+                    null));
         }
         if (isRejection()) {
             return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, 0, reason));
@@ -228,8 +234,22 @@ public final class FollowUp {
         return statuses.isEmpty() ? "" : statuses.getFirst();
     }
 
-    /** Its own, and then those of each group that it could belong to. */
     private Stream<String> reasons() {
+        return withReasons()
+                .flatMap(part -> kind.reasonPaths().flatMap(path -> part.all(path).stream()))
+                .map(Elements.Value::text);
+    }
+
+    /** Of an undoing. They are all that shows what a scheme's own code means. */
+    private Stream<String> explanations() {
+        return withReasons()
+                .filter(_ -> kind == Kind.RETURN || isRejection())
+                .flatMap(part -> part.readable(kind.explanationPath()).stream())
+                .map(Elements.Value::text);
+    }
+
+    /** Itself, and then each group that it could belong to. */
+    private Stream<Elements> withReasons() {
         var status = status();
         var candidates = ownGroups();
         var alike = candidates.stream()
@@ -237,9 +257,7 @@ public final class FollowUp {
                         || group.one("GrpSts")
                                 .filter(it -> it.text().equals(status))
                                 .isPresent());
-        return Stream.concat(Stream.of(own), alike)
-                .flatMap(part -> kind.reasonPaths().flatMap(path -> part.all(path).stream()))
-                .map(Elements.Value::text);
+        return Stream.concat(Stream.of(own), alike);
     }
 
     /** Those of the groups that need no line of their own beside this transaction's. A rejection needs one unless it is surely this one's. */

@@ -433,11 +433,55 @@ class FollowUpsIT extends ConsoleStory {
         north.submit(transfer("part", "A", "B", "100")).ok();
         var path = "/v1/transfers/part/outcome";
 
-        for (var odd : List.of("'betrag':'30.00'", "'return':{'amount':30}", "'amount':100,'refund':'30,00 EUR'")) {
+        for (var odd : List.of("'betrag':'30.00'", "'return':{'amount':30}", "'partial':true")) {
             north.post(path, "{'outcome':'returned','id':'R'," + odd + "}").isProblem(400, "unknown field");
+        }
+        for (var part : List.of("'30,00 EUR'", "{'value':30}", "[30]", "3000")) {
+            north.post(path, "{'outcome':'returned','id':'R','amount':100,'refund':" + part + "}")
+                    .isProblem(409, "refund");
         }
         north.post(path, "{'outcome':'returned','id':'R','amount':30,'note':'call of 2027-01-05'}")
                 .ok();
+    }
+
+    @Test
+    void aFieldThatCannotBeThePartRefusesNoReturn() {
+        var extras = "'reference':'INV2027','date':'09.01.2027','exponent':2";
+        var returns = List.of(
+                "'amount':'30.00','fee':1," + extras,
+                "'amount':'100.00','fee':0,'original':{'amount':100},'created':1799143200," + extras,
+                extras);
+
+        for (int i = 0; i < returns.size(); i++) {
+            north.submit(transfer("sound" + i, "A", "B", "100")).ok();
+            north.post("/v1/transfers/sound" + i + "/outcome", "{'outcome':'returned','id':'R'," + returns.get(i) + "}")
+                    .ok();
+        }
+    }
+
+    @Test
+    void aSchemesOwnCodeMayBeExplainedAsADuplicate() {
+        north.submit(transfer("coded")).ok();
+        var reason = "<StsRsnInf><Rsn><Prtry>E004</Prtry></Rsn><AddtlInf>%s</AddtlInf></StsRsnInf>";
+
+        var lines = send(
+                north,
+                report(
+                        status("coded", "RJCT", reason.formatted("Duplicate message")),
+                        status("coded", "RJCT", reason.formatted("Account closed. ".repeat(20)))));
+
+        assertThat(lines.statuses()).containsExactly(409, 200);
+    }
+
+    @Test
+    void aMessageOfUnknownKindIsTakenWhereItsKindCannotMatter() {
+        north.submitXml(
+                Messages.document("M", Messages.transaction("vague1", "5"), underUetr(53, "vague2", "5")), Reply.XML);
+
+        var report = report(status("vague1", "RJCT", ""), status("vague2", "ACSC", ofUetr(53)));
+
+        assertThat(send(north, report.replace("pacs.008.001.08", "UNKNOWN")).statuses())
+                .containsExactly(200, 200);
     }
 
     @Test
