@@ -10,6 +10,6 @@ A phone with no `+` passes too, since it cannot be told from an account's number
 **Cost.** One or two reads for each flag of that shape. On the API, a wallet that has no row and no transfer yet, while its owner's email is known, needs its row first.
 
 **The first fix caused a worse bug.** It had the import refuse such rows as it met them, before the history was loaded. An independent tester (a model) of that fix flagged two wallets that only `history.csv` named, and payments to both were approved.
-An import now saves every such flag, which can do no harm, and asks after its last file. A saved flag makes its subject a known account, so it asks for a customer or a transfer. The API then takes that same flag again with 200.
+An import now saves every such flag, which can do no harm, and asks after its last file. A saved flag makes its subject a known account, so it asks for a customer or a transfer. The API [needed the same](a-flag-made-an-account-of-an-email.md).
 
 **Test.** `StaleViewsIT.aKnownEmailOrPhoneIsNoMuleUnlessItIsAnAccountToo`.

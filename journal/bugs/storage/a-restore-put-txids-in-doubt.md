@@ -8,6 +8,6 @@
 
 **Test.** `RespellingTest`.
 
-**Not mended.** A cluster that 0.2.0 restored keeps the mark until those payments are forgotten. Its outcomes need [something else that bears the match out](../../../docs/older-data.md#outcomes-by-txid).
+**Clusters that 0.2.0 restored** have the false mark in their stores. Each mark has its payment's position, so a second fix reads only those from before format 4. `ResendsTest.aMarkThatARestoreLeftOnALaterPaymentPutsNoTxIdInDoubt` plants such a mark, and failed before. We did not run that on a cluster that 0.2.0 had really restored.
 
 **Cost.** None.

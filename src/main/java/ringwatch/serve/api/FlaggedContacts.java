@@ -51,7 +51,7 @@ record FlaggedContacts(Service service, Call call) {
                 ? CompletableFuture.completedFuture(doubts)
                 : call.read(
                         service.casework()
-                                .existing(doubts.stream().map(thing).distinct().toList()),
+                                .inUse(doubts.stream().map(thing).distinct().toList()),
                         existing -> doubts.stream()
                                 .filter(doubt -> existing.contains(thing.apply(doubt)) == ifItExists)
                                 .toList());

@@ -128,15 +128,18 @@ public final class Casework {
                                 new Files(items, aliases, moment.lastPosition(), moment.announcedThrough()))))));
     }
 
-    /** Those that lead to any transfer. */
+    /** Those that lead to a transfer from before format 4. A restore by 0.2.0 wrongly gave them to later ones too. */
     public CompletableFuture<Read<List<Name>>> aliasesInUse(List<Name> aliases) {
-        return inquiries.ofShards((moment, reads, done) -> readers.archive.askAliases(
-                reads,
-                aliases,
-                moment.lastPosition(),
-                ids -> done.accept(new Read.Found<>(aliases.stream()
-                        .filter(alias -> !ids.getOrDefault(alias, List.of()).isEmpty())
-                        .toList()))));
+        return inquiries.<Long, List<Name>>ofShards(
+                ledger -> ledger.savedBefore(4),
+                oldThrough -> (_, reads, done) -> readers.archive.askAliases(
+                        reads,
+                        aliases,
+                        oldThrough,
+                        ids -> done.accept(new Read.Found<>(aliases.stream()
+                                .filter(alias ->
+                                        !ids.getOrDefault(alias, List.of()).isEmpty())
+                                .toList()))));
     }
 
     /** Of those of the transfers that exist. */
@@ -296,10 +299,20 @@ public final class Casework {
 
     /** Those of the candidates that exist, in the same order. */
     public CompletableFuture<Read<List<Surroundings.Thing>>> existing(List<Surroundings.Thing> candidates) {
+        return existing(candidates, around -> !around.isEmpty());
+    }
+
+    /** The same, but a flag alone makes no account. */
+    public CompletableFuture<Read<List<Surroundings.Thing>>> inUse(List<Surroundings.Thing> candidates) {
+        return existing(candidates, Surroundings::isInUse);
+    }
+
+    private CompletableFuture<Read<List<Surroundings.Thing>>> existing(
+            List<Surroundings.Thing> candidates, Predicate<Surroundings> counts) {
         return inquiries.ofShards((moment, reads, done) -> {
             var left = new ArrayList<>(candidates);
             int[] unanswered = {candidates.size()};
-            candidates.forEach(thing -> exists(thing, moment, reads, exists -> {
+            candidates.forEach(thing -> exists(thing, counts, moment, reads, exists -> {
                 if (!exists) {
                     left.remove(thing);
                 }
@@ -310,7 +323,12 @@ public final class Casework {
         });
     }
 
-    private void exists(Surroundings.Thing thing, Inquiries.Moment moment, Reads reads, Consumer<Boolean> then) {
+    private void exists(
+            Surroundings.Thing thing,
+            Predicate<Surroundings> counts,
+            Inquiries.Moment moment,
+            Reads reads,
+            Consumer<Boolean> then) {
         switch (thing.kind()) {
             case TRANSFER ->
                 readers.archive.askTransfers(reads, List.of(thing.name()), files -> then.accept(!files.isEmpty()));
@@ -320,7 +338,7 @@ public final class Casework {
                         new CaseFile.PageOf(thing.name().toString(), 0, moment.alerts(), 1),
                         page -> then.accept(page.state().alerts() > 0));
             case ACCOUNT, CUSTOMER, IDENTIFIER ->
-                readers.neighbours.around(thing, null, moment, reads, around -> then.accept(!around.isEmpty()));
+                readers.neighbours.around(thing, null, moment, reads, around -> then.accept(counts.test(around)));
         }
     }
 

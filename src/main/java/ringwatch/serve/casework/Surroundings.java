@@ -74,7 +74,10 @@ public record Surroundings(
     }
 
     boolean isEmpty() {
-        return groups.stream().allMatch(group -> group.count.value == 0)
-                && (account == null || (account.row() == null && account.flags().isEmpty()));
+        return !isInUse() && (account == null || account.flags().isEmpty());
+    }
+
+    boolean isInUse() {
+        return groups.stream().anyMatch(group -> group.count.value > 0) || (account != null && account.row() != null);
     }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 
 /** Changes that are sent twice, late, at once or from an old view. */
 class StaleViewsIT extends CaseworkStory {
@@ -267,16 +266,6 @@ class StaleViewsIT extends CaseworkStory {
     }
 
     @Test
-    @KnownBug("An imported flag makes an account of an email")
-    void anEmailThatAnImportHasFlaggedIsStillNoMule(@TempDir Path data) throws Exception {
-        Files.writeString(data.resolve("identifiers.csv"), "customer,kind,value\nCT,email,trick@mail.de\n");
-        Files.writeString(data.resolve("flags.csv"), "subject,flag\ntrick@mail.de,mule\n");
-        var _ = cluster.run("import", data);
-
-        admin.post("/v1/flags", "{'subject':'trick@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
-    }
-
-    @Test
     void aKnownEmailOrPhoneIsNoMuleUnlessItIsAnAccountToo(@TempDir Path data) throws Exception {
         Files.writeString(data.resolve("accounts.csv"), "account,customer\nwallet@mail.de,CW\n");
         Files.writeString(
@@ -292,6 +281,7 @@ class StaleViewsIT extends CaseworkStory {
         }
         assertThat(admin.get("/v1/accounts/scam@mail.de").ok().get("flags").toString())
                 .contains("mule");
+        admin.post("/v1/flags", "{'subject':'scam@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'con@mail.de','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'+4917012340987','flag':'mule'}").isProblem(400, "cannot be a mule");
         admin.post("/v1/flags", "{'subject':'wallet@mail.de','flag':'mule'}").ok();
