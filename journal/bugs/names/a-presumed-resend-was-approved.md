@@ -12,7 +12,7 @@
 
 **What failed.** The first fix gave 409 to every resend with only a `TxId` of a payment from before 0.2.0, and changed `IdentityIT` and `StoredClusterIT` to expect that. But a 409 invites the bank to pay again under a new id. Both tests are back as they were.
 The second read only the country that the transfer states. An independent reviewer (a model) saw that the flow check also goes by the IBAN and the account's row, so the two now share that code.
-It also left the first fix's 409 in `OldResends`, for payments whose accounts are refused today, such as masked ones. The restored `IdentityIT` caught that. That path still asks only whether the payee is itself a mule.
+It also left the first fix's 409 in `OldResends`, for payments whose accounts are refused today, such as masked ones. The restored `IdentityIT` caught that. That path [asked only whether the payee is itself a mule](a-masked-resend-got-half-a-check.md).
 
 **Cost.** A presumed resend waits for its payee's row and a mule check, and a node that only keeps the log gives it 409. A second payment with the same id, accounts, amount and time, to a clean payee, still passes for the resend.
 Each payment with a UETR or a qualifier waits for one more trip through the log. That takes [about 3 ms](../../what-the-fixes-of-0.3.0-cost.md). Beside nodes of 0.2.0, a resend with a mark as its key may get 409 from those.

@@ -16,11 +16,16 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reading;
+import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.iso.Messages;
+import ringwatch.store.Aliases;
 
 /** A payment that comes again in another form, and another that only looks like it. */
 class ResendsTest {
@@ -51,9 +56,13 @@ class ResendsTest {
         staff.save(null, new Event.Account(mule, customer, null, null));
         staff.save(null, new Event.Account(payment.payee(), customer, null, null));
         staff.save(null, new Event.Flagged(mule, Flag.MULE, false));
+        StoredTransfer first = staff.read(node -> node.results().transfer(payment.id()));
 
         assertThat(sendAtOnce(cluster.followers().getFirst(), payment))
                 .containsExactly(new Outcome.PossibleDuplicate());
+        Outcome ifNowRefused = staff.await(then -> staff.keepTrying(
+                (_, node) -> node.intake().answerResend(payment, Match.PRESUMED, first), _ -> true, then));
+        assertThat(ifNowRefused).isEqualTo(new Outcome.PossibleDuplicate());
     }
 
     @Test
@@ -91,6 +100,18 @@ class ResendsTest {
                 jsonIsFirst ? sendAtOnce(cluster.leader(), json, payment) : sendAtOnce(cluster.leader(), payment, json);
 
         assertThat(outcomes.getLast()).isInstanceOf(Outcome.Decided.class).isEqualTo(outcomes.getFirst());
+    }
+
+    @Test
+    void aMarkThatARestoreLeftOnALaterPaymentPutsNoTxIdInDoubt() {
+        var doubt = Aliases.ofUnknownTxId("");
+        var saved = new Saved(cluster.decide(cluster.leader(), asJson).position(), new Event.Live(asJson));
+        cluster.hosts.forEach(host -> host.drive.facts.write(
+                List.of(Aliases.factOf(new Keys(host.config.keySeed(), host.config.shards()), saved, doubt))));
+
+        List<Name> inUse = new Staff(cluster).read(node -> node.casework().aliasesInUse(List.of(doubt)));
+
+        assertThat(inUse).isEmpty();
     }
 
     /** The cluster's own clients resend only under the very same id and key, and their checker takes no other resend. */

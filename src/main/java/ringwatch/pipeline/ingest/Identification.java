@@ -21,8 +21,8 @@ final class Identification {
     /** So that an inquiry's claims fit an entry of the log. */
     private static final int MAX_TICKETS = 100;
 
-    private static final long GIVE_UP_NANOS = Nanos.seconds(2);
-    private static final String UNANSWERED = "What is stored under its id and accounts cannot be looked up now";
+    static final long GIVE_UP_NANOS = Nanos.seconds(2);
+    static final String UNANSWERED = "What is stored under its id and accounts cannot be looked up now";
 
     /** Offers events to the log, and runs the task once they are saved or never will be. */
     interface Log {

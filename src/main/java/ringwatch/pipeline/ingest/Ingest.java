@@ -10,13 +10,16 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Match;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Stamps;
+import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.check.Timeline;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.pipeline.sink.TransferLookup;
 
 /** Lets requests in or refuses them, and gathers what it lets in into batches. Owned by the front loop, but for {@link Intake}. */
@@ -112,6 +115,20 @@ public final class Ingest implements Intake {
                 .ifPresentOrElse(
                         cause -> result.complete(new Receipt.Refused(cause)),
                         () -> amendments.save(amendment, result::complete)));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first) {
+        var result = new CompletableFuture<Outcome>();
+        loop.execute(() -> {
+            var job = new Job(0);
+            new Resends(lookup).answer(again, match, first, job, result::complete);
+            loop.after(Identification.GIVE_UP_NANOS, () -> {
+                job.callOff();
+                result.complete(new Outcome.Refused(Identification.UNANSWERED));
+            });
+        });
         return result;
     }
 

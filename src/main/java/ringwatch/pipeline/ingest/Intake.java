@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Match;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.StoredTransfer;
 
 /** The way in. Any thread may call. Every future completes, and normally, on one of the node's loops: do little there. */
 public interface Intake {
@@ -28,6 +30,9 @@ public interface Intake {
      * @param arrivedNanos when the request had been read, on the clock of the node's loops
      */
     CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos);
+
+    /** What a transfer gets that is not to be saved, and so matches the first with its id. */
+    CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first);
 
     /** Saves reference data, rules or tokens. They go in one entry of the log, so they must pack into 2 MB, as must a chunk. No load of transfers refuses them. */
     CompletableFuture<Receipt> save(Amendment amendment);

@@ -32,7 +32,10 @@ public final class Resends {
     }
 
     void answer(Transfer again, StoredTransfer first, Job job, Consumer<Outcome> then) {
-        var match = match(again, first);
+        answer(again, match(again, first), first, job, then);
+    }
+
+    void answer(Transfer again, Match match, StoredTransfer first, Job job, Consumer<Outcome> then) {
         if (presumesApproval(match, first)) {
             lookup.payees()
                     .isInDoubt(again, job, inDoubt -> then.accept(outcome(inDoubt ? Match.UNSURE : match, first)));
@@ -42,7 +45,7 @@ public final class Resends {
     }
 
     /** Then the payee must be looked up: on a presumption, no money may go to an account that has been flagged since. */
-    public static boolean presumesApproval(Match match, StoredTransfer first) {
+    private static boolean presumesApproval(Match match, StoredTransfer first) {
         var row = first.row();
         return match == Match.PRESUMED && row != null && row.decision() == Decision.APPROVE;
     }

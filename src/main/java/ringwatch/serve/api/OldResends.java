@@ -14,18 +14,16 @@ import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Outcome;
-import ringwatch.pipeline.ingest.Resends;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
 import ringwatch.serve.iso.Relayed;
 import ringwatch.serve.iso.Transaction;
 import ringwatch.serve.query.Read;
-import ringwatch.serve.query.Results;
 
 /**
  * Reads one request's transfers. One with a value that an earlier release took and that is now refused, such as the country
@@ -94,7 +92,7 @@ final class OldResends {
                 .filter(value -> !faults.containsKey(value))
                 .toList());
         var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<Outcome>>>();
-        faults.keySet().forEach(transfer -> reads.put(transfer, asResend(service.results(), transfer)));
+        faults.keySet().forEach(transfer -> reads.put(transfer, asResend(service, transfer)));
         var all = CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new));
         return submitted.thenCombineAsync(
                 all,
@@ -111,32 +109,23 @@ final class OldResends {
     }
 
     /** An earlier release saved it under its id as that was written. It is missing unless that one may be this payment. */
-    private static CompletableFuture<Read<Outcome>> asResend(Results results, Transfer transfer) {
+    private static CompletableFuture<Read<Outcome>> asResend(Service service, Transfer transfer) {
         var again =
                 transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
-        return ifFound(results.transfer(again.id()), first -> {
-            var match = first.payment() instanceof Event.Live(var saved)
-                    ? EarlierTransfers.match(again, saved).unlessTimesDiffer(again, saved)
-                    : Match.OTHER;
-            if (match == Match.OTHER) {
-                return completedFuture(new Read.Missing<>());
-            } else if (!Resends.presumesApproval(match, first)) {
-                return completedFuture(new Read.Found<>(Resends.outcome(match, first)));
-            }
-            return ifFound(
-                    results.account(again.payee()),
-                    payee -> completedFuture(new Read.Found<>(
-                            Resends.outcome(payee.flags().contains(Flag.MULE) ? Match.UNSURE : match, first))));
+        return service.results().transfer(again.id()).thenCompose(read -> switch (read) {
+            case Read.Found<StoredTransfer>(var first) -> asResendOf(first, service, again);
+            case Read.Missing<StoredTransfer> _ -> completedFuture(new Read.Missing<>());
+            case Read.Unavailable<StoredTransfer>(String cause) -> completedFuture(new Read.Unavailable<>(cause));
         });
     }
 
-    private static <T> CompletableFuture<Read<Outcome>> ifFound(
-            CompletableFuture<Read<T>> query, Function<T, CompletableFuture<Read<Outcome>>> next) {
-        return query.thenCompose(read -> switch (read) {
-            case Read.Found<T>(T value) -> next.apply(value);
-            case Read.Missing<T> _ -> completedFuture(new Read.Missing<>());
-            case Read.Unavailable<T>(String cause) -> completedFuture(new Read.Unavailable<>(cause));
-        });
+    private static CompletableFuture<Read<Outcome>> asResendOf(StoredTransfer first, Service service, Transfer again) {
+        var match = first.payment() instanceof Event.Live(var saved)
+                ? EarlierTransfers.match(again, saved).unlessTimesDiffer(again, saved)
+                : Match.OTHER;
+        return match == Match.OTHER
+                ? completedFuture(new Read.Missing<>())
+                : service.intake().answerResend(again, match, first).thenApply(Read.Found::new);
     }
 
     private void judge(Transfer transfer, Read<Outcome> read, Map<Transfer, Outcome> resends) {

@@ -12,6 +12,7 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Match;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
@@ -22,6 +23,7 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.pipeline.sink.StoredTransfer;
 
 /** Counts and times what passes through a node. Owned by the front loop. */
 public final class Traffic {
@@ -104,6 +106,11 @@ public final class Traffic {
             @Override
             public CompletableFuture<Receipt> save(Amendment amendment) {
                 return intake.save(amendment);
+            }
+
+            @Override
+            public CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first) {
+                return intake.answerResend(again, match, first);
             }
 
             @Override

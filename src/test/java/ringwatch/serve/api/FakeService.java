@@ -19,6 +19,7 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.ImportTrail;
+import ringwatch.base.model.Match;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.NameHolder;
@@ -35,6 +36,7 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.pipeline.ingest.Resends;
 import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Controls;
@@ -57,6 +59,7 @@ class FakeService implements Service, Intake, Results, Imports {
     final List<Event> saved = new ArrayList<>();
     final Map<String, Grant> knownHere = new ConcurrentHashMap<>();
     final List<Grant> inForce = new CopyOnWriteArrayList<>();
+    volatile boolean doubtsPayees;
     volatile Function<Transfer, Outcome> outcome = transfer -> new Outcome.Decided(approval(transfer.id()));
     volatile Supplier<Receipt> receipt = () -> new Receipt.Stored(7);
     volatile Supplier<CompletableFuture<Read<List<Grant>>>> grants = () -> found(inForce);
@@ -106,6 +109,12 @@ class FakeService implements Service, Intake, Results, Imports {
             }
         }
         return CompletableFuture.supplyAsync(receipt);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first) {
+        return CompletableFuture.completedFuture(
+                Resends.outcome(doubtsPayees && match == Match.PRESUMED ? Match.UNSURE : match, first));
     }
 
     @Override

@@ -3,36 +3,25 @@ package ringwatch.serve.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Read;
-import ringwatch.store.AccountView;
 
 class OldResendsTest {
     private static final String ROUNDED = "1.23457E+17";
 
     private volatile CompletableFuture<Boolean> readsMayEnd = CompletableFuture.completedFuture(true);
 
-    private volatile List<Flag> flags = List.of();
-
     @AutoClose
     private final Served served = Served.restored(new FakeService() {
         @Override
         public CompletableFuture<Read<StoredTransfer>> transfer(Name id) {
             return readsMayEnd.thenCompose(_ -> super.transfer(id));
-        }
-
-        @Override
-        public CompletableFuture<Read<AccountView>> account(Name account) {
-            return CompletableFuture.completedFuture(
-                    new Read.Found<>(new AccountView(account, null, flags, List.of())));
         }
     });
 
@@ -50,7 +39,7 @@ class OldResendsTest {
     }
 
     @Test
-    void whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsAMule() {
+    void whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsInDoubt() {
         var old = new Transfer(Name.of("old"), Name.of(ROUNDED), Name.of("B"), 500, 1_799_143_200_000_000L, true, null);
         served.node.stored =
                 new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
@@ -60,7 +49,7 @@ class OldResendsTest {
         served.admin.submit(untimed).isProblem(409, "possible duplicate");
         assertThat(served.admin.submitLines(same, keyed).statuses()).containsExactly(200, 200);
 
-        flags = List.of(Flag.MULE);
+        served.node.doubtsPayees = true;
 
         assertThat(served.admin.submitLines(same, keyed).statuses()).containsExactly(200, 409);
     }
