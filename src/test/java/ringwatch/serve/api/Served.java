@@ -6,10 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
@@ -25,6 +22,7 @@ import ringwatch.base.config.Credentials;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
+import ringwatch.tools.cli.FreePorts;
 
 /** A real server on a free loopback port, in front of a fake node. */
 final class Served implements AutoCloseable {
@@ -37,6 +35,7 @@ final class Served implements AutoCloseable {
     final Caller admin;
     final PrometheusRegistry metrics = new PrometheusRegistry();
 
+    private final FreePorts ports = new FreePorts(1);
     private final ApiServer server;
 
     Served() {
@@ -48,7 +47,7 @@ final class Served implements AutoCloseable {
     }
 
     private Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
-        var self = new Member(0, "127.0.0.1", freePort(), true);
+        var self = new Member(0, "127.0.0.1", ports.base(), true);
         this.node = node;
         server = ApiServer.start(config, self, tls, node, metrics, HeapAccount.ofWholeHeap(), limits);
         var url = URI.create((tls.isPresent() ? "https" : "http") + "://127.0.0.1:" + self.port());
@@ -128,13 +127,6 @@ final class Served implements AutoCloseable {
     @Override
     public void close() {
         server.close();
-    }
-
-    private static int freePort() {
-        try (var socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        ports.close();
     }
 }

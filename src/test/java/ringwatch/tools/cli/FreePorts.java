@@ -1,10 +1,12 @@
 package ringwatch.tools.cli;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import ringwatch.base.config.Blueprint;
 
@@ -14,11 +16,12 @@ import ringwatch.base.config.Blueprint;
  */
 public final class FreePorts implements AutoCloseable {
     private static final int EACH = Blueprint.PORTS_PER_NODE;
+    private static final List<FreePorts> KEPT = new CopyOnWriteArrayList<>();
 
     private final List<ServerSocket> held = new ArrayList<>();
     private int base;
 
-    public FreePorts(int nodes) throws IOException {
+    public FreePorts(int nodes) {
         for (int attempt = 0; attempt < 100; attempt++) {
             base = EACH * ThreadLocalRandom.current().nextInt(1000, 1600);
             try {
@@ -33,7 +36,14 @@ public final class FreePorts implements AutoCloseable {
                 close();
             }
         }
-        throw new IOException("Found no free ports for " + nodes + " nodes");
+        throw new IllegalStateException("Found no free ports for " + nodes + " nodes");
+    }
+
+    /** A port for some other server, which no test gets again until this process ends. */
+    public static int oneForGood() {
+        var ports = new FreePorts(1);
+        KEPT.add(ports);
+        return ports.base;
     }
 
     public int base() {
@@ -41,9 +51,13 @@ public final class FreePorts implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         while (!held.isEmpty()) {
-            held.removeLast().close();
+            try {
+                held.removeLast().close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 

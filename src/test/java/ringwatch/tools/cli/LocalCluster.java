@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -249,11 +248,7 @@ public final class LocalCluster implements AutoCloseable {
         killAll();
         Runtime.getRuntime().removeShutdownHook(atExit);
         clients.forEach(RingwatchClient::close);
-        try {
-            ports.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        ports.close();
     }
 
     /** In a session of its own, like the nodes: Linux shares busy cores out by session, and would starve it. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.tools.cli.FreePorts;
 import ringwatch.tools.cli.LocalCluster;
 
 /** Logs in to a real broker with OAuth. It runs the launcher, since the tests have libraries that a release may lack. */
@@ -37,7 +38,7 @@ class KafkaLoginIT {
 
     @BeforeAll
     static void start() throws Exception {
-        guarded = "127.0.0.1:" + Ports.free();
+        guarded = "127.0.0.1:" + FreePorts.oneForGood();
         kafka = new KafkaStore(
                 scratch.resolve("kafka"),
                 "listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s,SASL_PLAINTEXT://" + guarded,

@@ -21,12 +21,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import ringwatch.tools.cli.FreePorts;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One Kafka broker in a process of its own, on loopback. Topics have three partitions. */
 final class KafkaStore implements Store {
-    final String address = "127.0.0.1:" + Ports.free();
+    final String address = "127.0.0.1:" + FreePorts.oneForGood();
 
     private final String controller;
     private final Path folder;
@@ -46,7 +47,7 @@ final class KafkaStore implements Store {
 
     /** A broker that is the controller too. Later settings replace earlier ones. */
     KafkaStore(Path folder, String... settings) throws IOException {
-        this(folder, "127.0.0.1:" + Ports.free(), List.of(settings));
+        this(folder, "127.0.0.1:" + FreePorts.oneForGood(), List.of(settings));
     }
 
     private KafkaStore(Path folder, String controller, List<String> settings) throws IOException {

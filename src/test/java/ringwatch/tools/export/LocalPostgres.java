@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import ringwatch.tools.cli.FreePorts;
 
 /** A new PostgreSQL of the system's, on loopback and in a temporary folder. Closing it, or the JVM's end, removes both. */
 public final class LocalPostgres implements AutoCloseable {
@@ -47,7 +48,7 @@ public final class LocalPostgres implements AutoCloseable {
         if (run("initdb", List.of(options.split(" "))).waitFor() != 0) {
             throw new IOException("initdb failed: " + Files.readString(log));
         }
-        port = Ports.free();
+        port = FreePorts.oneForGood();
         start();
     }
 
@@ -61,7 +62,7 @@ public final class LocalPostgres implements AutoCloseable {
 
     /** Starts a PgBouncer that lends one connection to all its clients in turn, and gives its URL once it listens. */
     String pooledUrl(String mode) throws IOException, InterruptedException {
-        int itsPort = Ports.free();
+        int itsPort = FreePorts.oneForGood();
         Files.writeString(folder.resolve("users"), "\"ringwatch\" \"" + password + "\"\n");
         var settings = Files.writeString(folder.resolve(mode + ".ini"), """
                 [databases]
