@@ -3,6 +3,7 @@ package ringwatch.base.model;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,20 +144,7 @@ public record Action(
 
     /** Actions outlive any retention, and an alert's evidence must not. */
     public Action asKept() {
-        return new Action(
-                target,
-                subject,
-                verb,
-                by,
-                atMicros,
-                why,
-                seen,
-                alertsThrough,
-                null,
-                transferPosition,
-                overruled,
-                amountMinor,
-                approvedBy);
+        return with(draft -> draft.opened = null);
     }
 
     /** The reason as it is shown and exported, with any objections that were overruled. */
@@ -165,20 +153,7 @@ public record Action(
     }
 
     public Action despite(String objections) {
-        return new Action(
-                target,
-                subject,
-                verb,
-                by,
-                atMicros,
-                why,
-                seen,
-                alertsThrough,
-                opened,
-                transferPosition,
-                objections,
-                amountMinor,
-                approvedBy);
+        return with(draft -> draft.overruled = objections);
     }
 
     /** Whether one author asked for the same, with the same reason, in this and in a saved action on the same subject. */
@@ -191,72 +166,23 @@ public record Action(
     }
 
     public Action on(Name otherSubject) {
-        return new Action(
-                target,
-                otherSubject,
-                verb,
-                by,
-                atMicros,
-                why,
-                seen,
-                alertsThrough,
-                opened,
-                transferPosition,
-                overruled,
-                amountMinor,
-                approvedBy);
+        return with(draft -> draft.subject = otherSubject);
     }
 
     public Action forTransferAt(long position) {
-        return new Action(
-                target,
-                subject,
-                verb,
-                by,
-                atMicros,
-                why,
-                seen,
-                alertsThrough,
-                opened,
-                position,
-                overruled,
-                amountMinor,
-                approvedBy);
+        return with(draft -> draft.transferPosition = position);
     }
 
     public Action ofAmount(long minor) {
-        return new Action(
-                target,
-                subject,
-                verb,
-                by,
-                atMicros,
-                why,
-                seen,
-                alertsThrough,
-                opened,
-                transferPosition,
-                overruled,
-                minor,
-                approvedBy);
+        return with(draft -> draft.amountMinor = minor);
     }
 
     /** It is dated by its approval, from which it counts. */
     public Action withApproval(String name, long micros) {
-        return new Action(
-                target,
-                subject,
-                verb,
-                by,
-                micros,
-                why,
-                seen,
-                alertsThrough,
-                opened,
-                transferPosition,
-                overruled,
-                amountMinor,
-                name);
+        return with(draft -> {
+            draft.approvedBy = name;
+            draft.atMicros = micros;
+        });
     }
 
     /** The flag that it sets or clears, which follows it in its batch. */
@@ -270,19 +196,40 @@ public record Action(
     }
 
     public Action withAlertsThrough(long number) {
+        return with(draft -> draft.alertsThrough = number);
+    }
+
+    private Action with(Consumer<Draft> change) {
+        var draft = new Draft();
+        change.accept(draft);
         return new Action(
                 target,
-                subject,
+                draft.subject,
                 verb,
                 by,
-                atMicros,
+                draft.atMicros,
                 why,
                 seen,
-                number,
-                opened,
-                transferPosition,
-                overruled,
-                amountMinor,
-                approvedBy);
+                draft.alertsThrough,
+                draft.opened,
+                draft.transferPosition,
+                draft.overruled,
+                draft.amountMinor,
+                draft.approvedBy);
+    }
+
+    /** The fields that a copy may change. */
+    private final class Draft {
+        Name subject = subject();
+        long atMicros = atMicros();
+        long alertsThrough = alertsThrough();
+
+        @Nullable
+        Alert opened = opened();
+
+        long transferPosition = transferPosition();
+        String overruled = overruled();
+        long amountMinor = amountMinor();
+        String approvedBy = approvedBy();
     }
 }
