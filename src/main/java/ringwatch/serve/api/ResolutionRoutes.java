@@ -122,11 +122,12 @@ final class ResolutionRoutes {
                 .thenCompose(evidence -> actions.act(call, attempt.and(evidence), file.history()));
     }
 
-    private static Reply reply(Ruling.Objected objected) {
+    private Reply reply(Ruling.Objected objected) {
+        long despite = service.casework().format() >= 5 ? objected.despite() : objected.despiteInFormat4();
         var problem = Actions.refusal(objected.text()).answer();
         return new Answer(409, json -> {
                     problem.members().write(json);
-                    json.writeNumberProperty("despite", objected.despite());
+                    json.writeNumberProperty("despite", despite);
                 })
                 .reply();
     }

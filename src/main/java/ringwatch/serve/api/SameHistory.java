@@ -33,7 +33,7 @@ record SameHistory(Service service, UUID cluster) {
         };
     }
 
-    /** Release 0.2.0 gave a position as {@code despite}. */
+    /** A {@code despite} is a position or a digest. */
     private static long positionInDespite(JsonRow row) {
         long despite = CaseRoutes.number("despite", row.get("despite"), 0);
         return despite < Ruling.Objected.FIRST_DIGEST ? despite : 0;

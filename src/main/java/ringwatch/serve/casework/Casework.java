@@ -85,6 +85,11 @@ public final class Casework {
         return front.ledger.policy().rules();
     }
 
+    /** The format in force. */
+    public int format() {
+        return front.ledger.format();
+    }
+
     public CompletableFuture<Read<Boolean>> isExpiryPaused() {
         return inquiries.ofLedger(front.expiryPause::lasts);
     }

@@ -161,7 +161,7 @@ public final class ResolutionRules {
             return allow(wish, standing);
         }
         var objected = new Ruling.Objected(objections);
-        return objected.despite() == despite ? allow(wish.despite(objected.text()), standing) : objected;
+        return objected.isOverruledBy(despite) ? allow(wish.despite(objected.text()), standing) : objected;
     }
 
     private static Ruling allow(Action wish, Standing standing) {

@@ -25,6 +25,22 @@ public sealed interface Ruling {
             return objections.stream().map(Standing.Objection::text).collect(Collectors.joining(", and "));
         }
 
+        boolean isOverruledBy(long despite) {
+            return despite == despite() || despite == despiteInFormat4();
+        }
+
+        /**
+         * The last one's position, which a node of 0.2.0 gives and takes. An objection that arises later has a higher one, unless it is an
+         * open case: that may come of an alert, which has no position.
+         */
+        public long despiteInFormat4() {
+            return objections.stream().anyMatch(each -> each.ground() == Standing.Ground.OPEN_CASE)
+                    ? despite()
+                    : objections.stream()
+                            .mapToLong(Standing.Objection::position)
+                            .reduce(1, Math::max);
+        }
+
         /** What overrules these very objections, each as of its date, and no others. */
         public long despite() {
             var named = objections.stream()

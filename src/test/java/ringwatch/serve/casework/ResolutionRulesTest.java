@@ -62,6 +62,20 @@ class ResolutionRulesTest {
     }
 
     @Test
+    void anObjectionFromTheLogIsOverruledByItsPositionAsInTheLastRelease() {
+        var id = office.timeout("T", "MULE");
+        office.flag("MULE");
+        long flaggedAt = office.position;
+
+        assertThat(((Ruling.Objected) one(id, Verb.RELEASE, page(), 0)).despiteInFormat4())
+                .isEqualTo(flaggedAt);
+        assertThat(one(id, Verb.RELEASE, page(), flaggedAt)).isInstanceOf(Ruling.Allowed.class);
+
+        office.flag("A");
+        assertThat(one(id, Verb.RELEASE, page(), flaggedAt)).isInstanceOf(Ruling.Objected.class);
+    }
+
+    @Test
     void overrulingAnOpenCaseDoesNotCoverItsReopening() {
         var leg = office.timeout("leg");
         var ring = office.ring("A", leg);
