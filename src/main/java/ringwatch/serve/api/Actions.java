@@ -157,13 +157,20 @@ final class Actions {
                 });
     }
 
-    /** A rejection is final, so it does not pass on evidence that was withdrawn after its author had read it. Gives what keeps that so until it is saved. */
+    /** A rejection is final, so it does not pass on evidence that was withdrawn after its author had read it, or with no view after the transfer. Gives what keeps that so until it is saved. */
     CompletionStage<Precondition> refuseIfWithdrawn(Call call, List<TransferFile> toReject, long seen) {
-        if (toReject.isEmpty() || seen == Long.MAX_VALUE) {
+        if (toReject.isEmpty()) {
             return CompletableFuture.completedFuture(Precondition.NONE);
         }
+        var view = SenderView.at(
+                seen != Long.MAX_VALUE
+                        ? seen
+                        : toReject.stream()
+                                .mapToLong(TransferFile::position)
+                                .min()
+                                .orElseThrow());
         return call.read(service.casework().premisesOf(toReject), rows -> rows)
-                .thenCompose(rows -> call.read(service.results().conflicts(rows, SenderView.at(seen)), conflicts -> {
+                .thenCompose(rows -> call.read(service.results().conflicts(rows, view), conflicts -> {
                     rows.stream()
                             .flatMap(row -> conflicts.of(row).stream())
                             .findFirst()

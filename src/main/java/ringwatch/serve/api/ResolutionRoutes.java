@@ -60,7 +60,8 @@ final class ResolutionRoutes {
     }
 
     private static Viewpoint viewOf(Call call, JsonRow row) {
-        return new Viewpoint(call.caller().name(), new ReadMark(Actions.seenIfGiven(row), Actions.alertsThrough(row)));
+        return Viewpoint.asSent(
+                call.caller().name(), new ReadMark(Actions.seenIfGiven(row), Actions.alertsThrough(row)));
     }
 
     private CompletionStage<Reply> onTransfer(Call call, JsonRow row) {

@@ -51,7 +51,8 @@ public final class ResolutionRules {
                 List.of(approver, release.by()),
                 new ReadMark(
                         Math.max(seen.position(), request.position()),
-                        Math.max(seen.alerts(), request.alertsThrough())));
+                        Math.max(seen.alerts(), request.alertsThrough())),
+                false);
         return since.isEmpty()
                 ? view.missedChange(standing, release.verb())
                         .or(() -> view.missedAlert(standing))

@@ -12,10 +12,16 @@ import ringwatch.base.model.Action;
  *
  * @param authors with a second approval there are two
  * @param seen either part is {@link Long#MAX_VALUE} if she claims no view of it
+ * @param isBlind she resolves with no position as her view, and so vouches for nothing that came after the transfer
  */
-public record Viewpoint(List<String> authors, ReadMark seen) {
+public record Viewpoint(List<String> authors, ReadMark seen, boolean isBlind) {
     public Viewpoint(String author, ReadMark seen) {
-        this(List.of(author), seen);
+        this(List.of(author), seen, false);
+    }
+
+    /** That of a call which resolves. */
+    public static Viewpoint asSent(String author, ReadMark seen) {
+        return new Viewpoint(List.of(author), seen, seen.position() == Long.MAX_VALUE);
     }
 
     String author() {
@@ -24,10 +30,28 @@ public record Viewpoint(List<String> authors, ReadMark seen) {
 
     /** A colleague's action or note on the transfer or on one of its cases, a case opened from a weak alert, or a flag that speaks against the verb. */
     Optional<String> missedChange(Standing standing, Action.Verb verb) {
+        return isBlind
+                ? new Viewpoint(authors, new ReadMark(standing.file().position(), seen.alerts()), false)
+                        .missedChange(standing, verb, other -> speaksAgainst(other, verb))
+                        .map(missed -> missed + ". Read the transfer's file, and send its read_at as seen")
+                : missedChange(standing, verb, _ -> true);
+    }
+
+    /** A confirmation is an objection to a release, which can be overruled at once. */
+    private static boolean speaksAgainst(Action.Verb ofColleague, Action.Verb verb) {
+        return switch (ofColleague) {
+            case NOTE, TAKE, REOPEN -> true;
+            case FALSE_ALARM -> verb == Action.Verb.REJECT;
+            case OPEN_CASE, REPORT -> verb == Action.Verb.RELEASE;
+            default -> false;
+        };
+    }
+
+    private Optional<String> missedChange(Standing standing, Action.Verb verb, Predicate<Action.Verb> counts) {
         return Stream.concat(
                         standing.cases().stream().map(inCase -> inCase.status().history()),
                         Stream.of(standing.file().history()))
-                .flatMap(history -> missedIn(history).stream())
+                .flatMap(history -> missedIn(history, counts).stream())
                 .findFirst()
                 .or(() -> standing.cases().stream()
                         .map(Standing.InCase::status)
@@ -41,7 +65,12 @@ public record Viewpoint(List<String> authors, ReadMark seen) {
     }
 
     Optional<String> missedIn(History history) {
+        return missedIn(history, _ -> true);
+    }
+
+    private Optional<String> missedIn(History history, Predicate<Action.Verb> counts) {
         return history.changeByOthers(authors, seen.position())
+                .filter(entry -> counts.test(entry.action().verb()))
                 .or(() -> history.noteByOthers(authors, seen.position()))
                 .map(History.Entry::asCause);
     }

@@ -89,6 +89,24 @@ class ResolutionRulesTest {
     }
 
     @Test
+    void withNoViewNothingFinalPassesWhatSpeaksAgainstIt() {
+        var blind = Viewpoint.asSent("ben", new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE));
+        var id = office.timeout("leg");
+        var ring = office.ring("A", id);
+        assertThat(all(ring, id, Verb.RELEASE, blind)).isInstanceOf(Ruling.Allowed.class);
+
+        office.act(Target.CASE, ring, Verb.TAKE);
+        assertThat(all(ring, id, Verb.RELEASE, blind)).isInstanceOf(Ruling.Refused.class);
+
+        office.act(Target.CASE, ring, Verb.FALSE_ALARM);
+        assertThat(one(id, Verb.RELEASE, blind, 0)).isInstanceOf(Ruling.Allowed.class);
+        assertThat(one(id, Verb.REJECT, blind, 0)).isInstanceOf(Ruling.Refused.class);
+
+        office.act(Target.TRANSFER, id, Verb.NOTE);
+        assertThat(one(id, Verb.RELEASE, blind, 0)).isInstanceOf(Ruling.Refused.class);
+    }
+
+    @Test
     void nothingFinalPassesAColleaguesNewNoteOnTheTransferOrItsCase() {
         for (var target : List.of(Target.TRANSFER, Target.CASE)) {
             var id = office.timeout("on" + target);
