@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -14,6 +13,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.serve.casework.CaseQueue;
 
 class OpenedCasesTest {
@@ -38,7 +38,6 @@ class OpenedCasesTest {
     }
 
     @Test
-    @KnownBug("The feed of cases lacks those that were opened from weak alerts")
     void aCaseThatIsOpenedFromAWeakAlertIsInTheFeed() {
         staff.save(null, Staff.rule(Rules.Field.STRONG_MIN_AMOUNT, 1000));
         for (int i = 0; i < 3; i++) {
@@ -47,11 +46,15 @@ class OpenedCasesTest {
         }
         cluster.runFor(ofSeconds(1));
         var weak = staff.read(node -> node.results().alerts(0, 10)).items().getFirst();
-        staff.save(null, new Event.Acted(Action.opening(weak, "ana", 1, "why")));
+        var opening = new Event.Acted(Action.opening(weak, "ana", 1, "why"));
+        staff.save(null, opening);
+        var page = staff.read(node -> node.results().openedCases(0, 10));
+        staff.save(null, opening);
 
-        assertThat(staff.read(node -> node.results().cases(0, Long.MAX_VALUE, 10))
+        assertThat(page.items()).map(StoredCase::first).containsExactly(weak);
+        assertThat(staff.read(node -> node.results().openedCases(page.next(), 10))
                         .items())
-                .hasSize(1);
+                .isEmpty();
     }
 
     private void act(Action.Verb verb, String caseId, long alertsThrough) {

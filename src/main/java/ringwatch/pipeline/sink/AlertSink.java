@@ -134,6 +134,10 @@ public final class AlertSink {
         answers.serve(Stretch.class, Alerts.class, this::stretch);
         answers.serve(Opened.class, Openings.class, this::opened);
         answers.serve(Contents.class, Found.class, this::contents);
+        answers.serve(
+                OpenedCases.Between.class,
+                OpenedCases.Openings.class,
+                (shard, ask) -> OpenedCases.between(facts, shard, ask));
     }
 
     private Alerts stretch(int shard, Stretch stretch) {

@@ -1,12 +1,17 @@
 package ringwatch.pipeline.sink;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Question;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.Facts;
@@ -21,6 +26,14 @@ public final class OpenedCases {
     private static final String PREFIX = "weak-";
     private static final Pattern ID = Pattern.compile(PREFIX + "[1-9][0-9]{0,17}");
     private static final Codec<Alert> ALERT = Codec.of(Alert.class);
+
+    /** Asks for the first cases that were opened on a shard above one position and through another. */
+    @WireId(219)
+    public record Between(long after, long through, int limit) implements Question.Query<Openings> {}
+
+    public record Opening(long position, String caseId) {}
+
+    public record Openings(List<Opening> items) {}
 
     private OpenedCases() {}
 
@@ -44,6 +57,28 @@ public final class OpenedCases {
         facts.add(Indexes.byValue(shard, idOf(weak), weak));
         facts.addAll(Citations.factsOf(keys, shard, idOf(weak), weak));
         return facts;
+    }
+
+    /** It goes through all that the shard keeps, which are no more than analysts have opened one by one. */
+    static Openings between(Facts facts, int shard, Between ask) {
+        var found = new ArrayList<Opening>();
+        long[] last = {facts.cutoff().alerts()};
+        facts.scan(shard, Table.OPENED_ALERTS, FactKey.NONE, FactKey.of(last[0] + 1), (key, _) -> {
+            long number = ByteBuffer.wrap(key).getLong();
+            long position = FactKey.number(key);
+            if (number != last[0] && position > ask.after && position <= ask.through) {
+                found.add(new Opening(position, PREFIX + number));
+            }
+            last[0] = number;
+            return true;
+        });
+        return new Openings(first(ask.limit, found.stream()));
+    }
+
+    public static List<Opening> first(int limit, Stream<Opening> openings) {
+        return openings.sorted(Comparator.comparingLong(Opening::position))
+                .limit(limit)
+                .toList();
     }
 
     /** The alert of the case with such an id, unless it was never opened or is forgotten. */

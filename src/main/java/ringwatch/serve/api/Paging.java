@@ -1,7 +1,9 @@
 package ringwatch.serve.api;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -22,6 +24,16 @@ final class Paging {
         CompletableFuture<Read<Results.Page<T>>> page(long after, int limit);
     }
 
+    /** A page, with the text of its cursor. */
+    record Part<T>(List<T> items, String next) {
+        Reply reply(Function<T, Json.Members> view) {
+            return Reply.ok(json -> {
+                Json.objects(json, "items", items, view);
+                json.writeStringProperty("next", next);
+            });
+        }
+    }
+
     private final Cursors marked;
 
     /** @param end where a backup ended in the numbers of this feed */
@@ -30,15 +42,28 @@ final class Paging {
     }
 
     <T> Routes.Handler of(Feed<T> feed, Function<T, Json.Members> view) {
-        return call -> {
-            var text = Objects.requireNonNullElse(call.query("after"), "0");
-            var cursors = cursors(call);
-            long after = Cursors.BEFORE_FIRST.equals(text) ? Results.BEFORE_FIRST : cursors.parse("after", text);
-            int limit = limit(call);
-            call.reserve((long) limit * BYTES_PER_ITEM);
-            return call.read(
-                    feed.page(after, limit), () -> Cursors.bad("after", text), page -> reply(page, cursors, view));
-        };
+        return call -> read(call, cursor(call), limit(call), feed, part -> part.reply(view));
+    }
+
+    <T> CompletionStage<Part<T>> read(Call call, String cursor, int limit, Feed<T> feed) {
+        return read(call, cursor, limit, feed, part -> part);
+    }
+
+    private <T, R> CompletionStage<R> read(
+            Call call, String cursor, int limit, Feed<T> feed, Function<Part<T>, R> then) {
+        var cursors = cursors(call);
+        long after = Cursors.BEFORE_FIRST.equals(cursor) ? Results.BEFORE_FIRST : cursors.parse("after", cursor);
+        call.reserve((long) limit * BYTES_PER_ITEM);
+        return call.read(
+                feed.page(after, limit), () -> Cursors.bad("after", cursor), page -> then.apply(partOf(page, cursors)));
+    }
+
+    static String cursor(Call call) {
+        return Objects.requireNonNullElse(call.query("after"), "0");
+    }
+
+    static boolean isPlain(Call call) {
+        return "true".equals(call.query("plain"));
     }
 
     long through(Call call) {
@@ -52,23 +77,20 @@ final class Paging {
     }
 
     private Cursors cursors(Call call) {
-        return "true".equals(call.query("plain")) ? Cursors.PLAIN : marked;
+        return isPlain(call) ? Cursors.PLAIN : marked;
     }
 
-    private static <T> Reply reply(Results.Page<T> page, Cursors cursors, Function<T, Json.Members> view) {
+    private static <T> Part<T> partOf(Results.Page<T> page, Cursors cursors) {
         if (page.missed()) {
             throw new Problem(
                     410,
                     "after: items that follow this cursor have outlived the retention. The oldest that is kept follows cursor "
                             + cursors.text(page.next()));
         }
-        return Reply.ok(json -> {
-            Json.objects(json, "items", page.items(), view);
-            json.writeStringProperty("next", cursors.text(page.next()));
-        });
+        return new Part<>(page.items(), cursors.text(page.next()));
     }
 
-    private static int limit(Call call) {
+    static int limit(Call call) {
         var text = call.query("limit");
         if (text == null) {
             return DEFAULT_LIMIT;

@@ -11,26 +11,22 @@ final class ResultRoutes {
     private final Results results;
     private final Paging rows;
     private final Paging alerts;
+    private final CasePages cases;
 
     ResultRoutes(Service service, Lineage lineage) {
         rows = new Paging(lineage, Lineage.Fork::rows);
         alerts = new Paging(lineage, Lineage.Fork::alerts);
         this.results = service.results();
+        cases = new CasePages(results, lineage);
     }
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/decisions", Access.ANALYST, rows.of(results::decisions, Views::rowWithId));
         routes.add("GET", "/v1/alerts", Access.ANALYST, alerts.of(results::alerts, Views::alert));
-        routes.add("GET", "/v1/cases", Access.ANALYST, this::cases);
+        routes.add("GET", "/v1/cases", Access.ANALYST, cases::page);
         routes.add("GET", "/v1/cases/{id}", Access.ANALYST, this::oneCase);
         routes.add("GET", "/v1/committed", Access.ANY_TOKEN, this::committed);
         routes.add("GET", "/v1/totals", Access.ANALYST, this::totals);
-    }
-
-    private CompletionStage<Reply> cases(Call call) {
-        long through = alerts.through(call);
-        return alerts.of((after, limit) -> results.cases(after, through, limit), Views::oneCase)
-                .handle(call);
     }
 
     private CompletionStage<Reply> totals(Call call) {

@@ -75,6 +75,11 @@ public final class Queries implements Results {
     }
 
     @Override
+    public CompletableFuture<Read<Page<StoredCase>>> openedCases(long after, int limit) {
+        return new OpenedCaseFeed(keys, after, limit).read(inquiries);
+    }
+
+    @Override
     public CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter) {
         return inquiries.ofShards((moment, reads, done) -> reads.ask(
                 AlertSink.shardOf(keys, id),

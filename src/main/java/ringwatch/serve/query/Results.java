@@ -50,6 +50,9 @@ public interface Results {
     /** Those that alerts up to the cursor {@code through} opened, or all. */
     CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit);
 
+    /** Those that analysts opened from weak alerts. The cursor is the position of the last one's opening. */
+    CompletableFuture<Read<Page<StoredCase>>> openedCases(long after, int limit);
+
     CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter);
 
     CompletableFuture<Read<AccountView>> account(Name account);

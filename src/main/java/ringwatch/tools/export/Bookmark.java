@@ -3,7 +3,6 @@ package ringwatch.tools.export;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,10 @@ record Bookmark(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String backfillThrough) {
     private static final int FIRST_FORMAT = 1;
     static final int FORMAT = 4;
+
+    /** The second part of the cursor of cases has a mark of its own, which an exporter of 0.2.0 keeps and ignores. */
+    private static final String OPENED_CASES = "opened-cases";
+
     static final Bookmark START = new Bookmark(FIRST_FORMAT, Map.of(), null);
 
     /**
@@ -44,7 +47,7 @@ record Bookmark(
 
     /** An older exporter stores a restored cluster's cursors with their mark. The fingerprints guard the place without it. */
     private static String plain(String cursor) {
-        return cursor.replaceFirst("-[0-9a-f]{8}$", "");
+        return CaseCursor.parse(cursor).alerts().replaceFirst("-[0-9a-f]{8}$", "");
     }
 
     static Bookmark parse(String json) {
@@ -81,12 +84,19 @@ record Bookmark(
 
     @Nullable
     String cursor(Feed feed) {
-        return mark(feed).map(Mark::next).orElse(null);
+        return mark(feed)
+                .map(mark -> feed == Feed.CASES ? new CaseCursor(mark.next, openedReach()).text() : mark.next)
+                .orElse(null);
+    }
+
+    long openedReach() {
+        var mark = feeds.get(OPENED_CASES);
+        return mark == null ? 0 : Long.parseLong(mark.next);
     }
 
     /** The cursor as a number. */
     long reach(Feed feed) {
-        return Long.parseLong(Objects.requireNonNullElse(cursor(feed), "0"));
+        return Long.parseLong(mark(feed).map(Mark::next).orElse("0"));
     }
 
     long written(Feed feed) {
@@ -100,6 +110,10 @@ record Bookmark(
             var feed = page.feed();
             var old = mark(feed).orElse(new Mark(page.next(), 0, null, 0, ""));
             int items = page.items().size();
+            long opened = CaseCursor.parse(page.next()).opened();
+            if (opened > 0) {
+                marks.put(OPENED_CASES, new Mark(Long.toString(opened), 0, null, 0, ""));
+            }
             marks.put(
                     feed.label(),
                     items == 0

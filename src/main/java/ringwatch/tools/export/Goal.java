@@ -12,6 +12,8 @@ final class Goal {
     /** No total tells where the feeds that go by position end, so the first page that reaches the end does. */
     private final Map<Feed, Long> ends = new EnumMap<>(Feed.class);
 
+    private long openedCases = Long.MAX_VALUE;
+
     Goal(long decisions, long alerts) {
         this.decisions = decisions;
         this.alerts = alerts;
@@ -21,10 +23,15 @@ final class Goal {
         pages.stream()
                 .filter(page -> page.feed().goesByPosition() && !page.isFull())
                 .forEach(page -> ends.putIfAbsent(page.feed(), Long.parseLong(page.next())));
+        pages.stream()
+                .filter(page -> page.feed() == Feed.CASES && !page.isFull())
+                .forEach(page -> openedCases =
+                        Math.min(openedCases, CaseCursor.parse(page.next()).opened()));
     }
 
     boolean isMetBy(Bookmark bookmark, List<Feed> feeds) {
         return !bookmark.needsBackfill()
+                && (!feeds.contains(Feed.CASES) || bookmark.openedReach() >= openedCases)
                 && feeds.stream()
                         .allMatch(feed -> bookmark.mark(feed).isPresent() && bookmark.reach(feed) >= endOf(feed));
     }

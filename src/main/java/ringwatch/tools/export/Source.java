@@ -111,13 +111,11 @@ final class Source {
         });
     }
 
+    /** With no {@code through} it retraces an older exporter's page, which had no case that an analyst opened. */
     Page readCases(@Nullable String after, @Nullable String through, int limit) {
-        if (after != null && through != null && Long.parseLong(after) >= Long.parseLong(through)) {
-            return new Page(Feed.CASES, after, List.of(), after);
-        }
         return gather(Feed.CASES, after, limit, (before, wanted) -> {
-            var query = "?limit=%d&after=%s&through=%s&plain=true"
-                    .formatted(wanted, before.next(), Objects.requireNonNullElse(through, ""));
+            var query = "?limit=%d&after=%s&through=%s&plain=true&opened=%b"
+                    .formatted(wanted, before.next(), Objects.requireNonNullElse(through, ""), through != null);
             var page = pageOf(Feed.CASES, reply(client.get("/v1/" + Feed.CASES.path() + query)));
             page.items().forEach(Source::dropAlerts);
             return page;

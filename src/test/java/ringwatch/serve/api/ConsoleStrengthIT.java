@@ -35,6 +35,7 @@ class ConsoleStrengthIT extends ConsoleStory {
         browser.enter("[type=search]", "shop");
         browser.sees("Look around", why);
         picture("weakAlertOfAnAccount");
+        var before = ana.get("/v1/cases").ok().get("next").asString();
         browser.act("Open a case", "the shop was reported");
 
         browser.sees("Case weak-", why);
@@ -45,6 +46,12 @@ class ConsoleStrengthIT extends ConsoleStory {
                         .get("case")
                         .asString())
                 .isEqualTo(id);
+        var page = ana.get("/v1/cases?after=" + before);
+        assertThat(CaseworkStory.ids(page)).containsOnlyOnce(id);
+        assertThat(CaseworkStory.ids(
+                        ana.get("/v1/cases?after=" + page.ok().get("next").asString())))
+                .doesNotContain(id);
+        assertThat(CaseworkStory.ids(ana.get("/v1/cases?plain=true"))).doesNotContain(id);
         browser.act("Confirm fraud", "a ring");
         browser.sees("Closed: fraud");
         picture("caseOfAWeakAlert");

@@ -260,6 +260,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public CompletableFuture<Read<Page<StoredCase>>> openedCases(long after, int limit) {
+        return found(new Page<>(List.of(), after));
+    }
+
+    @Override
     public CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter) {
         return alerts.isEmpty()
                 ? completedFuture(new Read.Missing<>())

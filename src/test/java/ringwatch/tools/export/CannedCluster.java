@@ -26,6 +26,7 @@ final class CannedCluster implements AutoCloseable {
     private final List<String> resolved = new ArrayList<>();
     private final List<Integer> settledAt = new ArrayList<>();
     private int made;
+    private int opened;
     private int forgotten;
 
     CannedCluster() throws IOException {
@@ -42,6 +43,10 @@ final class CannedCluster implements AutoCloseable {
             ids.add("T" + ++made);
             cases.add(caseId);
         }
+    }
+
+    synchronized void openCases(int count) {
+        opened += count;
     }
 
     synchronized void resolve() {
@@ -105,7 +110,8 @@ final class CannedCluster implements AutoCloseable {
     private Map<String, ?> page(String name, Map<String, String> query) {
         var all = name.equals("resolutions") ? resolved : name.equals("cases") ? cases : ids;
         int gone = name.equals("resolutions") ? 0 : forgotten;
-        var cursor = query.getOrDefault("after", "0");
+        var both = CaseCursor.parse(query.getOrDefault("after", "0"));
+        var cursor = both.alerts();
         int after = Integer.parseInt(cursor);
         if (after > all.size() || (after < gone && !cursor.equals("0"))) {
             return Map.of("status", after > all.size() ? 400 : 410);
@@ -121,6 +127,13 @@ final class CannedCluster implements AutoCloseable {
                         Map.of("id", id, "position", next, "at", "", "decided_at", "", "made_at", "", "opened_at", ""));
             }
         }
-        return Map.of("items", items, "next", next == 0 ? "00" : Integer.toString(next));
+        long lastOpened = both.opened();
+        while ("true".equals(query.get("opened"))
+                && lastOpened < opened
+                && items.size() < Integer.parseInt(query.get("limit"))) {
+            items.add(Map.of("id", "weak-" + ++lastOpened, "opened_at", ""));
+        }
+        return Map.of(
+                "items", items, "next", new CaseCursor(next == 0 ? "00" : Integer.toString(next), lastOpened).text());
     }
 }

@@ -57,6 +57,20 @@ class ExporterTest {
     }
 
     @Test
+    void casesThatAnalystsOpenComeOnceEachThoughNoAlertFollows() throws Exception {
+        cluster.alert("mule", 3);
+        export(true);
+
+        cluster.openCases(2 * Feed.CASES.pageSize() + 1);
+        export(true);
+        assertThat(target.ids(Feed.CASES)).hasSize(2 * Feed.CASES.pageSize() + 2);
+
+        cluster.alert("ring", 1);
+        export(true);
+        assertThat(target.ids(Feed.CASES)).doesNotHaveDuplicates().endsWith("ring");
+    }
+
+    @Test
     void oneThatHasSeenOnlyEmptyFeedsIsToldWhatItMissed() throws Exception {
         export(true);
         cluster.alert("mule", 3);
