@@ -131,7 +131,7 @@ public record Qualifier(String name, Kind kind) {
     }
 
     /** For a column whose name says nothing: its whole value is a zone, or a state in which such a row does not hold. */
-    public static Optional<Qualifier> shownBy(String name, String value, States states) {
+    static Optional<Qualifier> shownBy(String name, String value, States states) {
         if (value.isEmpty() || value.length() > MAX_TELLING_CHARS || Character.isDigit(value.charAt(0))) {
             return Optional.empty();
         } else if (states.isDeniedBy(value)) {

@@ -61,10 +61,17 @@ public record Qualifiers(List<Qualifier> all) {
                 if (Currencies.isUnit(value)) {
                     shown.add(new Qualifier(name, Kind.MAYBE_CURRENCY));
                 }
-                Qualifier.shownBy(name, value, states).ifPresent(shown::add);
+                found.shownBy(name, valueOf, states).ifPresent(shown::add);
             }
         }
         return found.and(shown);
+    }
+
+    /** For a further column whose name says nothing. Beside the row's own state, a word such as {@code cancelled} is only a memo. */
+    public Optional<Qualifier> shownBy(String name, UnaryOperator<String> valueOf, States states) {
+        return Qualifier.shownBy(name, NonValues.unpadded(valueOf.apply(name)), states)
+                .filter(shown -> !shown.kind().isState()
+                        || filled(valueOf::apply, Kind.STATE).isEmpty());
     }
 
     public Qualifiers and(List<Qualifier> more) {

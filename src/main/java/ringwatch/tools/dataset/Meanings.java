@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import ringwatch.base.input.Qualifiers;
 
 /**
  * What a user says about the columns and values that change a row's meaning. Letter case does not matter.
@@ -37,8 +38,10 @@ public record Meanings(
         return has(keptStates, state) || has(keptStates, column + "=" + state);
     }
 
+    /** A column whose name says nothing may be a payer's free text, so it must be named. */
     boolean skips(String column, String state) {
-        return has(skippedStates, state) || has(skippedStates, column + "=" + state);
+        return (has(skippedStates, state) && !Qualifiers.saysNothing(column))
+                || has(skippedStates, column + "=" + state);
     }
 
     /** Those that are kept or skipped in whichever column holds them. */

@@ -79,7 +79,11 @@ final class QualifierColumns {
     Qualifiers qualifiersOf(CsvLines.Line line) {
         var shown = new ArrayList<Qualifier>();
         for (var name : unknownNames) {
-            Qualifier.shownBy(name, cellOf(name, line), header.kind().states().orElseThrow())
+            qualifiers
+                    .shownBy(
+                            name,
+                            column -> cellOf(column, line),
+                            header.kind().states().orElseThrow())
                     .ifPresent(shown::add);
         }
         return qualifiers.and(shown);

@@ -187,7 +187,8 @@ public final class TableRow implements Fields {
             throw states.refusal(
                     column,
                     text,
-                    "Give --skip-state STATE to leave such rows out, --keep-state STATE to read them,"
+                    "Give --skip-state " + (Qualifiers.saysNothing(name) ? "COLUMN=" : "")
+                            + "STATE to leave such rows out, --keep-state STATE to read them,"
                             + " or --ignore-column NAME if this is no state");
         }
         if (column.kind().isState()) {

@@ -163,8 +163,24 @@ class MeaningsTest extends ImportStory {
     void alsoUnderAnUnknownName() throws IOException {
         writeHistory("Durum", "tamam", "declined", "pending");
 
-        assertThat(load(states(Set.of("pending"), Set.of("declined")))).isTrue();
+        assertThat(load(states(Set.of("pending"), Set.of("Durum=declined")))).isTrue();
         assertThat(savedIds()).containsExactly("H0", "H2");
+    }
+
+    @Test
+    void aMemoIsNoStateBesideTheRowsOwn() throws IOException {
+        writeHistory("status,memo", "completed,Cancelled", "cancelled,rent");
+
+        assertThat(load(states(Set.of(), Set.of("cancelled")))).isTrue();
+        assertThat(savedIds()).containsExactly("H0");
+    }
+
+    @Test
+    void whatMayBeAMemoLeavesNoRowOutUnreported() throws IOException {
+        writeHistory("memo", "Cancelled");
+
+        assertThat(load(states(Set.of(), Set.of("cancelled")))).isFalse();
+        assertThat(problems.getLast()).contains("history.csv:2: memo", "--skip-state COLUMN=STATE");
     }
 
     @Test
