@@ -8,7 +8,7 @@
 
 **Fix.** That look-up is gone. `Intake.answerResend` gives such a payment the same judgement as any other resend.
 
-**Tests.** `OldResendsTest.whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsInDoubt` shows that the API asks the intake. `ResendsTest.aPresumedResendGetsNoApprovalOnceItsPayeeIsNearAMule` shows what that answers. Both need the new method, so neither was run on the old code.
+**Tests.** `OldResendsTest.whatIsOnlyPresumedAResendGetsNoApprovalOnceItsPayeeIsInDoubt` shows that the API asks the intake. `ResendsTest.itIsOneOfWhatFormat4SavedAndItsPayeeGetsTheWholeCheck` shows what that answers. Both need the new method, so neither was run on the old code.
 
 **Cost.** Such a resend waits for a mule check, and gets 429 after 2 s.
 

@@ -8,6 +8,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,11 +18,11 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
-import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.EarlierReadings;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.iso.Messages;
@@ -56,13 +57,9 @@ class ResendsTest {
         staff.save(null, new Event.Account(mule, customer, null, null));
         staff.save(null, new Event.Account(payment.payee(), customer, null, null));
         staff.save(null, new Event.Flagged(mule, Flag.MULE, false));
-        StoredTransfer first = staff.read(node -> node.results().transfer(payment.id()));
 
         assertThat(sendAtOnce(cluster.followers().getFirst(), payment))
                 .containsExactly(new Outcome.PossibleDuplicate());
-        Outcome ifNowRefused = staff.await(then -> staff.keepTrying(
-                (_, node) -> node.intake().answerResend(payment, Match.PRESUMED, first), _ -> true, then));
-        assertThat(ifNowRefused).isEqualTo(new Outcome.PossibleDuplicate());
     }
 
     @Test
@@ -73,6 +70,25 @@ class ResendsTest {
 
         assertThat(sendAtOnce(cluster.followers().getFirst(), payment))
                 .containsExactly(new Outcome.PossibleDuplicate());
+    }
+
+    @Test
+    void whatIsRefusedTodayIsNoResendOfWhatThisReleaseSaved() {
+        cluster.decide(cluster.leader(), asJson);
+
+        assertThat(asRefusedToday(cluster, asJson)).isEqualTo(new Outcome.Conflict(false));
+    }
+
+    @Test
+    void itIsOneOfWhatFormat4SavedAndItsPayeeGetsTheWholeCheck() {
+        var old = SimulatedCluster.inFormat(4, 1);
+        var row = old.decide(old.leader(), asJson);
+        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.Decided(row));
+
+        new Staff(old)
+                .save(null, new Event.Account(payment.payee(), null, null, "MM"), new Event.HighRisk("MM", false));
+
+        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.PossibleDuplicate());
     }
 
     @Test
@@ -132,6 +148,14 @@ class ResendsTest {
         }
         cluster.runUntil("all are answered", () -> outcomes.size() == transfers.length);
         return outcomes;
+    }
+
+    private static Outcome asRefusedToday(SimulatedCluster cluster, Transfer again) {
+        var staff = new Staff(cluster);
+        var readings = new EarlierReadings(again, Optional.of(again));
+        StoredTransfer first = staff.read(node -> node.results().transfer(again.id()));
+        return staff.await(
+                then -> staff.keepTrying((_, node) -> node.intake().answerResend(readings, first), _ -> true, then));
     }
 
     private static Transfer withKey(String key) {

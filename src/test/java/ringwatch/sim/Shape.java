@@ -88,6 +88,24 @@ record Shape(
         return config(keySeed, null);
     }
 
+    ClusterConfig configIn(int format, long keySeed) {
+        var usual = config(keySeed);
+        return new ClusterConfig(
+                usual.id(),
+                keySeed,
+                shards,
+                usual.currency(),
+                usual.zone(),
+                usual.members(),
+                usual.adminTokenHash(),
+                rebuildAfter,
+                null,
+                usual.groupsOfThree(),
+                usual.currentNamesOnly(),
+                usual.lineage(),
+                format);
+    }
+
     ClusterConfig restoredConfig(long keySeed, Horizon fork) {
         var fresh = config(keySeed, new UUID(0, 1));
         return fresh.inheriting(

@@ -20,6 +20,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Formats;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Service;
@@ -50,11 +51,15 @@ final class SimulatedCluster {
     }
 
     private SimulatedCluster(long seed, Function<Scheduler, Shape> make, @Nullable SimulatedBackup backup) {
+        this(seed, make, backup, Formats.NEWEST);
+    }
+
+    private SimulatedCluster(long seed, Function<Scheduler, Shape> make, @Nullable SimulatedBackup backup, int format) {
         scheduler = new Scheduler(seed);
         var shape = make.apply(scheduler);
         scheduler.trace("shape", shape);
         var config = backup == null
-                ? shape.config(seed)
+                ? shape.configIn(format, seed)
                 : shape.restoredConfig(backup.snapshot().keySeed(), backup.horizon());
         network = new SimulatedNetwork(scheduler, shape.nodes());
         witness = new Witness(scheduler, config);
@@ -96,6 +101,13 @@ final class SimulatedCluster {
                     saved -> onSeen(new Seen.Sent(List.of(RefusedIsNotSaved.asSent(saved.event())), null)));
         }
         start();
+    }
+
+    /** As between the start of an upgrade and its finish. */
+    static SimulatedCluster inFormat(int format, long seed) {
+        var cluster = new SimulatedCluster(seed, _ -> Shape.FIVE_NODES, null, format);
+        cluster.runUntilCalm();
+        return cluster;
     }
 
     /** Of a random size. Its checkers hold it to all that the backup's source had saved, decided and raised. */

@@ -46,26 +46,35 @@ public final class EventParser {
 
     /** Puts {@code idPrefix}, such as a bank's {@code NAME:}, before the id. It does not count toward the id's length. */
     public Transfer transfer(Fields row, String idPrefix) {
-        return transfer(row, idPrefix, true, States.LIVE);
+        return transfer(row, idPrefix, true, row.qualifiers(States.LIVE), States.LIVE);
     }
 
     /** With any printable ids, any two letters as a country and no qualifiers, as release 0.1.0 took them. Empty if it is bad even so. */
     public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
+        return withAnyNames(row, idPrefix, Qualifiers.NONE);
+    }
+
+    /** The same, but with the currencies, scales and zones that release 0.2.0 knew by their names. */
+    public Optional<Transfer> transferOfFormat4(Fields row, String idPrefix) {
+        var named = row.qualifiers().all().stream().filter(it -> !it.kind().isState());
+        return withAnyNames(row, idPrefix, new Qualifiers(named.toList()));
+    }
+
+    private Optional<Transfer> withAnyNames(Fields row, String idPrefix, Qualifiers qualifiers) {
         try {
-            return Optional.of(transfer(row, idPrefix, false, States.LIVE));
+            return Optional.of(transfer(row, idPrefix, false, qualifiers, States.LIVE));
         } catch (BadInput _) {
             return Optional.empty();
         }
     }
 
-    private Transfer transfer(Fields row, String idPrefix, boolean strict, States states) {
+    private Transfer transfer(Fields row, String idPrefix, boolean strict, Qualifiers qualifiers, States states) {
         BinaryOperator<String> asId = strict ? Names::id : Names::anyId;
         BinaryOperator<String> asAccount = strict ? Names::account : Names::anyAccount;
         var id = asId.apply("id", required(row, "id", Names.AN_ID));
         var payer = Name.of(asAccount.apply("payer", required(row, "payer", Names.AN_ID)));
         var payee = Name.of(asAccount.apply("payee", required(row, "payee", Names.AN_ID)));
         var amount = required(row, "amount", Amounts.AN_AMOUNT);
-        var qualifiers = strict ? row.qualifiers(states) : Qualifiers.NONE;
         requirePlainMoney(row, qualifiers, amount, states);
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
@@ -134,7 +143,7 @@ public final class EventParser {
     }
 
     public Event.History history(Fields row) {
-        var transfer = transfer(row, "", true, States.SETTLED);
+        var transfer = transfer(row, "", true, row.qualifiers(States.SETTLED), States.SETTLED);
         if (transfer.stamped()) {
             throw BadInput.missing("time", Times.A_TIME);
         }

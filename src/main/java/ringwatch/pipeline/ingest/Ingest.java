@@ -10,7 +10,6 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Match;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Change;
@@ -119,11 +118,11 @@ public final class Ingest implements Intake {
     }
 
     @Override
-    public CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first) {
+    public CompletableFuture<Outcome> answerResend(EarlierReadings again, StoredTransfer first) {
         var result = new CompletableFuture<Outcome>();
         loop.execute(() -> {
             var job = new Job(0);
-            new Resends(lookup).answer(again, match, first, job, result::complete);
+            new Resends(lookup).answer(again, first, job, result::complete);
             loop.after(Identification.GIVE_UP_NANOS, () -> {
                 job.callOff();
                 result.complete(new Outcome.Refused(Identification.UNANSWERED));

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
-import ringwatch.base.model.Match;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredTransfer;
 
@@ -31,8 +30,8 @@ public interface Intake {
      */
     CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos);
 
-    /** What a transfer gets that is not to be saved, and so matches the first with its id. */
-    CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first);
+    /** Saves nothing. It is a conflict unless the release that saved the first would have read this as its resend. */
+    CompletableFuture<Outcome> answerResend(EarlierReadings again, StoredTransfer first);
 
     /** Saves reference data, rules or tokens. They go in one entry of the log, so they must pack into 2 MB, as must a chunk. No load of transfers refuses them. */
     CompletableFuture<Receipt> save(Amendment amendment);

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Decision;
@@ -31,11 +32,16 @@ public final class Resends {
         return (isEarlier ? EarlierTransfers.match(again, saved) : again.match(saved)).unlessDoubtful(again, saved);
     }
 
-    void answer(Transfer again, StoredTransfer first, Job job, Consumer<Outcome> then) {
-        answer(again, match(again, first), first, job, then);
+    void answer(EarlierReadings readings, StoredTransfer first, Job job, Consumer<Outcome> then) {
+        var asThen = lookup.predates(4, first)
+                ? Optional.of(readings.beforeFormat4())
+                : readings.inFormat4().filter(_ -> lookup.predates(5, first));
+        asThen.ifPresentOrElse(
+                again -> answer(again, first, job, then), () -> then.accept(outcome(Match.OTHER, first)));
     }
 
-    void answer(Transfer again, Match match, StoredTransfer first, Job job, Consumer<Outcome> then) {
+    void answer(Transfer again, StoredTransfer first, Job job, Consumer<Outcome> then) {
+        var match = match(again, first);
         if (presumesApproval(match, first)) {
             lookup.payees()
                     .isInDoubt(again, job, inDoubt -> then.accept(outcome(inDoubt ? Match.UNSURE : match, first)));

@@ -3,21 +3,21 @@ package ringwatch.serve.api;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.legacy.EarlierTransfers;
-import ringwatch.base.model.Event;
-import ringwatch.base.model.Match;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
+import ringwatch.pipeline.ingest.EarlierReadings;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
@@ -30,16 +30,20 @@ import ringwatch.serve.query.Read;
  * {@code UK}, may be the resend of a transfer that stands. Then it must get its row, and not a 400, which says "not saved".
  */
 final class OldResends {
-    /** Further such rows of a request are refused unseen, so that bad input cannot crowd out the readers. */
-    private static final int MAX_LOOKUPS = 100;
+    /** Of one request, so that bad input cannot crowd out the readers. */
+    private static final int LOOKUPS_AT_ONCE = 100;
+
+    /** With the value that stands for it in the batch. */
+    private record Doubt(Transfer value, EarlierReadings readings) {}
 
     private final EventParser parser;
     private final String idPrefix;
-    private final int maxLookups;
+    private final boolean mayHaveAny;
+    private final List<Doubt> doubts = new ArrayList<>();
     private Map<Transfer, Problem> faults = Map.of();
 
     OldResends(EventParser parser, String idPrefix, boolean mayHaveAny) {
-        this.maxLookups = mayHaveAny ? MAX_LOOKUPS : 0;
+        this.mayHaveAny = mayHaveAny;
         this.parser = parser;
         this.idPrefix = idPrefix;
     }
@@ -49,15 +53,22 @@ final class OldResends {
         try {
             return identified(row, parser.transfer(row, idPrefix));
         } catch (BadInput refusal) {
-            if (faults.size() == maxLookups) {
+            if (!mayHaveAny) {
                 throw refusal;
             }
             var transfer =
                     identified(row, parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal));
+            var inFormat4 = parser.transferOfFormat4(row, idPrefix).map(it -> asWritten(identified(row, it)));
+            doubts.add(new Doubt(transfer, new EarlierReadings(asWritten(transfer), inFormat4)));
             faults = faults.isEmpty() ? new IdentityHashMap<>() : faults;
             faults.put(transfer, new Problem(400, String.valueOf(refusal.getMessage())));
             return transfer;
         }
+    }
+
+    /** An earlier release saved it under its id as that was written. */
+    private static Transfer asWritten(Transfer transfer) {
+        return transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
     }
 
     private Transfer identified(Fields row, Transfer parsed) {
@@ -67,7 +78,7 @@ final class OldResends {
         var spellings = Uuids.inSmallLettersIfNot(parsed.id())
                 .map(uetr -> List.of(parsed.id(), uetr))
                 .orElse(List.of());
-        boolean mayBeMisread = maxLookups > 0 && row.qualifiers().hasZone(); // Earlier releases ignored the zone.
+        boolean mayBeMisread = mayHaveAny && row.qualifiers().hasZone(); // Earlier releases ignored the zone.
         if (spellings.isEmpty() && !mayBeMisread) {
             return parsed;
         }
@@ -91,14 +102,11 @@ final class OldResends {
         var submitted = submit.apply(batch.values().stream()
                 .filter(value -> !faults.containsKey(value))
                 .toList());
-        var reads = new IdentityHashMap<Transfer, CompletableFuture<Read<Outcome>>>();
-        faults.keySet().forEach(transfer -> reads.put(transfer, asResend(service, transfer)));
-        var all = CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new));
+        var resends = new IdentityHashMap<Transfer, Outcome>();
         return submitted.thenCombineAsync(
-                all,
+                lookUp(doubts, call, service, resends),
                 (outcomes, _) -> {
-                    var resends = new IdentityHashMap<Transfer, Outcome>();
-                    reads.forEach((transfer, read) -> judge(transfer, read.join(), resends));
+                    resends.keySet().forEach(faults::remove);
                     batch.refuse(faults);
                     var next = outcomes.iterator();
                     return batch.values().stream()
@@ -108,32 +116,43 @@ final class OldResends {
                 call.executor());
     }
 
-    /** An earlier release saved it under its id as that was written. It is missing unless that one may be this payment. */
-    private static CompletableFuture<Read<Outcome>> asResend(Service service, Transfer transfer) {
-        var again =
-                transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
-        return service.results().transfer(again.id()).thenCompose(read -> switch (read) {
-            case Read.Found<StoredTransfer>(var first) -> asResendOf(first, service, again);
-            case Read.Missing<StoredTransfer> _ -> completedFuture(new Read.Missing<>());
-            case Read.Unavailable<StoredTransfer>(String cause) -> completedFuture(new Read.Unavailable<>(cause));
+    /** Notes an outcome for each that may be a resend. Once a look-up has failed, the rest are refused for now. */
+    private static CompletableFuture<Boolean> lookUp(
+            List<Doubt> left, Call call, Service service, Map<Transfer, Outcome> resends) {
+        var some = left.subList(0, Math.min(left.size(), LOOKUPS_AT_ONCE));
+        var rest = left.subList(some.size(), left.size());
+        var reads =
+                some.stream().map(doubt -> asResend(service, doubt.readings)).toList();
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+                .thenComposeAsync(
+                        _ -> {
+                            for (int i = 0; i < some.size(); i++) {
+                                var value = some.get(i).value;
+                                reads.get(i).join().ifPresent(outcome -> resends.put(value, outcome));
+                            }
+                            var failure = reads.stream()
+                                    .flatMap(read -> read.join().stream())
+                                    .filter(Outcome.Refused.class::isInstance)
+                                    .findAny();
+                            failure.ifPresent(refused -> rest.forEach(doubt -> resends.put(doubt.value, refused)));
+                            return rest.isEmpty() || failure.isPresent()
+                                    ? completedFuture(true)
+                                    : lookUp(rest, call, service, resends);
+                        },
+                        call.executor());
+    }
+
+    /** Empty if it is none. */
+    private static CompletableFuture<Optional<Outcome>> asResend(Service service, EarlierReadings again) {
+        return service.results().transfer(again.beforeFormat4().id()).thenCompose(read -> switch (read) {
+            case Read.Found<StoredTransfer>(var first) ->
+                service.intake()
+                        .answerResend(again, first)
+                        .thenApply(outcome -> Optional.of(outcome).filter(it -> !(it instanceof Outcome.Conflict)));
+            case Read.Missing<StoredTransfer> _ -> completedFuture(Optional.empty());
+            case Read.Unavailable<StoredTransfer>(String cause) ->
+                completedFuture(
+                        Optional.of(new Outcome.Refused("whether this is a resend cannot be told now. " + cause)));
         });
-    }
-
-    private static CompletableFuture<Read<Outcome>> asResendOf(StoredTransfer first, Service service, Transfer again) {
-        var match = first.payment() instanceof Event.Live(var saved)
-                ? EarlierTransfers.match(again, saved).unlessTimesDiffer(again, saved)
-                : Match.OTHER;
-        return match == Match.OTHER
-                ? completedFuture(new Read.Missing<>())
-                : service.intake().answerResend(again, match, first).thenApply(Read.Found::new);
-    }
-
-    private void judge(Transfer transfer, Read<Outcome> read, Map<Transfer, Outcome> resends) {
-        if (read instanceof Read.Found<Outcome>(var outcome)) {
-            faults.remove(transfer);
-            resends.put(transfer, outcome);
-        } else if (read instanceof Read.Unavailable<Outcome>(String cause)) {
-            faults.put(transfer, Problem.refused("whether this is a resend cannot be told now. " + cause));
-        }
     }
 }

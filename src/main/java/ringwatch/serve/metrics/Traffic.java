@@ -12,7 +12,6 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Evidence;
-import ringwatch.base.model.Match;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
@@ -20,6 +19,7 @@ import ringwatch.cluster.ledger.Alerted;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Rows;
 import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.EarlierReadings;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
@@ -109,8 +109,8 @@ public final class Traffic {
             }
 
             @Override
-            public CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first) {
-                return intake.answerResend(again, match, first);
+            public CompletableFuture<Outcome> answerResend(EarlierReadings again, StoredTransfer first) {
+                return intake.answerResend(again, first);
             }
 
             @Override

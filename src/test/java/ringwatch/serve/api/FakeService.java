@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.Tokens;
+import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
@@ -33,6 +34,7 @@ import ringwatch.cluster.ledger.SignIns;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Amendment;
+import ringwatch.pipeline.ingest.EarlierReadings;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
@@ -112,7 +114,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
-    public CompletableFuture<Outcome> answerResend(Transfer again, Match match, StoredTransfer first) {
+    public CompletableFuture<Outcome> answerResend(EarlierReadings again, StoredTransfer first) {
+        var saved = first.payment().transfer();
+        var match = again.inFormat4()
+                .map(it -> EarlierTransfers.match(it, saved).unlessTimesDiffer(it, saved))
+                .orElse(Match.OTHER);
         return CompletableFuture.completedFuture(
                 Resends.outcome(doubtsPayees && match == Match.PRESUMED ? Match.UNSURE : match, first));
     }

@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,24 @@ class OldResendsTest {
             upgraded.admin
                     .submit(transfer("old", "A", "B", "5").replace("}", ",\"name\":\"BOB\"}"))
                     .ok();
+        }
+    }
+
+    @Test
+    void soDoAnyNumberOfThemInTheirZoneButNotInAnotherCurrency() {
+        var old = new Transfer(Name.of("old"), Name.of("A"), Name.of("B"), 500, 1_799_143_200_000_000L, false, null);
+        var line = transfer("old", "A", "B", "5")
+                .replace("}", ",\"time\":\"2027-01-05T11:00:00\",\"tz\":\"Europe/Berlin\",\"scheme\":\"CUP\"}");
+        try (var upgraded = Served.createdIn(4, new FakeService())) {
+            upgraded.node.stored =
+                    new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
+
+            var got = upgraded.admin.submitLines(Collections.nCopies(250, line).toArray(String[]::new));
+
+            assertThat(got.statuses()).hasSize(250).containsOnly(200);
+            upgraded.admin
+                    .submit(line.replace("11:00:00", "10:00:00Z").replace("scheme", "ccy"))
+                    .isProblem(400, "ccy");
         }
     }
 
