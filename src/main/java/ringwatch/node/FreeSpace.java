@@ -53,7 +53,7 @@ final class FreeSpace {
     private final Forecast memory;
     private final long[] mostRoomBytes;
     private final long[] factBytes;
-    private final boolean onlyKeepsLog;
+    private final int marginDivisor;
     private volatile long freeDiskBytes;
     private volatile boolean isTight;
     private volatile boolean takesCopies;
@@ -67,7 +67,7 @@ final class FreeSpace {
     private long nextWeighingNanos;
 
     FreeSpace(Machine machine, EdgeStore edges, boolean onlyKeepsLog, long nowNanos) {
-        this.onlyKeepsLog = onlyKeepsLog;
+        marginDivisor = onlyKeepsLog ? LOG_ONLY_MARGIN_DIVISOR : MARGIN_DIVISOR;
         nextTryNanos = nowNanos;
         this.machine = machine;
         this.edges = edges;
@@ -99,9 +99,9 @@ final class FreeSpace {
     }
 
     private void lookAtMargins(long nowNanos) {
-        int marginDivisor = onlyKeepsLog ? LOG_ONLY_MARGIN_DIVISOR : MARGIN_DIVISOR;
-        boolean tight = memory.freeBytes() < machine.edgeMemoryBytes() / marginDivisor;
-        double growth = ratio(memory.freeBytes() - machine.edgeMemoryBytes() / marginDivisor, edges.leastMemoryBytes());
+        long spareMemory = memoryAboveMargin();
+        boolean tight = spareMemory < 0;
+        double growth = ratio(spareMemory, edges.leastMemoryBytes());
         for (int i = 0; i < volumes.size(); i++) {
             long room = volumes.get(i).forecast.freeBytes();
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
@@ -142,11 +142,11 @@ final class FreeSpace {
     }
 
     /**
-     * Asked before each page of a fetch. A node that has been whole fetches only what it can spare the room for. One that needs
+     * Asked before each page of a fetch, and before its edges take memory. A node that has been whole fetches only what it can spare the room for. One that needs
      * the shards in order to get ready goes on into the reserve, and if it began with nothing, to the end.
      */
-    boolean stopsFetch(boolean hasBeenWhole, boolean beganEmpty) {
-        if (hasBeenWhole && isTight) {
+    boolean stopsFetch(long memoryBytes, boolean hasBeenWhole, boolean beganEmpty) {
+        if (hasBeenWhole && (isTight || (memoryBytes > 0 && memoryBytes > memoryAboveMargin()))) {
             stoppedAFetch = true;
             return true;
         }
@@ -172,6 +172,10 @@ final class FreeSpace {
                 .min()
                 .orElseThrow();
         return new Outlook(Math.max(0, memory.freeBytes()), diskHours, memory.hoursLeft());
+    }
+
+    private long memoryAboveMargin() {
+        return lookAtMemory() - machine.edgeMemoryBytes() / marginDivisor;
     }
 
     private long lookAtMemory() {

@@ -379,10 +379,12 @@ final class Parts {
         listKeeper.startIfNeeded(shards.background().loop());
     }
 
-    private boolean awaitsRoom() {
+    private boolean awaitsRoom(long memoryBytes) {
         return machine.awaitsRoom()
                 || storage.room.stopsFetch(
-                        writer.hasCaughtUp(), storage.restoredFrom.ledger().index() == 0);
+                        memoryBytes,
+                        writer.hasCaughtUp(),
+                        storage.restoredFrom.ledger().index() == 0);
     }
 
     private void onHoldingsChanged() {

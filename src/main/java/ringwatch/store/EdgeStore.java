@@ -16,6 +16,9 @@ public interface EdgeStore extends Edges, LargeLists {
     interface Loader {
         void append(Page page);
 
+        /** After the last page. What {@link #finish} would add to {@link #leastMemoryBytes}. */
+        long memoryBytes();
+
         /** Makes the edges readable. The next manifest has them. Does nothing if the shard was dropped meanwhile. */
         void finish();
 

@@ -263,6 +263,45 @@ class RoomForCopiesTest {
         cluster.healAndCheck();
     }
 
+    /** Each holds four or five shards, so one more would fill it. */
+    @Test
+    void aCopyThatDoesNotFitInMemoryNeverTakesASurvivorIntoItsMargin() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE);
+        var survivors = survivorsWithMemory(cluster, 115);
+
+        for (int i = 0; i < 800; i++) {
+            cluster.runFor(ofMillis(10));
+            assertThat(survivors).allMatch(host -> host.edgeMemoryUsed() <= host.edgeMemoryBytes * 9 / 10);
+        }
+    }
+
+    /** Each holds twelve shards, has room for two more, and would be given three. */
+    @Test
+    void survivorsTakeTheCopiesThatFitThoughNotAllDo() {
+        var cluster = SimulatedCluster.withSeed(1, FIVE.withShards(20));
+        var survivors = survivorsWithMemory(cluster, 134);
+
+        for (int i = 0; i < 400; i++) {
+            cluster.runFor(ofMillis(10));
+            assertThat(survivors)
+                    .allMatch(host ->
+                            cluster.witness.placement().shardsOf(host.id).cardinality()
+                                    <= host.status().orElseThrow().wholeShards().length + 2);
+        }
+        cluster.runUntil(
+                "each has two more",
+                () -> survivors.stream()
+                        .allMatch(host -> host.status().orElseThrow().durableShards().length == 14));
+    }
+
+    private static List<Host> survivorsWithMemory(SimulatedCluster cluster, int percentOfUsed) {
+        cluster.flood(400, ofSeconds(10));
+        cluster.runFor(ofSeconds(12));
+        cluster.hosts.forEach(host -> host.edgeMemoryBytes = host.edgeMemoryUsed() * percentOfUsed / 100);
+        cluster.faults.kill(cluster.hosts.getLast());
+        return cluster.hosts.subList(0, 4);
+    }
+
     @Test
     void nodesThatCalledCopiesOffAndHaveRoomAgainCostNoEdge() {
         var cluster = SimulatedCluster.withSeed(1, FIVE);

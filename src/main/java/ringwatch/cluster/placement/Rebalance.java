@@ -213,7 +213,7 @@ final class Rebalance {
         var staying = staying(nodes);
         return among.stream()
                 .filter(other -> isUp.test(other) && !staying.contains(other) && sites.allowsMove(staying, from, other))
-                .filter(other -> state.takesCopies(other) || (nodes.contains(other) && state.hasOnDisk(other, shard)))
+                .filter(other -> hasRoom(other, from) || (nodes.contains(other) && state.hasOnDisk(other, shard)))
                 .sorted(Comparator.<Integer, Boolean>comparing(this::isFull)
                         .thenComparing(other -> sites.crowds(staying, from, other, usualCopies))
                         .thenComparing(other -> !nodes.contains(other))
@@ -221,9 +221,16 @@ final class Rebalance {
                         .thenComparing(other -> Placement.zone(other) != Placement.zone(from)));
     }
 
-    /** Sites can send many copies to a few nodes, so there it matters how many fit. */
+    /**
+     * One copy too many makes a node call off all that it is fetching. That is risked only for a whole site's copies, since a part of
+     * those is of no use: see {@link SiteRoom}.
+     */
+    private boolean hasRoom(int taker, int from) {
+        return !isFull(taker) || (state.takesCopies(taker) && room.isAway(sites.of(from)));
+    }
+
     private boolean isFull(int node) {
-        return sites.areNamed() && loadOf(node) >= state.capacity(node);
+        return !state.takesCopies(node) || loadOf(node) >= state.capacity(node);
     }
 
     /** Moves a copy out of a site that has more than usual. Unless that has all three, it can wait for a quiet moment. */
@@ -271,7 +278,7 @@ final class Rebalance {
         for (boolean hasMoved = true; hasMoved; ) {
             var emptiestBySite = new LinkedHashMap<String, Integer>();
             here.stream()
-                    .filter(node -> state.takesCopies(node) && !isFull(node))
+                    .filter(node -> !isFull(node))
                     .sorted(byLoad)
                     .forEach(node -> emptiestBySite.putIfAbsent(sites.of(node), node));
             hasMoved = moveOne(here.stream().sorted(byLoad.reversed()).toList(), emptiestBySite.values());

@@ -2,8 +2,8 @@ package ringwatch.cluster.placement;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
+import static java.util.stream.Collectors.toSet;
 
-import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -31,14 +31,16 @@ record SiteRoom(Placement placement, Sites sites, IntPredicate isUp, IntUnaryOpe
 
     /** The sites that have no node up, and whose copies do not fit elsewhere. */
     Set<String> stranded() {
-        var stranded = new HashSet<String>();
-        if (sites.areNamed()) {
-            placement.members().forEach(member -> stranded.add(sites.of(member.id())));
-            placement.members().stream()
-                    .filter(member -> isUp.test(member.id()))
-                    .forEach(member -> stranded.remove(sites.of(member.id())));
-            stranded.removeIf(this::fitsElsewhere);
-        }
-        return stranded;
+        return placement.members().stream()
+                .map(member -> sites.of(member.id()))
+                .distinct()
+                .filter(site -> isAway(site) && !fitsElsewhere(site))
+                .collect(toSet());
+    }
+
+    boolean isAway(String site) {
+        return sites.areNamed()
+                && placement.members().stream()
+                        .noneMatch(member -> sites.of(member.id()).equals(site) && isUp.test(member.id()));
     }
 }

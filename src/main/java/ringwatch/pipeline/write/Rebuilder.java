@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,9 +20,9 @@ public final class Rebuilder {
     /** Two for each of a group's other copies, so that one page is read while another travels. */
     private static final int AT_ONCE = 4;
 
-    /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. No page is asked for while {@code awaitsRoom}. */
+    /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. A fetch waits while {@code awaitsRoom} for the bytes of memory that its next step takes. */
     public record Loops(
-            Loop write, Loop upkeep, Loop fetch, Router background, BooleanSupplier awaitsRoom, RebuildPace pace) {}
+            Loop write, Loop upkeep, Loop fetch, Router background, LongPredicate awaitsRoom, RebuildPace pace) {}
 
     private final GraphWriter.Stores stores;
     private final @Nullable Loops loops;

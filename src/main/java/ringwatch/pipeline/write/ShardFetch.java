@@ -63,11 +63,22 @@ final class ShardFetch {
             }
             into.append(page);
             if (page.next().length == 0) {
-                into.finish();
-                loader = null;
-                fetchFacts(0, FactKey.NONE);
+                takeIn(into);
             }
         });
+    }
+
+    /** One loop weighs each shard and takes it in, so no two count on the same room. */
+    private void takeIn(EdgeStore.Loader fetched) {
+        if (job.isCalledOff()) {
+            return;
+        } else if (loops.awaitsRoom().test(fetched.memoryBytes())) {
+            loops.upkeep().after(ROOM_RETRY_NANOS, () -> takeIn(fetched));
+            return;
+        }
+        fetched.finish();
+        loader = null;
+        fetchFacts(0, FactKey.NONE);
     }
 
     private void fetchFacts(int table, byte[] from) {
@@ -92,7 +103,7 @@ final class ShardFetch {
         if (job.isCalledOff()) {
             return;
         }
-        boolean awaitsRoom = loops.awaitsRoom().getAsBoolean();
+        boolean awaitsRoom = loops.awaitsRoom().test(0);
         if (awaitsRoom || !loops.pace().takeTurn(loops.fetch().nowNanos())) {
             long waitNanos = awaitsRoom ? ROOM_RETRY_NANOS : TURN_RETRY_NANOS;
             loops.fetch().execute(() -> loops.fetch().after(waitNanos, () -> fetch(question, where, store)));

@@ -91,6 +91,14 @@ final class Residence {
         return MemoryPlan.leastBytes(footers());
     }
 
+    /** What further runs would add to {@link #leastBytes}. */
+    long bytesFor(List<Run> further) {
+        var held = footers();
+        var all =
+                Stream.concat(held.stream(), further.stream().map(Run::footer)).toList();
+        return MemoryPlan.leastBytes(all) - MemoryPlan.leastBytes(held);
+    }
+
     /** From any thread. */
     EdgeMemory use() {
         long coldBytes = shards.runs()

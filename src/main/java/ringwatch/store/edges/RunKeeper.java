@@ -237,9 +237,20 @@ final class RunKeeper {
         }
 
         @Override
+        public long memoryBytes() {
+            if (loads.contains(this)) {
+                endDraft();
+            }
+            return residence.bytesFor(finished);
+        }
+
+        @Override
         public void finish() {
-            if (loads.remove(this) && draft != null) {
-                finished.add(draft.finish(List.of()));
+            if (!loads.remove(this)) {
+                return;
+            }
+            endDraft();
+            if (!finished.isEmpty()) {
                 var held = List.of(shards.get(shard).runs());
                 var runs = concat(finished, held);
                 // A load that is repeated after a crash may meet its own earlier result. A merge keeps each edge once.
@@ -261,14 +272,19 @@ final class RunKeeper {
                     finished.stream().map(Run::name), Stream.ofNullable(draft).map(RunFiles.Draft::name));
         }
 
+        private void endDraft() {
+            if (draft != null) {
+                finished.add(draft.finish(List.of()));
+                draft = null;
+            }
+        }
+
         /** The room only widens, so each state of a source begins one run at most. */
         private RunFiles.Draft draftFor(Run page) {
             if (draft != null && room.contains(page.bounds())) {
                 return draft;
             }
-            if (draft != null) {
-                finished.add(draft.finish(List.of()));
-            }
+            endDraft();
             room = room.union(page.room());
             draft = files.draft(shard, room);
             return draft;
