@@ -40,6 +40,10 @@ final class Readiness {
     private boolean hasBeenReady;
     private boolean stopping;
     private OptionalLong returnedNanos = OptionalLong.empty();
+
+    /** Where the ledger stood when this node got back in touch. */
+    private OptionalLong missedThrough = OptionalLong.empty();
+
     private OptionalLong waitingSinceNanos = OptionalLong.empty();
 
     Readiness(
@@ -86,6 +90,9 @@ final class Readiness {
     String problem() {
         if (!outbox.isInTouch()) {
             returnedNanos = OptionalLong.of(clock.getAsLong());
+            missedThrough = OptionalLong.empty();
+        } else if (missedThrough.isEmpty()) {
+            missedThrough = OptionalLong.of(ledger.index());
         }
         var problem = find();
         hasBeenReady |= problem.isEmpty();
@@ -124,7 +131,7 @@ final class Readiness {
         } else if (!hasBeenReady && waitsForOthers()) {
             return "This node waits for the others to warm up";
         } else if (isReturning()) {
-            return "This node is working off what it has missed";
+            return canDecide() ? NodeStatus.WRITER_IS_BEHIND : "This node is working off what it has missed";
         }
         return "";
     }
@@ -145,10 +152,15 @@ final class Readiness {
 
     /** In a large import every writer lags, and no transfer waits for one. */
     private boolean isCurrent() {
+        var own = presence.lastStatus(id).orElseThrow();
         return follower.isBulk()
-                || (!follower.isCatchingUp()
-                        && presence.lastStatus(id).orElseThrow().writerLagNanos() < CURRENT_WRITER_NANOS
-                        && checks.stream().allMatch(Check::isWarm));
+                || (canDecide()
+                        && own.writtenIndex() >= missedThrough.orElse(0)
+                        && own.writerLagNanos() < CURRENT_WRITER_NANOS);
+    }
+
+    private boolean canDecide() {
+        return !follower.isCatchingUp() && checks.stream().allMatch(Check::isWarm);
     }
 
     /** When all start together, the first would otherwise take all the traffic, and lean on nodes that have no core free. */

@@ -52,6 +52,9 @@ public record NodeStatus(
         @Since(4) boolean settling,
         @Since(5) boolean owesParcels,
         @Since(5) boolean pausesCopies) {
+    /** The one problem with which a node still takes what it is sent. Other copies do the checks, as for any stalled writer. */
+    public static final String WRITER_IS_BEHIND = "This node's writer is working off what it has missed";
+
     /** The one problem for which the leader gives a node up, as if it were silent. */
     public static final String LOG_STANDS_STILL =
             "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
@@ -115,6 +118,10 @@ public record NodeStatus(
     /** How many shards it has room for, with those that it holds. */
     public int capacity() {
         return wholeShards.length + spareShards;
+    }
+
+    public boolean takesEvents() {
+        return ready() || problem.equals(WRITER_IS_BEHIND);
     }
 
     public boolean ready() {

@@ -130,7 +130,7 @@ public final class Headroom {
      */
     Optional<String> refusalOfEvents(List<Event> events) {
         var own = presence.lastStatus(self).orElseThrow();
-        if (!own.ready()) {
+        if (!own.takesEvents()) {
             return Optional.of(own.problem());
         } else if (events.stream().allMatch(Headroom::helpsToFreeDisks)) {
             return Optional.empty();
@@ -183,7 +183,7 @@ public final class Headroom {
         if (nowNanos - heapRoomNanos > RECENT_NANOS) {
             // A heap is often nearly full just before a collection, so it counts only if it stays so.
             return HEAP_FULL;
-        } else if (!own.ready()) {
+        } else if (!own.takesEvents()) {
             return own.problem();
         } else if (presence.awaitsShards()) {
             return Presence.AWAITS_SHARDS;
