@@ -14,9 +14,9 @@ import ringwatch.base.loop.Nanos;
 /** Three sites under load, with lines between them that take time and carry only so much. */
 class DistantSitesTest {
     private static final Shape FOURTEEN = new Shape(14, 5, 12, ofMillis(500), ofMinutes(10)).inSites("abcabcabcabcab");
-    private static final int RATE = 500;
+    private static final int RATE = 1000;
     private static final long ONE_WAY_NANOS = Nanos.micros(3500);
-    private static final long LINE_BYTES_PER_SECOND = 1_000_000;
+    private static final long LINE_BYTES_PER_SECOND = 2_000_000;
 
     /** Each of three commits takes a round trip. Outside the leader's site, the transfer and the verdict each take one more. */
     @ParameterizedTest

@@ -169,7 +169,7 @@ public final class LeaderPoll {
     /** The members that could take the lead, best first. One that hears fewer nodes than another is left out. */
     List<Integer> rivals(long nowNanos) {
         var answering = ledger.placement().seats().stream()
-                .filter(seat -> !member(seat).owesAnswer || nowNanos - member(seat).askedNanos < gapNanos(ledger) / 2)
+                .filter(seat -> answers(seat, nowNanos))
                 .toList();
         int reach =
                 answering.stream().mapToInt(seat -> member(seat).reach).max().orElse(0);
@@ -194,8 +194,14 @@ public final class LeaderPoll {
         far.forEach(seat -> member(seat).distanceNanos = distanceNanos);
     }
 
+    private boolean answers(int seat, long nowNanos) {
+        return !member(seat).owesAnswer || nowNanos - member(seat).askedNanos < gapNanos(ledger) / 2;
+    }
+
+    /** What a silent member last showed says nothing of the lines as they are now. */
     private long leastRoundTripNanos(List<Integer> seats) {
         return seats.stream()
+                .filter(seat -> answers(seat, loop.nowNanos()))
                 .mapToLong(seat -> member(seat).leastRoundTripNanos)
                 .filter(nanos -> nanos < LONGEST_ROUND_TRIP_NANOS)
                 .min()
