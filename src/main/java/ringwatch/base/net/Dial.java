@@ -1,13 +1,22 @@
 package ringwatch.base.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.ConnectException;
 import org.jspecify.annotations.Nullable;
 
-/** Judges one node's attempt to connect to another. */
+/** One node's attempt to connect to another. */
 public final class Dial {
     private Dial() {}
+
+    /** It may draw the port of a stopped node on this machine. That node can then listen only if both allow it. */
+    public static Channel socket() {
+        var socket = new EpollSocketChannel();
+        socket.config().setReuseAddress(true);
+        return socket;
+    }
 
     /**
      * Null if the finished attempt has reached a listener. Otherwise the caller must close the channel.

@@ -6,6 +6,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -17,7 +18,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
@@ -42,6 +42,7 @@ import ringwatch.base.config.Credentials;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Since;
 import ringwatch.base.net.Addresses;
+import ringwatch.base.net.Dial;
 import ringwatch.base.net.Doorway;
 import ringwatch.base.net.UnmetPeers;
 import ringwatch.base.tls.MutualTls;
@@ -282,7 +283,7 @@ final class TcpTransport implements Transport, AutoCloseable {
     private PeerLink linkTo(Member peer, Line line, Runnable onConnected) {
         var bootstrap = new Bootstrap()
                 .group(ticker(line).loop())
-                .channel(EpollSocketChannel.class)
+                .channelFactory((ChannelFactory<Channel>) Dial::socket)
                 .resolver(Addresses.RESOLVER)
                 .remoteAddress(peer.host(), peer.meshPort())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)

@@ -5,7 +5,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -43,7 +42,7 @@ final class Link {
     private boolean refused;
 
     Link(LogLoop loop, Seat seat, Message.Hello hello, Optional<MutualTls> tls) {
-        this(loop, seat, hello, tls, EpollSocketChannel::new);
+        this(loop, seat, hello, tls, Dial::socket);
     }
 
     Link(LogLoop loop, Seat seat, Message.Hello hello, Optional<MutualTls> tls, Supplier<Channel> sockets) {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.net.Dial;
 import ringwatch.base.net.DrawsThePortItDials;
 
 class LinkTest {
@@ -34,6 +36,22 @@ class LinkTest {
             assertThat(link.isRefused()).isTrue();
             assertThatNoException()
                     .isThrownBy(() -> new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close());
+        }
+    }
+
+    /** Its address is one that no other program uses, since connections to different ports may draw the same one. */
+    @Test
+    void aMemberCanListenOnAPortThatALinkHasDrawn() throws Exception {
+        var own = InetAddress.getByName("127.0.42.42");
+        try (var loop = new LogLoop(_ -> {});
+                var called = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var socket = Dial.socket();
+            loop.sockets().register(socket).sync();
+            socket.connect(called.getLocalSocketAddress(), new InetSocketAddress(own, 0))
+                    .sync();
+            int drawn = ((InetSocketAddress) socket.localAddress()).getPort();
+
+            assertThatNoException().isThrownBy(() -> new ServerSocket(drawn, 1, own).close());
         }
     }
 
