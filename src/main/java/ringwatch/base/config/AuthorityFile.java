@@ -55,17 +55,17 @@ public final class AuthorityFile extends X509ExtendedTrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
-        read().checkClientTrusted(chain, type, engine);
+        checkClientTrusted(chain, type);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
-        read().checkClientTrusted(chain, type, socket);
+        checkClientTrusted(chain, type);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        read().checkClientTrusted(chain, type);
+        throw new CertificateException("This program calls nodes, and accepts no client");
     }
 
     /** Only a server tells them to its peers. */
