@@ -23,6 +23,7 @@ import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.parcel.ParcelPost;
 import ringwatch.cluster.placement.ArchiveBound;
+import ringwatch.cluster.placement.DeclaredLosses;
 import ringwatch.cluster.placement.PlacementController;
 import ringwatch.cluster.reads.Questions;
 import ringwatch.cluster.reads.Shards;
@@ -269,7 +270,14 @@ final class Parts {
         handOver = new HandOver(
                 front, mesh, machine.log(), ledger, presence, poll, follower::isBackedUp, follower::isCatchingUp);
         placementController = new PlacementController(
-                front, ledger, presence, sequencer::leads, sequencer::propose, handOver, config.rebuildAfter());
+                front,
+                ledger,
+                presence,
+                sequencer::leads,
+                sequencer::propose,
+                handOver,
+                new DeclaredLosses(machine.disk(), keepLoop),
+                config.rebuildAfter());
 
         rebuildPace = new RebuildPace(front.nowNanos());
         var writeLoops = new Rebuilder.Loops(

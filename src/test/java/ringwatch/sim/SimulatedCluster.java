@@ -105,7 +105,11 @@ final class SimulatedCluster {
 
     /** As between the start of an upgrade and its finish. */
     static SimulatedCluster inFormat(int format, long seed) {
-        var cluster = new SimulatedCluster(seed, _ -> Shape.FIVE_NODES, null, format);
+        return inFormat(format, seed, Shape.FIVE_NODES);
+    }
+
+    static SimulatedCluster inFormat(int format, long seed, Shape shape) {
+        var cluster = new SimulatedCluster(seed, _ -> shape, null, format);
         cluster.runUntilCalm();
         return cluster;
     }

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.files.Volume;
 import ringwatch.base.model.Reason;
 import ringwatch.cluster.placement.Resize;
@@ -26,7 +25,6 @@ class SitesTest {
     }
 
     @Test
-    @KnownBug("A node forgets `nodes lost` when it stops")
     void aDeclarationOfLossOutlivesARestart() {
         var hub = SimulatedCluster.withSeed(1, SIX);
         var told = hub.hosts.getFirst();

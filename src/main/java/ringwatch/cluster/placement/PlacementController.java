@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -55,7 +54,7 @@ public final class PlacementController {
     private final Map<Integer, Long> logBytesWhenHeard = new HashMap<>();
     private final Map<Integer, Long> logStillSinceNanos = new HashMap<>();
     private final Map<Integer, Moment> lastUp = new HashMap<>();
-    private final Set<Integer> declaredLost = ConcurrentHashMap.newKeySet();
+    private final DeclaredLosses declaredLost;
     private final Standstills standstills;
     private final SeatOffers offers = new SeatOffers();
     private final Heard nodes = new Heard();
@@ -74,6 +73,7 @@ public final class PlacementController {
             BooleanSupplier leads,
             Consumer<Proposal> propose,
             HandOver handOver,
+            DeclaredLosses declaredLost,
             Duration rebuildAfter) {
         this.loop = loop;
         this.ledger = ledger;
@@ -81,6 +81,7 @@ public final class PlacementController {
         this.leads = leads;
         this.propose = propose;
         this.handOver = handOver;
+        this.declaredLost = declaredLost;
         this.rebuildAfterNanos = rebuildAfter.toNanos();
         this.standstills = new Standstills(rebuildAfterNanos, MAX_PINNED_BYTES);
     }
@@ -100,7 +101,7 @@ public final class PlacementController {
 
     /** From any thread. */
     public Set<Integer> declaredLost() {
-        return Set.copyOf(declaredLost);
+        return declaredLost.all();
     }
 
     /** Whether the node answers but has taken no checkpoint, while most others took several. */
@@ -113,7 +114,7 @@ public final class PlacementController {
         var placement = ledger.placement();
         return new SiteReport(
                 placement,
-                placement.sites(declaredLost),
+                placement.sites(declaredLost.all()),
                 presence.statuses().toList(),
                 logBytesPerRound * Duration.ofHours(1).toNanos() / ROUND_NANOS);
     }
@@ -124,7 +125,7 @@ public final class PlacementController {
         logBytesAtLastRound = logBytes;
         standstills.note(
                 presence.statuses().toList(), ledger.placement().holders()::contains, logBytes, loop.nowNanos());
-        presence.statuses().forEach(status -> declaredLost.remove(status.id()));
+        presence.statuses().forEach(status -> declaredLost.onHeard(status.id()));
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
         presence.statuses().forEach(this::noteItsLog);
         var now = new Moment(loop.nowNanos(), logBytes);
@@ -176,7 +177,7 @@ public final class PlacementController {
                 .min()
                 .orElse(0);
         var copies = ledger.placement().copies();
-        var sites = ledger.placement().sites(declaredLost);
+        var sites = ledger.placement().sites(declaredLost.all());
         for (int shard = 0; shard < copies.size(); shard++) {
             point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard), sites));
         }
@@ -258,12 +259,14 @@ public final class PlacementController {
 
         @Override
         public Set<Integer> declaredLost() {
-            return declaredLost;
+            return declaredLost.all();
         }
 
         @Override
         public boolean keepsParcels(int node) {
-            return (!isGone(node) && !ledger.parcels().keptBy(node).isEmpty()) || areParcelsMoving();
+            // Before format 5, no successor can say that it has them.
+            boolean isRelieved = isGone(node) && ledger.format() >= 5;
+            return (!isRelieved && !ledger.parcels().keptBy(node).isEmpty()) || areParcelsMoving();
         }
 
         /** A status from before the placement may not know who is leaving. */

@@ -13,8 +13,9 @@ class NodesCommandTest {
         var nodes = List.of(node(2, null, false), node(4, 44L, true), node(5, 55L, false), node(6, null, false));
 
         assertThat(NodesCommand.progress(List.of(2), 0, nodes))
-                .isEqualTo("Waiting until five other nodes hold the log's seats. Node 5 is not ready."
-                        + " Node 6 is down: start it, or remove it too");
+                .isEqualTo(
+                        "Waiting until five other nodes hold the log's seats, and any archive has the imported rows. Node 5 is not ready."
+                                + " Node 6 is down: start it, or remove it too");
         assertThat(NodesCommand.progress(List.of(2, 5, 6), 7, nodes)).isEqualTo("7 copies are still to move");
     }
 
