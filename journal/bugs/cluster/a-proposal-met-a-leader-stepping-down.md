@@ -9,4 +9,6 @@ What the tester saw came from the thread that applies entries, where Ratis only 
 
 **A wrong guess.** We first took the logged error itself for fatal. The compiled `StateMachineUpdater` shows that it is not, and the node had gone on.
 
+**Seen again.** Testers (models) later found `available = -39` and `-5` during a warm-up. Both came from that same thread, in the made-up log of the drill of elections, which passes the lead on with entries under way. Nothing was changed.
+
 **No test.** The window is a few instructions inside Ratis, and the failure on our thread has never been seen.

@@ -105,7 +105,6 @@ final class Pipeline {
 
     /** Once this node has caught up, and at each placement from then on. */
     void tellLog() {
-        machine.log().useFormat(ledger::format);
         machine.log()
                 .seat(ledger.placement().seatedMembers(), ledger.placement().sites());
         machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());

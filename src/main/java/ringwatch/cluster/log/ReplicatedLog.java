@@ -2,7 +2,6 @@ package ringwatch.cluster.log;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.IntSupplier;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 
@@ -102,9 +101,6 @@ public interface ReplicatedLog {
     default boolean hasRemembered() {
         return true;
     }
-
-    /** Says where any thread finds the format in force. Until then members send each other nothing that format 5 added. */
-    default void useFormat(IntSupplier inForce) {}
 
     /** These nodes have left, so their certificates count no more. A log without certificates has no use for it. */
     default void shutOut(List<Integer> left) {}

@@ -2,7 +2,6 @@ package ringwatch.cluster.log;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.IntSupplier;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 
@@ -87,11 +86,6 @@ public final class RestoredLog implements ReplicatedLog {
     @Override
     public long storedBytes() {
         return beneath.storedBytes();
-    }
-
-    @Override
-    public void useFormat(IntSupplier inForce) {
-        beneath.useFormat(inForce);
     }
 
     @Override

@@ -24,7 +24,7 @@ final class DataFolder implements Closeable {
     private final Path root;
     private final Path lock;
     private FileChannel held;
-    private int format;
+    private volatile int format;
 
     /** Changes nothing in a folder that a node has used. */
     DataFolder(Path root) throws IOException {

@@ -15,7 +15,6 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -295,23 +294,17 @@ final class Appender extends LogAppenderBase {
         }));
     }
 
-    /** Enough for one message, and none if the first is trimmed. */
+    /** Enough for one message, and none if the first is trimmed or put off. */
     private List<LogEntryProto> read(long first, int enoughWeight, long leastEntries) {
         var entries = new ArrayList<LogEntryProto>();
-        try {
-            for (long weight = 0;
-                    weight < (entries.size() < leastEntries ? MESSAGE_WEIGHT : enoughWeight);
-                    weight += weight(entries.getLast())) {
-                var entry = Replica.entryAboveTrimPoint(getRaftLog(), first + entries.size());
-                if (entry == null) {
-                    break;
-                }
-                entries.add(entry);
+        for (long weight = 0;
+                weight < (entries.size() < leastEntries ? MESSAGE_WEIGHT : enoughWeight);
+                weight += weight(entries.getLast())) {
+            var entry = context.reader().read(getRaftLog(), first + entries.size());
+            if (entry == null) {
+                break;
             }
-        } catch (RaftLogIOException e) {
-            if (isRunning()) {
-                context.fatal().accept(e);
-            }
+            entries.add(entry);
         }
         return entries;
     }

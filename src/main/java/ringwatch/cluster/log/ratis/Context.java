@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.slf4j.Logger;
@@ -13,6 +14,7 @@ import ringwatch.base.tls.MutualTls;
 /**
  * What the parts of one node's log share.
  *
+ * @param format the one in force
  * @param changed tells the listener, if more is committed or the state is another
  * @param handOver passes the lead to a member, if this one leads. On the loop
  * @param fatal stops the node
@@ -26,6 +28,8 @@ record Context(
         Founding founding,
         Witness witness,
         Incarnations incarnations,
+        EntryReader reader,
+        IntSupplier format,
         Hazards hazards,
         FailureDetector detector,
         Logger logger,

@@ -34,7 +34,7 @@ final class Inspection {
     private final List<Segment> spent = new ArrayList<>();
 
     /** A file's content is wrong, as opposed to out of reach. */
-    static final class Damage extends IOException {
+    static class Damage extends IOException {
         Damage(Path file, String what) {
             super(file + " " + what);
         }
@@ -46,15 +46,9 @@ final class Inspection {
         trimPoint = new TrimPoint(folder.trimPoints());
     }
 
-    static void repair(LogFolder folder, List<Seat> known) throws IOException {
-        try {
-            new Inspection(folder, known).inspect();
-        } catch (Damage | Unreadable damage) {
-            LOG.error(
-                    "The log is damaged: {}. Moved it to {}, and catching up from the other members",
-                    damage.getMessage(),
-                    folder.damaged().takeFolder(folder.group()));
-        }
+    /** Throws {@link Damage} or {@link Unreadable} for what the files themselves cannot make good. */
+    static void run(LogFolder folder, List<Seat> known) throws IOException {
+        new Inspection(folder, known).inspect();
     }
 
     private void inspect() throws IOException {

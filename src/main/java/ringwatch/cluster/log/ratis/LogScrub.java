@@ -3,15 +3,13 @@ package ringwatch.cluster.log.ratis;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.function.IntSupplier;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.files.Folders;
-import ringwatch.base.files.Unreadable;
 
 /**
  * An archive or an absent node may hold the log for days, in which nothing reads it. This reads its old segments in turn, so that
- * damage is mended while the other members' copies are sound. It never stops the node, whose vote and newer entries the log may
- * need. Owned by the keeper's thread.
+ * damage is mended while the other members' copies are sound. A segment that a reader has failed on comes first. The log may need this
+ * node's vote and newer entries, so it stops only if that reader cannot be helped. Owned by the keeper's thread.
  */
 final class LogScrub {
     private static final Duration BETWEEN_SEGMENTS = Duration.ofSeconds(5);
@@ -22,8 +20,8 @@ final class LogScrub {
     private final Context context;
     private final MemberLinks peers;
     private final Stopwatch sinceLast = new Stopwatch();
-    private volatile IntSupplier formatInForce = () -> 0;
     private long readThrough = -1;
+    private OptionalLong verifiedFor = OptionalLong.empty();
     private @Nullable SegmentFetch fetch;
 
     LogScrub(Context context, MemberLinks peers) {
@@ -31,18 +29,24 @@ final class LogScrub {
         this.peers = peers;
     }
 
-    /** From any thread. */
-    void useFormat(IntSupplier inForce) {
-        formatInForce = inForce;
-    }
-
-    void step(Replica running) {
+    void step(Replica running) throws IOException {
+        var wanted = context.reader().putOff();
+        if (wanted.isPresent() && fetch == null && wanted.equals(verifiedFor)) {
+            verifiedFor = OptionalLong.empty();
+            context.reader().resume(running.log());
+            return;
+        }
         try {
             if (fetch != null) {
                 mend(running, fetch);
+            } else if (wanted.isPresent()) {
+                verifiedFor = wanted;
+                for (var segment : Segment.holding(context.folder(), wanted.getAsLong())) {
+                    verify(running, segment);
+                }
             } else if (sinceLast.passed(BETWEEN_SEGMENTS)) {
                 sinceLast.reset();
-                verifyNext(running.log().getSnapshotIndex(), running.log().getLastCommittedIndex());
+                verifyNext(running);
             }
         } catch (IOException e) {
             fetch = null;
@@ -51,14 +55,16 @@ final class LogScrub {
     }
 
     /** Ratis may cut what is not committed. */
-    private void verifyNext(long trimmed, long committed) throws IOException {
+    private void verifyNext(Replica running) throws IOException {
+        long trimmed = running.log().getSnapshotIndex();
+        long committed = running.log().getLastCommittedIndex();
         var next = Segment.allIn(context.folder()).stream()
                 .filter(segment -> segment.last() > Math.max(readThrough, trimmed))
                 .findFirst()
                 .filter(segment -> segment.last() <= committed && isOld(segment));
         readThrough = next.map(Segment::last).orElse(-1L);
         if (next.isPresent()) {
-            verify(next.get());
+            verify(running, next.get());
         }
     }
 
@@ -67,39 +73,34 @@ final class LogScrub {
         return Math.abs(ageMillis) >= LEAST_AGE.toMillis();
     }
 
-    private void verify(Segment segment) throws IOException {
+    private void verify(Replica running, Segment segment) throws IOException {
         try {
             var _ = segment.read();
         } catch (NoSuchFileException _) {
             // It was trimmed meanwhile.
-        } catch (Inspection.Damage | Unreadable damage) {
-            fetch = formatInForce.getAsInt() >= 5 ? new SegmentFetch(segment, peers) : null;
-            context.logger()
-                    .error(
-                            "The log is damaged: {}. {}",
-                            damage.getMessage(),
-                            fetch != null
-                                    ? "Fetching that segment from the other members"
-                                    : "Restart this node while all other members run, or finish the upgrade");
+        } catch (Segment.Rot rot) {
+            if (SegmentFetch.isPossible(context)) {
+                // Ratis has each entry's term in memory.
+                fetch = new SegmentFetch(
+                        context,
+                        peers,
+                        rot,
+                        place -> place.equals(Place.of(running.log().getTermIndex(place.index()))));
+            } else {
+                context.logger()
+                        .error(
+                                "The log is damaged: {}. Restart this node while all other members run, or finish the upgrade",
+                                rot.getMessage());
+            }
         }
     }
 
     private void mend(Replica running, SegmentFetch begun) throws IOException {
-        var others = running.seating().current().stream()
-                .filter(seat -> seat.node() != context.node())
-                .toList();
-        if (!begun.step(running, others)) {
-            return;
+        if (begun.segment.last() <= running.log().getSnapshotIndex()) {
+            fetch = null;
+        } else if (begun.step(running.seating().current())) {
+            fetch = null;
+            begun.store();
         }
-        fetch = null;
-        var segment = begun.segment;
-        if (segment.last() <= running.log().getSnapshotIndex()) {
-            return;
-        } else if (!begun.isWhole()) {
-            throw new IOException("No member in reach has the entries of " + segment.file());
-        }
-        segment.replace(
-                begun.entries(), Folders.create(context.folder().incoming()).resolve("segment"));
-        context.logger().warn("Mended {} with the other members' entries", segment.file());
     }
 }

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +60,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             LogFolder folder,
             Optional<Credentials> tls,
             Founding founding,
+            IntSupplier format,
             Consumer<Throwable> fatal,
             Hazards hazards,
             Logger logger)
@@ -76,6 +76,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 founding,
                 witness,
                 new Incarnations(folder.farewell()),
+                new EntryReader(),
+                format,
                 hazards,
                 new FailureDetector(System.nanoTime()),
                 logger,
@@ -99,6 +101,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /**
      * Returns at once, and joins the other members in the background.
      *
+     * @param format gives the one in force, on any thread
      * @param fatal is told, once and on any thread, of a failed write or another fault that the node must stop for
      * @throws UncheckedIOException if the folder cannot be made, or another process is using it
      */
@@ -108,8 +111,18 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Path folder,
             Optional<Credentials> tls,
             Founding founding,
+            IntSupplier format,
             Consumer<Throwable> fatal) {
-        return open(config, node, folder, tls, founding, fatal, Hazards.NONE, LoggerFactory.getLogger(RatisLog.class));
+        return open(
+                config,
+                node,
+                folder,
+                tls,
+                founding,
+                format,
+                fatal,
+                Hazards.NONE,
+                LoggerFactory.getLogger(RatisLog.class));
     }
 
     static RatisLog open(
@@ -118,12 +131,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Path folder,
             Optional<Credentials> tls,
             Founding founding,
+            IntSupplier format,
             Consumer<Throwable> fatal,
             Hazards hazards,
             Logger logger) {
         try {
             var log = new RatisLog(
-                    config, node, new LogFolder(folder, config.id()), tls, founding, fatal, hazards, logger);
+                    config, node, new LogFolder(folder, config.id()), tls, founding, format, fatal, hazards, logger);
             log.start();
             return log;
         } catch (IOException e) {
@@ -177,7 +191,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             if (running != null) {
                 return running.read(afterIndex, maxBytes);
             }
-        } catch (RaftLogIOException | IllegalStateException e) {
+        } catch (IllegalStateException e) {
             if (running != null && running.info().isAlive()) {
                 fail(e);
             }
@@ -225,11 +239,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public long storedBytes() {
         return context.folder().segmentBytes();
-    }
-
-    @Override
-    public void useFormat(IntSupplier inForce) {
-        keeper.useFormat(inForce);
     }
 
     @Override

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -20,7 +19,6 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
@@ -34,22 +32,25 @@ final class Replica implements AutoCloseable {
     private final RaftServer.Division division;
     private final SegmentIndexes indexes;
     private final FolderMark mark;
+    private final ReadBack readBack;
+    private final LogScrub scrub;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
 
-    private Replica(Context context, RaftServer server) throws IOException {
+    private Replica(Context context, RaftServer server, MemberLinks peers) throws IOException {
+        scrub = new LogScrub(context, peers);
         this.context = context;
         this.server = server;
         division = server.getDivision(context.group());
         VoteFile.install(division);
         indexes = new SegmentIndexes(division.getRaftLog());
+        readBack = new ReadBack(context.folder());
         mark = new FolderMark(
                 context.folder().segments().resolve(FolderMark.NAME),
                 Instant.now().getEpochSecond());
     }
 
     static Replica start(Context context, Seat self, Gate gate, MemberLinks peers) throws IOException {
-        Inspection.repair(context.folder(), context.knownNodes());
         var first = Seating.first(context.config());
         // A spare starts with no members, and learns them from the log.
         var members = first.holds(self.node()) ? first.current() : List.<Seat>of();
@@ -70,7 +71,7 @@ final class Replica implements AutoCloseable {
             threads.runWhile(division.getInfo()::isAlive);
             LoopAsPool.install(division, context.loop());
             server.start();
-            return new Replica(context, server);
+            return new Replica(context, server, peers);
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
@@ -98,9 +99,10 @@ final class Replica implements AutoCloseable {
         return entry == null ? null : Place.of(entry);
     }
 
-    /** On the keeper's thread. Throws if the folder of the entries is no longer the one that Ratis writes to. */
+    /** On the keeper's thread. Throws if the files of the entries are no longer those that Ratis writes to. */
     void beat() throws IOException {
         mark.beat(Instant.now().getEpochSecond());
+        readBack.step(log());
     }
 
     /** Ratis may close the log at any moment. */
@@ -123,6 +125,11 @@ final class Replica implements AutoCloseable {
     /** On the keeper's thread. */
     void dropOldIndexes() {
         indexes.dropBelow(info().getLastAppliedIndex());
+    }
+
+    /** On the keeper's thread. */
+    void scrub() throws IOException {
+        scrub.step(this);
     }
 
     Rpc rpc() {
@@ -153,16 +160,18 @@ final class Replica implements AutoCloseable {
                 : Seat.node(id);
     }
 
-    ReplicatedLog.Span read(long afterIndex, int maxBytes) throws RaftLogIOException {
+    ReplicatedLog.Span read(long afterIndex, int maxBytes) {
         var log = log();
         long committed = log.getLastCommittedIndex();
         var entries = new ArrayList<ReplicatedLog.Entry>();
         long through = afterIndex;
         long bytes = 0;
         while (through < committed && (entries.isEmpty() || bytes < maxBytes)) {
-            var entry = entryAboveTrimPoint(log, through + 1);
+            var entry = context.reader().read(log, through + 1);
             if (entry == null) {
-                return through == afterIndex ? new ReplicatedLog.Trimmed() : span(afterIndex, entries, through);
+                return through == afterIndex && through < log.getSnapshotIndex()
+                        ? new ReplicatedLog.Trimmed()
+                        : span(afterIndex, entries, through);
             }
             if (entry.hasStateMachineLogEntry()) {
                 var data = entry.getStateMachineLogEntry().getLogData().toByteArray();
@@ -178,18 +187,6 @@ final class Replica implements AutoCloseable {
         var previous = through > afterIndex ? placeOf(division, afterIndex) : null;
         return new ReplicatedLog.Entries(
                 entries, through, previous == null ? ReplicatedLog.Entries.UNKNOWN_TERM : previous.term());
-    }
-
-    /** The point may pass the entry at any moment, so it is checked after a failure too. */
-    static @Nullable LogEntryProto entryAboveTrimPoint(RaftLog log, long index) throws RaftLogIOException {
-        try {
-            return index <= log.getSnapshotIndex() ? null : log.get(index);
-        } catch (RaftLogIOException e) {
-            if (index <= log.getSnapshotIndex()) {
-                return null;
-            }
-            throw e;
-        }
     }
 
     /** Returns once the entry is in this member's log, or refused. */

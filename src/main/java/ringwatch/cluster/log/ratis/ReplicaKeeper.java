@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntSupplier;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
@@ -32,10 +31,11 @@ final class ReplicaKeeper {
     private final Gate gate;
     private final MemberLinks peers;
     private final Guard guard;
-    private final LogScrub scrub;
+    private final LogRepair repair;
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile @Nullable Replica replica;
     private volatile @Nullable Port asSpare;
+    private volatile boolean isMending;
     private boolean founded;
     private boolean isWhole;
 
@@ -44,7 +44,7 @@ final class ReplicaKeeper {
         this.gate = gate;
         this.peers = peers;
         this.guard = guard;
-        scrub = new LogScrub(context, peers);
+        repair = new LogRepair(context, peers);
     }
 
     @Nullable
@@ -54,10 +54,6 @@ final class ReplicaKeeper {
 
     void trim(long throughIndex) {
         trimAsked.accumulateAndGet(throughIndex, Math::max);
-    }
-
-    void useFormat(IntSupplier inForce) {
-        scrub.useFormat(inForce);
     }
 
     void step(List<Seat> named) throws IOException, InterruptedException {
@@ -86,7 +82,7 @@ final class ReplicaKeeper {
             dropDamagedLogs(running);
             running.dropOldIndexes();
             trimOneStep(running);
-            scrub.step(running);
+            running.scrub();
         } catch (IllegalStateException | RaftException e) {
             // A server that is closing refuses these, and is dealt with once it has closed.
             if (running.info().isAlive()) {
@@ -115,7 +111,13 @@ final class ReplicaKeeper {
             listenAsSpare();
             self = guard.findOwnSeat();
         }
-        if (self.isPresent()) {
+        if (self.isEmpty()) {
+            return;
+        }
+        isMending = !repair.step();
+        if (isMending) {
+            listenAsSpare();
+        } else {
             endListeningAsSpare();
             guard.onStart();
             replica = Replica.start(context, self.get(), gate, peers);
@@ -124,18 +126,24 @@ final class ReplicaKeeper {
 
     private void listenAsSpare() throws IOException {
         if (asSpare == null) {
-            var port = new Port(context, (from, frame) -> {
-                if (!(frame.message() instanceof Message.Ask ask
-                        && context.hazards().hears(from))) {
-                    throw new RaftException("This node has no seat");
-                }
-                context.incarnations().onAsked(from, ask.incarnation());
-                return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
-            });
+            var port = new Port(context, this::answerAsSpare);
             asSpare = port;
             port.open(Port.addressOf(
                     Seat.find(context.knownNodes(), context.node()).orElseThrow(), context));
         }
+    }
+
+    /** Members that start together may each have what another has lost. One that is mending cannot yet say where its log ends. */
+    private CompletableFuture<Message> answerAsSpare(int from, Frame frame) throws IOException {
+        if (context.hazards().hears(from)) {
+            if (isMending && frame.message() instanceof Message.Fetch wanted) {
+                return SegmentFetch.answer(context.folder(), wanted);
+            } else if (!isMending && frame.message() instanceof Message.Ask ask) {
+                context.incarnations().onAsked(from, ask.incarnation());
+                return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
+            }
+        }
+        throw new RaftException("This node has no seat");
     }
 
     private void endListeningAsSpare() {

@@ -1,23 +1,38 @@
 package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.StoredFile;
 import ringwatch.base.files.Uncached;
+import ringwatch.base.files.Unreadable;
 
 /** One of Ratis's files of entries, and the indexes that its name gives. */
 record Segment(Path file, long first, long last) {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     static final long OPEN = Long.MAX_VALUE;
+
+    /** Damage within one closed segment. */
+    static final class Rot extends Inspection.Damage {
+        final transient Segment segment;
+
+        Rot(Segment segment, String what) {
+            super(segment.file, what);
+            this.segment = segment;
+        }
+    }
 
     static List<Segment> allIn(LogFolder folder) throws IOException {
         var segments = new ArrayList<Segment>();
@@ -34,17 +49,49 @@ record Segment(Path file, long first, long last) {
         return segments;
     }
 
+    static List<Segment> holding(LogFolder folder, long index) throws IOException {
+        return allIn(folder).stream()
+                .filter(segment -> segment.first <= index && index <= segment.last)
+                .toList();
+    }
+
     /** A closed one is read from the device, since a cached copy hides a rotten block, and must be whole. */
     SegmentContent read() throws IOException {
         if (last == OPEN) {
             return SegmentContent.of(StoredFile.readAll(file));
         }
-        var content = SegmentContent.of(Uncached.readAll(file));
-        long end = first + content.entries().size() - 1;
-        if (content.torn() || end != last) {
-            throw new Inspection.Damage(file, "fails its checksum after entry " + end);
+        try {
+            var content = SegmentContent.of(Uncached.readAll(file));
+            long end = first + content.entries().size() - 1;
+            if (content.torn() || end != last) {
+                throw new Rot(this, "fails its checksum after entry " + end);
+            }
+            return content;
+        } catch (Unreadable e) {
+            throw new Rot(this, "cannot be read: " + e.getCause());
         }
-        return content;
+    }
+
+    /**
+     * Another member's entry at one of these indexes is the same as the lost one if it has one of these terms. A segment has one term,
+     * and the leader that made the entry after it had all these in its log (Raft, section 5.3).
+     */
+    Set<Long> provenTerms(LogFolder folder) throws IOException {
+        var own = StoredFile.readAllOrNone(file);
+        var sound = new ArrayList<@Nullable ByteBuffer>();
+        sound.add(SegmentContent.firstEntry(own));
+        sound.add(SegmentContent.lastEntry(own));
+        for (var next : holding(folder, last + 1)) {
+            sound.add(SegmentContent.firstEntry(StoredFile.readAllOrNone(next.file)));
+        }
+        var terms = new HashSet<Long>();
+        for (var bytes : sound) {
+            var entry = bytes == null ? null : LogEntryProto.parseFrom(bytes);
+            if (entry != null && entry.getIndex() >= first && entry.getIndex() <= last + 1) {
+                terms.add(entry.getTerm());
+            }
+        }
+        return terms;
     }
 
     /** Writes a closed one anew, in one durable step. Ratis opens such a file for each read, and needs no offset in it. */

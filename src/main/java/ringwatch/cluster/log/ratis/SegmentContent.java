@@ -13,6 +13,7 @@ import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +23,56 @@ import org.jspecify.annotations.Nullable;
  * @param torn something other than zeros follows the good bytes
  */
 record SegmentContent(List<ByteBuffer> entries, int goodBytes, boolean torn) {
+    static final int HEADER_BYTES = SegmentedRaftLogFormat.getHeaderLength();
+
     static SegmentContent of(byte[] file) {
-        int header = SegmentedRaftLogFormat.getHeaderLength();
-        var entries = new ArrayList<ByteBuffer>();
+        List<ByteBuffer> entries = List.of();
         int end = 0;
-        if (file.length >= header
-                && ByteBuffer.wrap(file, 0, header).equals(SegmentedRaftLogFormat.getHeaderBytebuffer())) {
-            end = header;
-            for (ByteBuffer entry; (entry = entryAt(file, end)) != null; end = entry.limit() + Integer.BYTES) {
-                entries.add(entry);
-            }
+        if (file.length >= HEADER_BYTES
+                && ByteBuffer.wrap(file, 0, HEADER_BYTES).equals(SegmentedRaftLogFormat.getHeaderBytebuffer())) {
+            entries = entriesFrom(file, HEADER_BYTES);
+            end = entries.isEmpty() ? HEADER_BYTES : endOf(entries.getLast());
         }
         return new SegmentContent(
                 entries, end, IntStream.range(end, file.length).anyMatch(at -> file[at] != 0));
+    }
+
+    /** Up to the first that is not sound. */
+    static List<ByteBuffer> entriesFrom(byte[] bytes, int start) {
+        var entries = new ArrayList<ByteBuffer>();
+        for (var entry = entryAt(bytes, start); entry != null; entry = entryAt(bytes, endOf(entry))) {
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    static int endOf(ByteBuffer entry) {
+        return entry.limit() + Integer.BYTES;
+    }
+
+    static @Nullable ByteBuffer firstEntry(byte[] file) {
+        return file.length < HEADER_BYTES ? null : entryAt(file, HEADER_BYTES);
+    }
+
+    /** The sound entry that a closed file ends with, whatever lies before it. */
+    static @Nullable ByteBuffer lastEntry(byte[] file) {
+        for (int length = 1; length < file.length; length++) {
+            int start = file.length - Integer.BYTES - length - CodedOutputStream.computeUInt32SizeNoTag(length);
+            var entry = start >= 0 && lengthAt(file, start) == length ? entryAt(file, start) : null;
+            if (entry != null) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
+    private static int lengthAt(byte[] file, int start) {
+        try {
+            return CodedInputStream.newInstance(file, start, file.length - start)
+                    .readRawVarint32();
+        } catch (IOException malformed) {
+            return -1;
+        }
     }
 
     static byte[] encode(List<LogEntryProto> entries) throws IOException {

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BadDisksTest extends OnMembers {
     @Test
@@ -129,6 +134,7 @@ class BadDisksTest extends OnMembers {
 
     @Test
     void aMemberWithACorruptSegmentSetsItsLogAsideAndCatchesUp() throws IOException {
+        members.useFormat(4);
         members.fill(FIVE);
         members.commit("saved", FIVE);
         members.stop(c);
@@ -156,6 +162,127 @@ class BadDisksTest extends OnMembers {
         assertThat(members.folder(c).resolve("damaged")).doesNotExist();
     }
 
+    /** Each has lost another segment than its neighbour. */
+    @Test
+    void membersThatAllStartWithARottenSegmentMendEachOther() throws IOException {
+        var segments = List.of(closeSegments("saved"), closeSegments("more"));
+        members.stop(FIVE);
+        for (int node : FIVE) {
+            var segment = segments.get(node % 2).get(node);
+            overwrite(segment, Files.size(segment) - 10);
+        }
+        members.start(FIVE);
+
+        assertLogHolds(FIVE, "first", "saved", "after saved", "more", "after more");
+    }
+
+    @Test
+    void theLastSegmentOfATermIsMendedThoughItsFirstEntryIsLost() throws IOException {
+        var segment = closeSegments("saved").get(c);
+        members.stop(c);
+        overwrite(segment, 5);
+        members.start(c);
+
+        assertLogHolds(FIVE, "first", "saved", "after saved");
+        assertThat(members.folder(c).resolve("damaged")).doesNotExist();
+    }
+
+    @Test
+    void aMemberWhoseRottenSegmentTheOthersHaveTrimmedSetsItsLogAside() throws IOException {
+        var segments = closeSegments("saved");
+        members.stop(c);
+        overwrite(segments.get(c), 5);
+        for (int node : List.of(a, b, d, e)) {
+            members.log(node).trim(members.tip(node) - 1);
+            members.await("it is trimmed", () -> Files.notExists(segments.get(node)));
+        }
+        members.start(c);
+
+        members.await("c counts", () -> members.log(c).state().counts());
+        assertThat(members.folder(c).resolve("damaged")).exists();
+    }
+
+    /** Ratis keeps at most eight segments in memory. */
+    @Test
+    void aSegmentThatAReaderFailsOnIsMendedWhileOnlyThreeMembersRun() throws IOException {
+        for (int i = 0; i < 4; i++) {
+            members.fill(FIVE);
+        }
+        members.stop(List.of(d, e));
+        var segment = largeClosedSegments(c).getFirst();
+        var sound = Files.readAllBytes(segment);
+        overwrite(segment, sound.length / 2);
+        Files.setLastModifiedTime(segment, FileTime.from(Instant.now().minusSeconds(60)));
+        long rotten = segment.toFile().lastModified();
+
+        members.await("it is written anew", () -> {
+            var _ = members.texts(c);
+            return segment.toFile().lastModified() != rotten
+                    || !members.failures().isEmpty();
+        });
+
+        assertThat(members.failures()).isEmpty();
+        assertThat(Arrays.mismatch(Files.readAllBytes(segment), sound)).isEqualTo(-1);
+        members.commit("saved", List.of(a, b, c));
+        assertLogHolds(List.of(a, b, c), "first", "saved");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"moved over", "written over", "deleted"})
+    void aMemberStopsWhenOneOfItsSegmentsIsReplaced(String how) throws IOException {
+        var closed = closeSegments("saved").get(c);
+        var open = openSegment(c);
+        var copy = Files.copy(open, members.folder(c).resolve("copy"));
+        members.commit("newest", FIVE);
+
+        switch (how) {
+            case "moved over" -> Files.move(copy, open, StandardCopyOption.REPLACE_EXISTING);
+            case "written over" -> Files.write(open, Files.readAllBytes(copy));
+            default -> Files.delete(closed);
+        }
+
+        members.await("c stops", () -> !members.failures().isEmpty());
+        assertThat(members.failures().removeFirst()).hasMessageContaining("while this node ran");
+        members.stop(c);
+        members.start(c);
+        assertLogHolds(FIVE, "first", "saved", "after saved", "newest");
+    }
+
+    /** Commits a text, and another in a new term. Gives each member's segment with the first. */
+    private List<Path> closeSegments(String text) throws IOException {
+        members.commit(text, FIVE);
+        long index = members.tip(a);
+        members.stop(FIVE);
+        members.start(FIVE);
+        members.commit("after " + text, FIVE);
+        var closed = new ArrayList<Path>();
+        for (int node : FIVE) {
+            closed.add(members.segments(node).stream()
+                    .filter(file -> firstIndex(file) <= index)
+                    .max(Comparator.comparingLong(BadDisksTest::firstIndex))
+                    .orElseThrow());
+        }
+        return closed;
+    }
+
+    private List<Path> largeClosedSegments(int node) throws IOException {
+        return members.segments(node).stream()
+                .filter(file -> !isOpen(file) && file.toFile().length() > 1 << 20)
+                .sorted(Comparator.comparingLong(BadDisksTest::firstIndex))
+                .toList();
+    }
+
+    private static long firstIndex(Path segment) {
+        return Long.parseLong(segment.getFileName().toString().replaceAll("\\D*(\\d+).*", "$1"));
+    }
+
+    private Path openSegment(int node) throws IOException {
+        return members.segments(node).stream()
+                .filter(BadDisksTest::isOpen)
+                .findFirst()
+                .orElseThrow();
+    }
+
     @Test
     void oneSoundCopyOfASegmentMendsTheOtherFour() throws IOException {
         members.fill(FIVE);
@@ -169,7 +296,6 @@ class BadDisksTest extends OnMembers {
     private void assertRotIsMended(List<Integer> nodes) throws IOException {
         var sound = new LinkedHashMap<Path, byte[]>();
         for (int node : nodes) {
-            members.log(node).useFormat(() -> 5);
             var largest = largestClosedSegment(node);
             sound.put(largest, Files.readAllBytes(largest));
             overwrite(largest, Files.size(largest) / 2);
@@ -194,10 +320,7 @@ class BadDisksTest extends OnMembers {
     void aPowerCutThatTearsEveryLastSegmentLosesNothingCommitted() throws IOException {
         members.stop(FIVE);
         for (int node : FIVE) {
-            var open = members.segments(node).stream()
-                    .filter(BadDisksTest::isOpen)
-                    .findFirst()
-                    .orElseThrow();
+            var open = openSegment(node);
             overwrite(open, Files.size(open));
         }
         members.start(FIVE);

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Recorder;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /**
@@ -47,6 +48,7 @@ final class BenchMember {
                 root.resolve("log-" + node),
                 Optional.empty(),
                 Founding.marker(root.resolve("new-" + node)),
+                () -> Formats.NEWEST,
                 failure -> {
                     LoggerFactory.getLogger(BenchMember.class).error("Stopping", failure);
                     Runtime.getRuntime().halt(1);

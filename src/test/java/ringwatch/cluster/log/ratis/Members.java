@@ -37,6 +37,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /** Nodes in one process, on real sockets and files: five with seats, and spares. */
@@ -54,6 +55,7 @@ final class Members implements AutoCloseable {
     private final Map<Integer, RatisLog> running = new ConcurrentHashMap<>();
     private final Map<Integer, Credentials> credentials = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
+    private volatile int format = Formats.NEWEST;
     private final Map<Integer, Hazards> disks = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> diverted = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -153,6 +155,10 @@ final class Members implements AutoCloseable {
                 .toList();
     }
 
+    void useFormat(int inForce) {
+        format = inForce;
+    }
+
     void start(List<Integer> nodes) {
         nodes.forEach(this::start);
     }
@@ -183,6 +189,7 @@ final class Members implements AutoCloseable {
                         folder(node),
                         tls,
                         Founding.marker(marker(node)),
+                        () -> format,
                         failures::add,
                         hazards,
                         LoggerFactory.getLogger(RatisLog.class)));

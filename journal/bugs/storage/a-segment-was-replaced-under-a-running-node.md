@@ -1,0 +1,16 @@
+# A segment was replaced under a running node
+
+**Found by** the developer (a model) who made nodes notice replaced folders, as a limit of that fix.
+
+**Cause.** Ratis keeps its newest segment open. If a copy is moved over it, later entries go to a file with no name. If a copy is written over it, they follow a hole. The member acknowledged them either way.
+
+**Fix.** Twice a second the member lists its segments, and reads on by name from the last entry that it has read back. After four looks on end that do not reach its synced and committed entries, it ends.
+Its next start is one with an old disk.
+
+**Considered.** Comparing inodes at each sync. That misses `cp`, and Ratis itself begins a segment anew under the same name when it cuts one.
+
+**Left.** A replaced file of the graph, or a replaced closed segment, counts as rot: a read, the scrub or a start finds it.
+
+**Test.** `BadDisksTest.aMemberStopsWhenOneOfItsSegmentsIsReplaced`.
+
+**Cost.** At most one segment of 8 MiB is read from the page cache in each look, on the keeper's thread. We did not measure it.
