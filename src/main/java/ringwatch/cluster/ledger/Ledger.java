@@ -34,7 +34,6 @@ public final class Ledger {
     private long lastPosition;
     private volatile Stamps stamps;
     private long placementIndex;
-    private long trimmedThrough;
     private OwedChecks owed;
     private Repeats repeats;
     private FormatHistory formats;
@@ -164,7 +163,6 @@ public final class Ledger {
                 case Proposal.Archival(var note) -> archives.note(note);
                 case Proposal.Trim(long allowedIndex) -> {
                     long throughIndex = archives.trim(allowedIndex);
-                    trimmedThrough = Math.max(trimmedThrough, throughIndex);
                     parcels.onTrimmed(throughIndex);
                     changes.add(new Change.Trimmed(throughIndex));
                 }
@@ -211,7 +209,7 @@ public final class Ledger {
 
     /** The highest trim among the entries applied here. Earlier ones lie below the state that this ledger began from. */
     public long trimmedThrough() {
-        return trimmedThrough;
+        return parcels.floorIndex();
     }
 
     public OwedChecks owed() {

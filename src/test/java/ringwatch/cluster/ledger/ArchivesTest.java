@@ -18,6 +18,13 @@ class ArchivesTest {
     private long seconds;
 
     @Test
+    void aLedgerThatIsReadFromACheckpointKnowsHowFarTheLogIsTrimmed() {
+        var _ = trim(300, 280);
+
+        assertThat(new Ledger(ledger.state()).trimmedThrough()).isEqualTo(280);
+    }
+
+    @Test
     void noTrimPassesTheArchiveThatIsFurthestBehind() {
         note(100, new Note.Began("a"));
         note(110, new Note.Began("b"));
