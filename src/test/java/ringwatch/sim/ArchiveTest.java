@@ -72,6 +72,8 @@ class ArchiveTest {
                         "aging.clockMicros",
                         "aging.leaderMicros",
                         "aging.marks")
+                // The replay ends at a later entry, where the two clocks may round the other way.
+                .withEqualsForFields((Long a, Long b) -> Math.abs(a - b) <= 1, "aging.dates.wallAheadMicros")
                 .isEqualTo(late.snapshot().ledger());
         assertThat(replayed.witness.ledger.grants()).contains(grant.withDisabled(true));
         replayed.runUntilCalm();

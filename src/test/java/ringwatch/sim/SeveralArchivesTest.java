@@ -76,6 +76,23 @@ class SeveralArchivesTest {
         assertThat(known(cluster)).hasSize(3);
     }
 
+    /** Each is ahead whenever it reports. */
+    @Test
+    void aCloneThatKeptStepWithItsOriginalIsNotOutrunOnceItStops() {
+        var cluster = SimulatedCluster.withSeed(3, Shape.FIVE_NODES);
+        var original = SimulatedArchiver.following(cluster);
+        var clone = new SimulatedArchiver(cluster, original.shelf.copy());
+        clone.shelf.place = original.shelf.place;
+        cluster.runFor(ofMillis(300));
+        clone.start();
+        cluster.runFor(ofSeconds(4));
+
+        clone.kill();
+        cluster.runFor(ofSeconds(8));
+
+        assertCatchesUp(cluster, clone);
+    }
+
     @Test
     void anArchiverWhoseDiskIsFullStillShowsThatItRuns() {
         var cluster = SimulatedCluster.withSeed(4, Shape.FIVE_NODES);

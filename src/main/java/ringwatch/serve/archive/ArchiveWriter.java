@@ -75,9 +75,9 @@ public final class ArchiveWriter {
         isUnclaimed = false;
     }
 
-    /** The cluster has heard this of the id. If that is more than these files have, another folder has the id too. */
+    /** The cluster has heard this of the id. If that is more than this label vouches for, another folder has the id too. */
     void compareWith(Archives.Archive reported) {
-        isCopy |= reported.throughIndex() > (last == null ? reported.afterIndex() : last.index() - 1);
+        isCopy |= reported.throughIndex() > Math.max(reported.afterIndex(), label.lastIndex() - 1);
     }
 
     /** Null until it has one. */

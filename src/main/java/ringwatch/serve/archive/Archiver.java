@@ -78,7 +78,7 @@ public final class Archiver {
 
     public void start() {
         later(0, this::copy);
-        later(0, this::tell);
+        later(0, this::look);
     }
 
     private void copy() {
@@ -124,9 +124,14 @@ public final class Archiver {
         }
     }
 
-    private void tell() {
+    /** Comes before each note, which would overwrite what a clone has reported under the same id. */
+    private void look() {
+        tell(null);
+    }
+
+    private void tell(Archives.@Nullable Note note) {
         var last = writer.last();
-        sources.tell(isOneHistory && !writer.isUnclaimed() ? note() : null, answer -> {
+        sources.tell(note, answer -> {
             if (!(answer instanceof Answer.Standing standing)) {
                 sources.moveOn();
                 onNoAnswer(answer);
@@ -137,7 +142,13 @@ public final class Archiver {
                 settleClaim(standing.format());
                 onStanding(standing.archives());
             }
-            later(hasCaughtUp ? TELL_NANOS : PAUSE_NANOS, this::tell);
+            boolean hasLooked = note == null && answer instanceof Answer.Standing && !isRefused;
+            var next = hasLooked && isOneHistory && !writer.isUnclaimed() ? note() : null;
+            if (next != null) {
+                tell(next);
+            } else {
+                later(hasCaughtUp ? TELL_NANOS : PAUSE_NANOS, this::look);
+            }
         });
     }
 
