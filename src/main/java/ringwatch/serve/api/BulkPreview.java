@@ -1,14 +1,19 @@
 package ringwatch.serve.api;
 
+import java.util.ArrayList;
 import java.util.Currency;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Name;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.ReadMark;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
@@ -35,28 +40,34 @@ record BulkPreview(Service service, Currency currency) {
                             .filter(TransferFile::isWaiting)
                             .map(each -> each.transfer().id())
                             .distinct();
-                    return call.read(
-                            service.casework().standings(ids.toList()),
-                            found -> Reply.ok(json -> {
-                                var waiting = found.stream()
-                                        .filter(each -> each.file().isWaiting()
-                                                && positions.contains(
-                                                        each.file().position()))
-                                        .toList();
-                                var said = waiting.stream()
-                                        .flatMap(each -> Stream.concat(
-                                                each.file().history().entries().stream(), each.caseActions().stream()));
-                                Json.objects(
-                                        json,
-                                        "items",
-                                        waiting,
-                                        each -> item(each.file(), sparedFor(id, verb, call, each)));
-                                Json.objects(json, "actions", said.distinct().toList(), CaseViews::actionWithSubject);
+                    var items = new ArrayList<Json.Members>();
+                    var said = new LinkedHashSet<History.Entry>();
+                    return eachStanding(call, ids.toList(), each -> {
+                                if (each.file().isWaiting()
+                                        && positions.contains(each.file().position())) {
+                                    items.add(item(each.file(), sparedFor(id, verb, call, each)));
+                                    said.addAll(each.file().history().entries());
+                                    said.addAll(each.caseActions());
+                                }
+                            })
+                            .thenApply(_ -> Reply.ok(json -> {
+                                Json.objects(json, "items", items, each -> each);
+                                Json.objects(json, "actions", List.copyOf(said), CaseViews::actionWithSubject);
                                 json.writeNumberProperty("read_at", file.readAt());
                                 json.writeStringProperty(
                                         "next", file.goesOnBelow(through) ? Long.toString(file.next()) : null);
                             }));
                 });
+    }
+
+    private CompletionStage<Boolean> eachStanding(Call call, List<Name> ids, Consumer<Standing> take) {
+        return ids.isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : call.read(service.casework().standings(ids), found -> {
+                            found.forEach(take);
+                            return Standing.unread(ids, found);
+                        })
+                        .thenCompose(unread -> eachStanding(call, unread, take));
     }
 
     private Json.Members item(TransferFile file, @Nullable String spared) {

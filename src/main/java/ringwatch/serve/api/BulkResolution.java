@@ -125,8 +125,10 @@ final class BulkResolution {
                                 .count();
                         requested += effect.requests().size();
                         var left = attempts.stream()
+                                .filter(_ -> effect.isEmpty())
                                 .map(attempt -> attempt.action().subject());
-                        return effect.isEmpty() ? left.toList() : List.of();
+                        return Stream.concat(left, Standing.unread(ids, standings).stream())
+                                .toList();
                     });
         });
     }

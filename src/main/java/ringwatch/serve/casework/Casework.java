@@ -147,14 +147,14 @@ public final class Casework {
                                 .toList()))));
     }
 
-    /** Of those of the transfers that exist. */
+    /** Of those of the transfers that exist. If very many cases cite them, the later ones are left {@link Standing#unread}. */
     public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
         return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(reads, ids, files -> {
             // A timeout's row reaches its shard only with its notice, but its bank has been told already.
             if (moment.rowsAwaitNotice() && files.stream().anyMatch(TransferFile::lacksRow)) {
                 done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));
             } else {
-                readers.standings.read(reads, files, checked, ReadMark.of(moment), found(done));
+                readers.standings.readFirst(reads, files, checked, ReadMark.of(moment), found(done));
             }
         }));
     }

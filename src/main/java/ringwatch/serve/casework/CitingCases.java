@@ -3,6 +3,7 @@ package ringwatch.serve.casework;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -17,6 +18,9 @@ import ringwatch.pipeline.sink.Citations.Cited;
 final class CitingCases {
     /** For one transfer. */
     static final int MAX_CASES_OF_A_SHARD = 32;
+
+    /** The citations and questions after which {@link #findFirst} stops. One round of questions can add twice as many. */
+    static final int BUDGET = 16_384;
 
     @WireId(715)
     record Citing(List<Cited> transfers, long through) implements Question.Query<Found> {}
@@ -49,7 +53,12 @@ final class CitingCases {
 
     /** By the alerts through a number. */
     void find(Reads reads, List<Cited> transfers, long through, Consumer<Found> done) {
-        goOn(reads, transfers, through, new Found(new ArrayList<>(), new ArrayList<>()), done);
+        new Search(reads, transfers, through, Long.MAX_VALUE, (found, _) -> done.accept(found)).goOn(0, 0);
+    }
+
+    /** The same for as many of the first transfers as bounded work allows, and at least one. It tells how many. */
+    void findFirst(Reads reads, List<Cited> transfers, long through, ObjIntConsumer<Found> done) {
+        new Search(reads, transfers, through, BUDGET, done).goOn(0, 0);
     }
 
     /** Gives those of the transfers that one case cites. */
@@ -64,19 +73,37 @@ final class CitingCases {
                         parts.stream().flatMap(part -> part.transfers.stream()).toList()));
     }
 
-    private void goOn(Reads reads, List<Cited> left, long through, Found all, Consumer<Found> done) {
-        if (left.isEmpty()) {
-            done.accept(all);
-            return;
+    private final class Search {
+        private final Reads reads;
+        private final List<Cited> transfers;
+        private final long through;
+        private final long budget;
+        private final ObjIntConsumer<Found> done;
+        private final Found all = new Found(new ArrayList<>(), new ArrayList<>());
+
+        Search(Reads reads, List<Cited> transfers, long through, long budget, ObjIntConsumer<Found> done) {
+            this.reads = reads;
+            this.transfers = transfers;
+            this.through = through;
+            this.budget = budget;
+            this.done = done;
         }
-        var part = left.subList(0, Math.min(left.size(), ListMerge.MAX_STEPS));
-        reads.askEveryShard(archive.keys.shards(), new Citing(part, through), answers -> {
-            for (var found : answers) {
-                all.citations.addAll(found.citations);
-                all.crowded.addAll(found.crowded);
+
+        void goOn(int from, int questions) {
+            if (from == transfers.size() || all.citations.size() + questions >= budget) {
+                done.accept(all, from);
+                return;
             }
-            goOn(reads, left.subList(part.size(), left.size()), through, all, done);
-        });
+            int shards = archive.keys.shards();
+            int to = Math.min(transfers.size(), from + Math.ceilDiv(2 * BUDGET, shards * (MAX_CASES_OF_A_SHARD + 1)));
+            reads.askEveryShard(shards, new Citing(transfers.subList(from, to), through), answers -> {
+                for (var found : answers) {
+                    all.citations.addAll(found.citations);
+                    all.crowded.addAll(found.crowded);
+                }
+                goOn(to, questions + shards);
+            });
+        }
     }
 
     private Found answer(int shard, Citing ask) {

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -182,12 +183,19 @@ public final class Expiry {
 
             /** Gives those that must be judged again. */
             CompletionStage<List<DueTransfers.Due>> tryOnce(List<DueTransfers.Due> due) {
+                var ids = due.stream().map(DueTransfers.Due::id).distinct().toList();
                 return hasFailed
                         ? completedFuture(List.of())
                         : ifFound(
-                                casework.standings(
-                                        due.stream().map(DueTransfers.Due::id).toList()),
-                                standings -> resolve(due, standings),
+                                casework.standings(ids),
+                                standings -> {
+                                    var unread = Set.copyOf(Standing.unread(ids, standings));
+                                    return resolve(due, standings)
+                                            .thenApply(left -> Stream.concat(
+                                                            left.stream(),
+                                                            due.stream().filter(item -> unread.contains(item.id())))
+                                                    .toList());
+                                },
                                 this::fail);
             }
 

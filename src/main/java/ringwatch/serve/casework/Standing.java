@@ -49,6 +49,13 @@ public record Standing(
     /** An account's two flags, and when the mule flag was last cleared. */
     public record Flags(Name account, FlagState mule, FlagState exempt, long lastClearing) {}
 
+    /** Those of the distinct ids that a read did not get to. */
+    public static List<Name> unread(List<Name> ids, List<Standing> read) {
+        return read.isEmpty()
+                ? List.of()
+                : ids.subList(ids.indexOf(read.getLast().file.transfer().id()) + 1, ids.size());
+    }
+
     /**
      * With it, an action is saved only while this still stands. Any case may come to cite the
      * transfer, and while its check runs, any may yet become its own.

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
@@ -38,9 +39,25 @@ final class Standings {
 
     /** The files were read after {@code checked} was. */
     void read(Reads reads, List<TransferFile> files, Checked checked, ReadMark mark, Consumer<List<Standing>> done) {
-        var reading = new Reading(reads, files, checked, mark);
-        reading.readCases(() -> reading.readFlags(
-                () -> done.accept(files.stream().map(reading::standingOf).toList())));
+        citingCases.find(
+                reads,
+                asCited(files),
+                mark.alerts(),
+                found -> new Reading(reads, files, checked, mark).finish(found, done));
+    }
+
+    /** The same for the first of them, as many as bounded work allows. */
+    void readFirst(
+            Reads reads, List<TransferFile> files, Checked checked, ReadMark mark, Consumer<List<Standing>> done) {
+        citingCases.findFirst(
+                reads,
+                asCited(files),
+                mark.alerts(),
+                (found, count) -> new Reading(reads, files.subList(0, count), checked, mark).finish(found, done));
+    }
+
+    private static List<Cited> asCited(List<TransferFile> files) {
+        return files.stream().map(TransferFile::asCited).toList();
     }
 
     /** What the shards have said so far about some transfers. */
@@ -62,21 +79,26 @@ final class Standings {
             this.mark = mark;
         }
 
-        void readCases(Runnable then) {
-            citingCases.find(reads, files.stream().map(TransferFile::asCited).toList(), mark.alerts(), found -> {
-                crowded.addAll(found.crowded());
-                found.citations()
-                        .forEach(citation -> citations
-                                .computeIfAbsent(citation.transfer(), _ -> new ArrayList<>())
-                                .add(citation));
-                var ids = Stream.concat(
-                        files.stream().flatMap(file -> file.findings().stream()).map(Finding::caseId),
-                        found.citations().stream().map(Citation::caseId));
-                askEach(ids, Name::of, id -> new CaseStatus.Of(id, mark.alerts()), cases, then);
-            });
+        void finish(CitingCases.Found found, Consumer<List<Standing>> done) {
+            readCases(
+                    found,
+                    () -> readFlags(() ->
+                            done.accept(files.stream().map(this::standingOf).toList())));
         }
 
-        void readFlags(Runnable then) {
+        private void readCases(CitingCases.Found found, Runnable then) {
+            crowded.addAll(found.crowded());
+            found.citations()
+                    .forEach(citation -> citations
+                            .computeIfAbsent(citation.transfer(), _ -> new ArrayList<>())
+                            .add(citation));
+            var ids = Stream.concat(
+                    files.stream().flatMap(file -> file.findings().stream()).map(Finding::caseId),
+                    found.citations().stream().map(Citation::caseId));
+            askEach(ids, Name::of, id -> new CaseStatus.Of(id, mark.alerts()), cases, then);
+        }
+
+        private void readFlags(Runnable then) {
             var waiting = files.stream().filter(TransferFile::isWaiting).toList();
             askEach(
                     waiting.stream().flatMap(file -> file.strongFindings().stream()),
@@ -105,7 +127,7 @@ final class Standings {
             });
         }
 
-        Standing standingOf(TransferFile file) {
+        private Standing standingOf(TransferFile file) {
             var citing = citationsOf(file);
             var inCases = Stream.concat(
                             file.findings().stream()
@@ -117,7 +139,12 @@ final class Standings {
             }
             var objections = new ArrayList<Objection>();
             inCases.forEach(inCase -> addFraud(inCase, objections));
-            citing.forEach(citation -> addOpenCase(citation, objections));
+            var objecting = objections.stream().map(Objection::caseId).collect(Collectors.toCollection(HashSet::new));
+            for (var citation : citing) {
+                if (objecting.add(citation.caseId())) {
+                    addOpenCase(citation, objections);
+                }
+            }
             if (crowded.contains(file.asCited())) {
                 long latest = citing.getLast().announcedThrough();
                 objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
@@ -151,8 +178,7 @@ final class Standings {
         /** A transfer's own open case is none: releasing it is how that case is worked. */
         private void addOpenCase(Citation citation, List<Objection> objections) {
             var status = get(cases, citation.caseId());
-            if (status.isOpen()
-                    && objections.stream().noneMatch(other -> status.id().equals(other.caseId()))) {
+            if (status.isOpen()) {
                 objections.add(new Objection(
                         Ground.OPEN_CASE,
                         Math.max(

@@ -156,11 +156,12 @@ final class Office {
     }
 
     Standing standing(Name id, long checkedThrough) {
-        List<Standing> found = await(done -> readers.archive.askTransfers(
-                reads,
-                List.of(id),
-                files -> readers.standings.read(reads, files, checked(checkedThrough), mark(), done)));
-        return found.getFirst();
+        return firstStandings(List.of(id), checkedThrough).getFirst();
+    }
+
+    List<Standing> firstStandings(List<Name> ids, long checkedThrough) {
+        return await(done -> readers.archive.askTransfers(
+                reads, ids, files -> readers.standings.readFirst(reads, files, checked(checkedThrough), mark(), done)));
     }
 
     List<Standing.Ground> objectionsTo(Name id, long checkedThrough) {

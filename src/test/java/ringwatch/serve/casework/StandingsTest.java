@@ -90,6 +90,22 @@ class StandingsTest {
     }
 
     @Test
+    void oneReadTakesInABoundedNumberOfCitationsAndNamesTheTransfersThatItLeft() {
+        var wide = new Office(1, 48, new MemoryFacts());
+        var legs =
+                IntStream.range(0, 120).mapToObj(i -> wide.timeout("leg" + i)).toList();
+        legs.forEach(leg -> IntStream.range(0, 500).forEach(i -> wide.ring("A" + i, leg)));
+
+        var read = wide.firstStandings(legs, wide.position);
+
+        assertThat(read)
+                .isNotEmpty()
+                .allSatisfy(standing -> assertThat(standing.cases()).hasSize(500));
+        assertThat(500 * read.size()).isLessThanOrEqualTo(3 * CitingCases.BUDGET);
+        assertThat(Standing.unread(legs, read)).isEqualTo(legs.subList(read.size(), legs.size()));
+    }
+
+    @Test
     void aLegIsNotCleanWhileACaseThatCitesItIsOpenOrTheAlertThatDoesIsConfirmed() {
         for (int seed = 0; seed < 20; seed++) {
             var random = new SplittableRandom(seed);
