@@ -28,5 +28,5 @@ And they missed `DE89_3704_…`, `DE89*3000`, `NONREF` and `{{payee}}`. The miss
 **A later tester** found IBANs in full-width characters and grouped with `+`. We had listed the signs that may stand between groups. Now any may, since the check digits are the evidence.
 `XX4417` and `-1` are refused too, though a test had called `XX1234` ordinary: banks write the last four digits so. `0` stays an account. It is the first one in AMLSim's data, so refusing it would lose real legs.
 
-**What is left.** `X4417`, `999999` and `1234567890` are accounts, since they may well be real. `100XXX` is refused as a mask, though it may be real too.
-A bank's id that lost its leading zeros gets a warning and `--bank-digits`, since only the user knows whether `20` and `020` are two banks.
+**What is left.** `X4417`, `999999` and `1234567890` are accounts, since [they may well be real](values-that-read-two-ways.md). `100XXX` is refused as a mask, though it may be real too.
+A bank's id that lost its leading zeros [stops its file](a-bank-that-lost-its-zeros.md) until `--bank-digits` is given, since only the user knows whether `20` and `020` are two banks.

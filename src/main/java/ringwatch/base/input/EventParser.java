@@ -40,6 +40,10 @@ public final class EventParser {
         this.zone = zone;
     }
 
+    public ZoneId zone() {
+        return zone;
+    }
+
     public Transfer transfer(Fields row) {
         return transfer(row, "");
     }

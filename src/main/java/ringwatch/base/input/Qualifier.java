@@ -93,6 +93,14 @@ public record Qualifier(String name, Kind kind) {
                 OF_ROW + "(?:errors?(?: ?(?:code|message|msg|reason))?"
                         + "|(?:reject(?:ion)?|fail(?:ure)?|decline|return|cancel(?:lation)?|reversal) ?(?:code|reason)"
                         + CODE + ")"),
+        /** Only in a file: over the API, a bank's test wants its decision. */
+        IS_TEST(About.STANDING, IS + "(?:test|sandbox|simulated)(?: ?mode)? ?" + OF_ROW + INDICATOR),
+        /** Only in a statement, whose holder is the payer of a debit and the payee of a credit. */
+        DIRECTION(
+                About.STANDING,
+                OF_ROW
+                        + "(?:direction|(?:(?:credit|debit|cdt|dbt|cr|dr|soll|haben) ?(?:or )?){2}(?:kennzeichen)?|d ?c|in ?out)"
+                        + INDICATOR + CODE),
         /** Such as {@code payer_timezone}. The time may or may not be in it. */
         PARTYS_ZONE(
                 About.TIME,
@@ -125,6 +133,10 @@ public record Qualifier(String name, Kind kind) {
             };
         }
 
+        private boolean countsOnlyInFiles() {
+            return this == IS_TEST || this == DIRECTION;
+        }
+
         public boolean isZone() {
             return about == About.TIME;
         }
@@ -140,6 +152,28 @@ public record Qualifier(String name, Kind kind) {
         return Zones.isOne(value) ? Optional.of(new Qualifier(name, Kind.PARTYS_ZONE)) : Optional.empty();
     }
 
+    /** For a name that says nothing in JSON. */
+    public static Optional<Qualifier> namedInFile(String name) {
+        var words = Words.of(name);
+        return Stream.of(Kind.values())
+                .filter(kind -> kind.countsOnlyInFiles()
+                        && name.length() <= MAX_TELLING_CHARS
+                        && kind.names.matcher(words).matches())
+                .findFirst()
+                .map(kind -> new Qualifier(name, kind));
+    }
+
+    /** A nested object may be about anything, so its field counts only if the value bears the name out. */
+    Optional<Qualifier> ifNestedWith(String value) {
+        var cautious = switch (kind) {
+            case CURRENCY, ROWS_CURRENCY, SOME_CURRENCY -> Kind.MAYBE_CURRENCY;
+            case STATE -> Kind.SOME_STATE;
+            case ZONE, SOME_ZONE -> Kind.PARTYS_ZONE;
+            default -> kind;
+        };
+        return Optional.of(new Qualifier(name, cautious)).filter(_ -> !kind.isZone() || Zones.isOne(value));
+    }
+
     static boolean isOfAnotherThing(String name) {
         return OF_ANOTHER_THING.matcher(Words.of(name)).matches();
     }
@@ -149,7 +183,8 @@ public record Qualifier(String name, Kind kind) {
         var words = Words.of(name);
         return PickedColumn.kindOf(name)
                 .or(() -> Stream.of(Kind.values())
-                        .filter(kind -> kind.names.matcher(words).matches())
+                        .filter(kind -> !kind.countsOnlyInFiles()
+                                && kind.names.matcher(words).matches())
                         .findFirst()
                         .filter(_ -> !isOfAnotherThing(name)))
                 .map(kind -> new Qualifier(name, kind));

@@ -74,6 +74,15 @@ public record Qualifiers(List<Qualifier> all) {
                         || filled(valueOf::apply, Kind.STATE).isEmpty());
     }
 
+    /** Also those of a row's nested objects, under paths such as {@code details.currency}. */
+    public Qualifiers andNested(Collection<String> paths, UnaryOperator<String> valueOf) {
+        return paths.isEmpty()
+                ? this
+                : and(among(paths).all.stream()
+                        .flatMap(field -> field.ifNestedWith(valueOf.apply(field.name())).stream())
+                        .toList());
+    }
+
     public Qualifiers and(List<Qualifier> more) {
         return more.isEmpty()
                 ? this

@@ -58,6 +58,8 @@ public enum States {
 
     private static final Set<String> NO_FAULT = NonValues.words("OK SUCCESS NOERROR NOERRORS 0000");
 
+    private static final Set<String> DEBIT = NonValues.words("DBIT DEBIT DR D S SOLL OUT OUTGOING OUTBOUND SENT");
+
     private final String expected;
 
     States(String expected) {
@@ -82,6 +84,8 @@ public enum States {
             case IS_LISTED -> isOfPayment() || this == NOT_ENDED || !mayDeny(value);
             case LAST_DAY -> isOfPayment() || admit(Qualifier.Kind.IS_VOID, value);
             case IS_PENDING -> this != SETTLED || NO.contains(word);
+            case IS_TEST -> !YES.contains(word);
+            case DIRECTION -> DEBIT.contains(word);
             case FAULT -> !isOfPayment() || NO.contains(word) || NO_FAULT.contains(word);
             case IS_VOID -> NO.contains(word) || NEVER.matcher(value).lookingAt();
             case IS_ENDED -> isOfPayment() || admit(Qualifier.Kind.IS_VOID, value);
@@ -99,7 +103,8 @@ public enum States {
             case HOLDS, IS_DONE, IS_ENABLED -> "true";
             case IS_MULE, IS_EXEMPT, IS_HIGH_RISK, IS_LISTED -> "true. To take the row away, send remove as true";
             case LAST_DAY -> "nothing: a row has no last day, and holds until it is removed";
-            case IS_VOID, IS_ENDED, IS_PENDING -> "false or nothing";
+            case IS_VOID, IS_ENDED, IS_PENDING, IS_TEST -> "false or nothing";
+            case DIRECTION -> "a debit, since a credit may need payer and payee swapped";
             case FAULT -> "nothing, as in a payment that has not failed";
             default -> expected;
         };

@@ -107,6 +107,13 @@ public final class Zones {
         return season.offset;
     }
 
+    /** Whether the text names a region whose clocks showed this time twice. */
+    public static boolean repeats(LocalDateTime time, String text) {
+        var region = REGION_IDS.get(text.strip().toUpperCase(Locale.ROOT));
+        return region != null
+                && ZoneId.of(region).getRules().getValidOffsets(time).size() > 1;
+    }
+
     /** Whether a zone may be so far from UTC. */
     static boolean isInUse(double offsetSeconds) {
         return offsetSeconds % QUARTER_HOUR_SECONDS == 0 && Math.abs(offsetSeconds) <= MAX_OFFSET_SECONDS;

@@ -132,15 +132,21 @@ final class JsonRow implements Fields {
 
     @Override
     public Qualifiers qualifiers(States states) {
-        return Qualifiers.among(
-                values.keySet(),
-                name -> Objects.requireNonNull(values.get(name)).text(),
-                states);
+        return Qualifiers.among(values.keySet(), this::textAt, states).andNested(nested.keySet(), this::textAt);
+    }
+
+    private String textAt(String path) {
+        return Objects.requireNonNull(valueAt(path)).text();
+    }
+
+    private @Nullable Value valueAt(String path) {
+        var value = values.get(path);
+        return value != null ? value : nested.get(path);
     }
 
     @Override
     public @Nullable String anyValue(String name) {
-        var value = values.get(name);
+        var value = valueAt(name);
         return value == null || value.token() == JsonToken.VALUE_NULL || value.equals(REPEATED)
                 ? get(name)
                 : value.isHollow() ? null : value.text();

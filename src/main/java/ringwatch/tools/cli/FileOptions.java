@@ -94,7 +94,8 @@ final class FileOptions {
     @Option(
             names = "--bank-digits",
             paramLabel = "N",
-            description = "In BANK:NUMBER, give a bank's id that is a number N digits, by leading zeros.")
+            description =
+                    "In BANK:NUMBER, give a bank's id that is a number N digits, by leading zeros. 0 takes each as it is written.")
     private Optional<Integer> bankDigits = Optional.empty();
 
     ReadOptions options(Currency currency) {
@@ -113,8 +114,8 @@ final class FileOptions {
     }
 
     private Meanings meanings() {
-        if (bankDigits.filter(digits -> digits < 1 || digits > MAX_BANK_DIGITS).isPresent()) {
-            throw new BadInput("--bank-digits", bankDigits.get().toString(), "1 to " + MAX_BANK_DIGITS);
+        if (bankDigits.filter(digits -> digits < 0 || digits > MAX_BANK_DIGITS).isPresent()) {
+            throw new BadInput("--bank-digits", bankDigits.get().toString(), "0 to " + MAX_BANK_DIGITS);
         }
         var named = new LinkedHashMap<String, String>();
         for (var zone : zones) {

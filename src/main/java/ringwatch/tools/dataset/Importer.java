@@ -7,7 +7,6 @@ import java.util.EnumSet;
 import java.util.List;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.model.Event;
 import ringwatch.client.RingwatchClient;
 
 /** Loads a data set's reference data and history. A bad row or file is reported, and spoils nothing else. */
@@ -40,9 +39,6 @@ public final class Importer {
     private final Listener listener;
     private final SharedValues sharedValues = new SharedValues();
 
-    /** One for each file that has been started. */
-    private final List<BankIds> bankIds = new ArrayList<>();
-
     private boolean clean = true;
 
     public Importer(RingwatchClient client, EventParser parser, EarlierReleases earlierReleases, Listener listener) {
@@ -55,7 +51,8 @@ public final class Importer {
     /** Returns when all that can be saved is, and tells whether that was everything. */
     public boolean load(Request request) throws IOException {
         var folder = new DataSetFolder(request.dataSet);
-        var run = new TableImport.Run(client, listener, ChunkLoader.position(client), request.overwrites, this::watch);
+        var run = new TableImport.Run(
+                client, listener, ChunkLoader.position(client), request.overwrites, sharedValues::add);
         folder.unread()
                 .forEach(file -> listener.problem(BadInput.shown(String.valueOf(file.getFileName()))
                         + ": not read, since a data set has no file of this name"));
@@ -73,7 +70,7 @@ public final class Importer {
                 current = open(each.table().file().path(), each.table().kind(), request, run);
                 current.begin(List.of(current));
             }
-            bankIds.add(new BankIds());
+            BankIds.requireNoTwins(client, current.table(), request.options);
             clean &= current.run();
             loaded.add(current);
         }
@@ -81,7 +78,6 @@ public final class Importer {
             clean &= each.nameIdleFlags();
         }
         sharedValues.note().ifPresent(listener::problem);
-        bankIds.stream().flatMap(ids -> ids.note(client).stream()).findFirst().ifPresent(listener::problem);
         Settling.await(client, listener::problem);
         return clean;
     }
@@ -116,11 +112,6 @@ public final class Importer {
         var reading = request.settlesAnew ? file.settle(request.options, parser) : file.resume(request.options, parser);
         reading.table().file().requireUnchanged();
         return new TableImport(run, reading, earlierReleases.readingsOf(reading.table()));
-    }
-
-    private void watch(List<Event> events) {
-        sharedValues.add(events);
-        bankIds.getLast().add(events);
     }
 
     private void problem(String message) {

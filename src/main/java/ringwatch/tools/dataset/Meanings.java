@@ -73,7 +73,8 @@ public record Meanings(
                 hasStates ? keptStates : Set.of(),
                 hasStates ? skippedStates : Set.of(),
                 header.names().stream().filter(this::ignores).collect(Collectors.toUnmodifiableSet()),
-                bankDigits.filter(_ -> header.kind().columns().stream().anyMatch(NameCells::isAccount)));
+                bankDigits.filter(digits -> digits != BankIds.AS_WRITTEN
+                        && header.kind().columns().stream().anyMatch(NameCells::isAccount)));
     }
 
     /** A state that is now given with its column replaces one that was given without. */

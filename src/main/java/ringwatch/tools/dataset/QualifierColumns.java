@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -30,6 +31,10 @@ final class QualifierColumns {
 
     private static final Pattern WORD =
             Pattern.compile("\\p{Lu}{0,2}\\p{Sc}|(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
+
+    private static final Pattern PAYEES_COUNTRY = Pattern.compile(
+            "(?:payee|bene(?:f|ficiary)?|creditor|cdtr|receiv(?:er|ing)|recipient|dest(?:ination)?|target|to)"
+                    + "(?:bank|agent|agt|account)?(?:country|ctry)(?:code|iso)?");
 
     private final Header header;
     private final Map<String, Source> sources = new LinkedHashMap<>();
@@ -59,7 +64,7 @@ final class QualifierColumns {
                 new Source.Cell(place, true)));
         addUnitOf("amount", AMOUNT, meanings, word -> Currencies.isUnit(word) || Currencies.isSign(word));
         addUnitOf("time", TIME, meanings, Zones::isAbbreviation);
-        qualifiers = new Qualifiers(Qualifiers.among(sources.keySet()).all().stream()
+        qualifiers = new Qualifiers(Stream.concat(Qualifiers.among(sources.keySet()).all().stream(), onlyOfFiles())
                 .filter(column -> !meanings.ignores(column.name()))
                 .filter(column -> header.kind().hasValues()
                         ? column.kind().concernsPayments()
@@ -120,6 +125,24 @@ final class QualifierColumns {
                         .noneMatch(column -> column.name().equals(name)))
                 .map(BadInput::shown)
                 .toList();
+    }
+
+    /** One that may be the payee's country, if the file gives that in no other. */
+    Optional<String> unreadCountry() {
+        int index = header.kind().columns().indexOf("payee_country");
+        return unknownNames.stream()
+                .filter(_ -> index >= 0 && header.sources().get(index).equals(Source.NONE))
+                .filter(name -> PAYEES_COUNTRY.matcher(Header.normal(name)).matches())
+                .findFirst();
+    }
+
+    /** A direction changes nothing where the file itself says who pays. */
+    private Stream<Qualifier> onlyOfFiles() {
+        boolean namesPayers = headersOf("payer").anyMatch(name -> Header.spells(name, "payer"));
+        return sources.keySet().stream()
+                .filter(_ -> header.kind().hasValues())
+                .flatMap(name -> Qualifier.namedInFile(name).stream())
+                .filter(column -> column.kind() != Qualifier.Kind.DIRECTION || !namesPayers);
     }
 
     /** If no currency is named like an amount that is not plainly the row's own, any may be its, and so all count. */

@@ -10,7 +10,6 @@ import ringwatch.base.input.EventParser;
 import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.dataset.TransferReader.Entry;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -36,7 +35,6 @@ public final class Submitter {
     private final DataFile file;
     private final Listener listener;
     private final List<Entry> batch = new ArrayList<>();
-    private final BankIds bankIds = new BankIds();
     private int batchBytes;
     private boolean clean = true;
 
@@ -50,13 +48,13 @@ public final class Submitter {
     /** Tells whether every transfer was saved. */
     public boolean submit(ReadOptions options) {
         try {
-            new TransferReader(file, parser, this::add, listener::problem).read(options);
+            new TransferReader(file, parser, this::add, listener::problem)
+                    .read(options, table -> BankIds.requireNoTwins(client, table, options));
         } catch (BadInput e) {
             flush();
             throw e;
         }
         flush();
-        bankIds.note(client).ifPresent(listener::problem);
         return clean;
     }
 
@@ -107,16 +105,6 @@ public final class Submitter {
         } else if (status != 200 && status != 202) {
             // Going on would put later transfers before this one.
             throw new CallFailed(problem + ". Stopped; submitting the file again is safe");
-        } else if (!bankIds.isFull()) {
-            bankIds.add(payeeOf(entry));
-        }
-    }
-
-    private static String payeeOf(Entry entry) {
-        try {
-            return JsonMapper.shared().readTree(entry.json()).path("payee").asString("");
-        } catch (JacksonException _) {
-            return ""; // A node skips over fields that are past this reader's limits.
         }
     }
 }

@@ -38,12 +38,20 @@ public final class Table {
         qualifierColumns =
                 new QualifierColumns(layout.header(), dialect.stated().meanings(), dialect.currencyPlaces());
         amounts = new AmountCells(dialect);
-        times = new TimeCells(dialect);
+        times = new TimeCells(dialect, parser.zone());
     }
 
     /** A mapping with a slip of the pen would otherwise drop an optional column without a word. */
     static void requireMapped(ReadOptions options, Collection<Table> tables) throws IOException {
         StateCodes.requireOneColumnEach(tables);
+        tables.forEach(table -> table.qualifierColumns
+                .unreadCountry()
+                .map(BadInput::shown)
+                .ifPresent(name -> {
+                    throw new BadInput(table.file.path().getFileName() + ": the column " + name
+                            + " may name a high-risk country. Give --column 'payee_country=" + name
+                            + "' to read it, or --ignore-column '" + name + "'");
+                }));
         options.headerLines().forEach((name, line) -> {
             if (tables.stream().noneMatch(table -> table.file.path().endsWith(name))) {
                 throw new BadInput("--header-line " + name + "=" + line + ": no file of this name is read");

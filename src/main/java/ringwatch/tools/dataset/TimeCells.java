@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.Month;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -42,8 +43,10 @@ public final class TimeCells {
 
     private final Dialect.Conventions conventions;
     private final ReadOptions options;
+    private final ZoneId clustersZone;
 
-    TimeCells(Dialect dialect) {
+    TimeCells(Dialect dialect, ZoneId clustersZone) {
+        this.clustersZone = clustersZone;
         conventions = dialect.conventions();
         options = dialect.stated();
     }
@@ -82,20 +85,38 @@ public final class TimeCells {
             var _ = inZone(time, BadInput.shown(column.name()), Qualifiers.valueOf(row, column));
         }
         var zone = options.meanings().zones().get("");
+        if (zone == null && columns.isEmpty() && !clustersZone.getRules().isFixedOffset()) {
+            local(time).ifPresent(local -> requireOnce(local, clustersZone.getId()));
+        }
         return zone == null || !columns.isEmpty() ? time : inZone(time, "--zone", zone);
     }
 
     private static String inZone(String time, String field, String zone) {
-        var parts = LOCAL.matcher(time);
+        var local = local(time);
+        local.ifPresent(it -> requireOnce(it, zone));
         try {
-            return parts.matches()
-                    ? time + Zones.offsetAt(LocalDateTime.parse(parts.group(1) + "T" + parts.group(2)), field, zone)
-                    : time;
-        } catch (DateTimeException _) {
-            return time;
+            return local.map(it -> time + Zones.offsetAt(it, field, zone)).orElse(time);
         } catch (BadInput e) {
             throw new BadInput(
                     e.getMessage() + ". Say which it is, as in --zone " + BadInput.shown(zone) + "=Europe/London");
+        }
+    }
+
+    /** Empty unless it is a time with no offset. */
+    private static Optional<LocalDateTime> local(String time) {
+        var parts = LOCAL.matcher(time);
+        try {
+            return parts.matches()
+                    ? Optional.of(LocalDateTime.parse(parts.group(1) + "T" + parts.group(2)))
+                    : Optional.empty();
+        } catch (DateTimeException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static void requireOnce(LocalDateTime time, String zone) {
+        if (Zones.repeats(time, zone)) {
+            throw new BadInput("time", time.toString(), "its offset too, since clocks in " + zone + " showed it twice");
         }
     }
 

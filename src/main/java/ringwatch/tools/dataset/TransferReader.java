@@ -35,6 +35,11 @@ final class TransferReader {
     /** A transfer to send, or else the answer that it gets without being sent. */
     record Entry(String place, byte[] json, @Nullable String answer) {}
 
+    /** Sees a CSV file before any of its rows is handed over. */
+    interface TableCheck {
+        void require(Table table) throws IOException;
+    }
+
     private final DataFile file;
     private final EventParser parser;
     private final Consumer<Entry> each;
@@ -47,8 +52,12 @@ final class TransferReader {
         this.notes = notes;
     }
 
-    /** Throws {@link BadInput} where the file cannot be read on. */
     void read(ReadOptions options) {
+        read(options, _ -> {});
+    }
+
+    /** Throws {@link BadInput} where the file cannot be read on. */
+    void read(ReadOptions options, TableCheck check) {
         try {
             int first = firstCharacter();
             if ((first == '<' || first == '{') && options.anyGiven()) {
@@ -59,7 +68,7 @@ final class TransferReader {
             switch (first) {
                 case '<' -> readMessage();
                 case '{' -> readJsonLines();
-                default -> readTable(options);
+                default -> readTable(options, check);
             }
         } catch (IOException e) {
             throw file.unreadable(e);
@@ -83,9 +92,10 @@ final class TransferReader {
         return text.isEmpty() ? 0 : text.charAt(0);
     }
 
-    private void readTable(ReadOptions options) throws IOException {
+    private void readTable(ReadOptions options, TableCheck check) throws IOException {
         var table = new Table(file, FileKind.LIVE, options, parser);
         Table.requireMapped(options, List.of(table));
+        check.require(table);
         table.notes().forEach(notes);
         if (!table.qualifierColumns().qualifiers().all().isEmpty()) {
             notes.accept(file.path().getFileName() + ": " + table.description());

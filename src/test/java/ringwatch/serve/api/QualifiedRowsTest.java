@@ -251,6 +251,26 @@ class QualifiedRowsTest {
                 .hasMessageStartingWith("durum");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            details.currency     | 'details':{'currency':'JPY'}
+            data.payment.status  | 'data':{'payment':{'status':'declined'}}
+            transaction.reversed | 'transaction':{'reversed':true}
+            meta.timezone        | 'meta':{'timezone':'Asia/Tokyo'}
+            """)
+    void aNestedFieldThatPlainlyChangesTheMeaningIsRefused(String path, String fields) {
+        assertThatThrownBy(() -> parser.transfer(transferWith(fields))).hasMessageStartingWith(path);
+    }
+
+    @Test
+    void anyOtherNestedFieldIsIgnored() {
+        var fields =
+                "'fee':{'currency':'JPY'},'order':{'status':'shipped','currency':'EUR'},'device':{'tz':'Asia/Tokyo'},"
+                        + "'holder':{'name':'BOB','address':{'state':'TX','zone':'B'}},'kyc':{'status':'failed'},'meta':{'tz':7}";
+
+        assertThat(parser.transfer(transferWith(fields))).isEqualTo(parser.transfer(transferWith("'note':null")));
+    }
+
     @Test
     void historyMustHaveSettled() {
         assertThatThrownBy(() -> parser.history(transferWith("'status':'pending'")))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
@@ -34,6 +35,7 @@ class MeaningsTest extends ImportStory {
         "status, Booked, pending",
         "multiplier, 1, 1000",
         "settled, TRUE, FALSO",
+        "is_test, false, true",
         "is_reversed, 0, 1"
     })
     void aRowThatSuchAColumnRulesOutIsNamedUntilTheUserSaysThatItMeansSomethingElse(
@@ -276,16 +278,70 @@ class MeaningsTest extends ImportStory {
                 .containsPattern("share are device:kiosk \\((29[7-9]|300)\\)\\. ");
     }
 
-    @Test
-    void namesABankThatHasLostItsZerosAndPutsThemBackIfAsked() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"3, 020:0800ABC", "0, 20:0800ABC"})
+    void aBankThatMayHaveLostItsZerosIsSavedOnlyAsTheUserSays(int digits, String meant) throws IOException {
         Files.writeString(dir.resolve("flags.csv"), "subject,flag\n20:0800ABC,mule\n");
         readable.put("/v1/accounts/020%3A0800ABC", "{}");
 
-        load(ReadOptions.NONE);
-        load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(), Optional.of(3))));
+        assertThatThrownBy(() -> load(ReadOptions.NONE))
+                .hasMessageContainingAll("20:0800ABC", "020:0800ABC", "--bank-digits 3");
+        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(), Optional.of(digits)))))
+                .isTrue();
 
-        assertThat(problems).singleElement().asString().contains("20:0800ABC and 020:0800ABC", "--bank-digits 3");
-        assertThat(saved).containsExactly(mule("20:0800ABC", false), mule("020:0800ABC", false));
+        assertThat(saved).containsExactly(mule(meant, false));
+    }
+
+    @Test
+    void aStatementsCreditIsNotReadAsItsHoldersPayment() throws IOException {
+        Files.writeString(dir.resolve("history.csv"), """
+                id,Account,Other,amount,time,CdtDbtInd
+                H0,A,B,5,2026-06-13 10:00,DBIT
+                H1,A,C,5,2026-06-13 10:00,CRDT
+                """);
+
+        assertThat(load(mapped(Map.of("payer", "Account", "payee", "Other")))).isFalse();
+
+        assertThat(savedIds()).containsExactly("H0");
+        assertThat(problems).singleElement().asString().contains("history.csv:3: CdtDbtInd", "swap");
+    }
+
+    @Test
+    void aFileThatNamesItsPayersItselfNeedsNoDirection() throws IOException {
+        writeHistory("CdtDbtInd", "DBIT", "CRDT");
+
+        assertThat(load(ReadOptions.NONE)).isTrue();
+        assertThat(savedIds()).hasSize(2);
+    }
+
+    @Test
+    void aPayeesCountryUnderAnotherNameIsNotDropped() throws IOException {
+        writeHistory("beneficiary_country", "KP");
+
+        assertThatThrownBy(() -> load(ReadOptions.NONE)).hasMessageContaining("payee_country=beneficiary_country");
+        assertThat(load(mapped(Map.of("payee_country", "beneficiary_country")))).isTrue();
+
+        assertThat(saved)
+                .map(event -> ((Event.History) event).transfer().payeeCountry())
+                .containsExactly("KP");
+    }
+
+    @Test
+    void aTimeThatItsZoneHadTwiceNeedsAnOffset() throws IOException {
+        var file = Files.writeString(dir.resolve("live.csv"), """
+                id,payer,payee,amount,time,tz
+                T0,A,B,5,2026-10-25 02:30,
+                T1,A,B,5,2026-11-01 01:30,America/New_York
+                T2,A,B,5,2026-10-25 02:30,CET
+                T3,A,B,5,2026-10-25 03:00,
+                """);
+        var answers = new ArrayList<String>();
+        var parser = new EventParser(Currency.getInstance("EUR"), ZoneId.of("Europe/Berlin"));
+
+        new TransferReader(new DataFile(file), parser, entry -> answers.add(String.valueOf(entry.answer())), _ -> {})
+                .read(ReadOptions.NONE);
+
+        assertThat(answers).map(answer -> answer.contains("twice")).containsExactly(true, true, false, false);
     }
 
     private List<String> savedClockTimes() {
