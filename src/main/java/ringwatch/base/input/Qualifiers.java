@@ -70,8 +70,9 @@ public record Qualifiers(List<Qualifier> all) {
     /** For a further column whose name says nothing. Beside the row's own state, a word such as {@code cancelled} is only a memo. */
     public Optional<Qualifier> shownBy(String name, UnaryOperator<String> valueOf, States states) {
         return Qualifier.shownBy(name, NonValues.unpadded(valueOf.apply(name)), states)
-                .filter(shown -> !shown.kind().isState()
-                        || filled(valueOf::apply, Kind.STATE).isEmpty());
+                .filter(shown -> shown.kind().isState()
+                        ? filled(valueOf::apply, Kind.STATE).isEmpty()
+                        : saysNothing(name));
     }
 
     /** Also those of a row's nested objects, under paths such as {@code details.currency}. */
@@ -89,7 +90,12 @@ public record Qualifiers(List<Qualifier> all) {
                 : new Qualifiers(Stream.concat(all.stream(), more.stream()).toList());
     }
 
-    public static boolean saysNothing(String name) {
+    /** For a column that its file does not read. That may have the name of another sort of row's field, such as {@code kind}. */
+    public static boolean saysNothingInFile(String name) {
+        return saysNothing(name) || OWN.contains(name);
+    }
+
+    private static boolean saysNothing(String name) {
         return judge(name).saysNothing;
     }
 

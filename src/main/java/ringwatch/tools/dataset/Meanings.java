@@ -40,7 +40,7 @@ public record Meanings(
 
     /** A column whose name says nothing may be a payer's free text, so it must be named. */
     boolean skips(String column, String state) {
-        return (has(skippedStates, state) && !Qualifiers.saysNothing(column))
+        return (has(skippedStates, state) && !Qualifiers.saysNothingInFile(column))
                 || has(skippedStates, column + "=" + state);
     }
 

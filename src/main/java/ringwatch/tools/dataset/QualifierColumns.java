@@ -71,8 +71,11 @@ final class QualifierColumns {
                         : column.kind().isState() && header.kind().states().isPresent())
                 .toList());
         unknownNames = sources.keySet().stream()
-                .filter(name ->
-                        header.kind().states().isPresent() && !meanings.ignores(name) && Qualifiers.saysNothing(name))
+                .filter(name -> header.kind().states().isPresent()
+                        && !meanings.ignores(name)
+                        && Qualifiers.saysNothingInFile(name))
+                // A flag's reason says why it holds, as "suspended" may.
+                .filter(name -> header.kind().hasValues() || !Header.spells(name, "reason"))
                 .toList();
     }
 

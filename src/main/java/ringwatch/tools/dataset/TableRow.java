@@ -187,7 +187,7 @@ public final class TableRow implements Fields {
             throw states.refusal(
                     column,
                     text,
-                    "Give --skip-state " + (Qualifiers.saysNothing(name) ? "COLUMN=" : "")
+                    "Give --skip-state " + (Qualifiers.saysNothingInFile(name) ? "COLUMN=" : "")
                             + "STATE to leave such rows out, --keep-state STATE to read them,"
                             + " or --ignore-column NAME if this is no state");
         }

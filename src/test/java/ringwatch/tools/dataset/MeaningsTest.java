@@ -55,7 +55,12 @@ class MeaningsTest extends ImportStory {
     }
 
     @ParameterizedTest
-    @CsvSource({"Durum, rent of a failed shop, DECLINED", "Saat Dilimi, UTC, Asia/Tokyo"})
+    @CsvSource({
+        "Durum, rent of a failed shop, DECLINED",
+        "Saat Dilimi, UTC, Asia/Tokyo",
+        "reason, rent, declined",
+        "country, EST, failed"
+    })
     void underAnUnknownNameTheWholeValueDecides(String column, String good, String bad) throws IOException {
         writeHistory(column, good, bad);
 
@@ -74,6 +79,14 @@ class MeaningsTest extends ImportStory {
 
         assertThat(load(ReadOptions.NONE)).isFalse();
         assertThat(problems).singleElement().asString().contains("flags.csv:2: exempt");
+    }
+
+    @Test
+    void aFlagsReasonIsNoState() throws IOException {
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,Reason\nM1,mule,Suspended\n");
+
+        assertThat(load(ReadOptions.NONE)).isTrue();
+        assertThat(saved).containsExactly(mule("M1", false));
     }
 
     @Test
