@@ -14,7 +14,7 @@
 
 **Turned down.** Refusing every unknown column is the only whole cure, and would stop nearly every export and many callers. A word inside a longer value is no evidence, since a memo may say anything.
 
-**Cost.** A memo that is only `refunded` needs `--ignore-column`. A JSON transfer with a field that is only `BOB` needs a `currency`, and one with `CAT` a time with an offset.
+**Cost.** A memo that is only `refunded` needs `--ignore-column`. At first, [so did names and places](names-were-taken-for-currencies.md).
 A resend of such a transfer that 0.2.0 took is looked up, and gets its row (`OldResendsTest`). Each value of an unknown field is now matched against a few patterns, which we did not time.
 
 **Still open.** A state is ignored if both its name and its value are unknown. A second header in unknown words, right below accounts with no digits, has the bytes of a row. Each has a test that is expected to fail.

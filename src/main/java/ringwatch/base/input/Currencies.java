@@ -22,6 +22,10 @@ public final class Currencies {
     private static final Set<String> OTHER_UNITS =
             NonValues.words("EURO EUROS YEN BTC ETH USDT USDC CENT CENTS PENCE MINOR MINORUNITS THOUSANDS MILLIONS");
 
+    /** Much traded, and no word or name besides, as {@code BOB}, {@code CUP}, {@code PHP} and {@code TRY} are. */
+    private static final Set<String> UNMISTAKABLE =
+            NonValues.words("EUR USD GBP JPY CHF CNY HKD SGD NZD AUD CAD INR KRW BRL MXN PLN CZK HUF SEK DKK ZAR");
+
     private static final Map<String, List<String>> OTHER_NAMES = Map.of(
             "EUR", List.of("\u20ac"),
             "USD", List.of("US$"),
@@ -67,6 +71,11 @@ public final class Currencies {
     /** Whether a word in upper case is a currency's code, or another unit in which money is counted. */
     public static boolean isUnit(String word) {
         return CODES.contains(word) || OTHER_UNITS.contains(word);
+    }
+
+    /** Whether the text, in any letter case, is a currency wherever it stands. */
+    public static boolean isUnmistakable(String text) {
+        return text.length() == 3 && UNMISTAKABLE.contains(text.toUpperCase(Locale.ROOT));
     }
 
     /** Takes its code or number in ISO 4217, or its English name. */

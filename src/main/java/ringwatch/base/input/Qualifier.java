@@ -171,7 +171,8 @@ public record Qualifier(String name, Kind kind) {
             case ZONE, SOME_ZONE -> Kind.PARTYS_ZONE;
             default -> kind;
         };
-        return Optional.of(new Qualifier(name, cautious)).filter(_ -> !kind.isZone() || Zones.isOne(value));
+        return Optional.of(new Qualifier(name, cautious))
+                .filter(_ -> !kind.isZone() || Zones.isOne(value) || Zones.isAbbreviation(value));
     }
 
     static boolean isOfAnotherThing(String name) {

@@ -58,7 +58,7 @@ public record Qualifiers(List<Qualifier> all) {
         for (var name : names) {
             if (saysNothing(name)) {
                 var value = NonValues.unpadded(valueOf.apply(name));
-                if (Currencies.isUnit(value)) {
+                if (Currencies.isUnmistakable(value)) {
                     shown.add(new Qualifier(name, Kind.MAYBE_CURRENCY));
                 }
                 found.shownBy(name, valueOf, states).ifPresent(shown::add);

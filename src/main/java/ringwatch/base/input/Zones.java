@@ -69,9 +69,9 @@ public final class Zones {
                 || OTHER_ABBREVIATION.matcher(word).matches();
     }
 
-    /** Whether the text is written as nothing but a zone is. {@code +44} may be a phone's prefix. */
+    /** Whether the text is written as nothing but a zone is. {@code +44} may be a phone's prefix, and {@code EST} Estonia. */
     static boolean isOne(String text) {
-        return isAbbreviation(text)
+        return ((text.startsWith("UTC") || text.startsWith("GMT")) && isAbbreviation(text))
                 || WHOLE_OFFSET.matcher(text).matches()
                 || REGION_IDS.containsKey(text.toUpperCase(Locale.ROOT));
     }

@@ -123,7 +123,7 @@ final class DialectSurvey {
                 if (fits && line.problem() == null) {
                     left.removeIf(place -> isOtherText(cells[place].strip()));
                     left.stream()
-                            .filter(place -> Currencies.isUnit(cells[place].strip()))
+                            .filter(place -> isCurrency(cells[place].strip()))
                             .forEach(filled::add);
                 }
             }
@@ -134,7 +134,11 @@ final class DialectSurvey {
     }
 
     private static boolean isOtherText(String cell) {
-        return !cell.isEmpty() && !Currencies.isUnit(cell) && !NonValues.isNone(cell);
+        return !cell.isEmpty() && !isCurrency(cell) && !NonValues.isNone(cell);
+    }
+
+    private static boolean isCurrency(String cell) {
+        return Currencies.isUnit(cell) || Currencies.isUnmistakable(cell);
     }
 
     /** Each pass but the last drops a convention, and the last ends at the first rows that back the others. */

@@ -34,7 +34,7 @@ class OldResendsTest {
                     new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
 
             upgraded.admin
-                    .submit(transfer("old", "A", "B", "5").replace("}", ",\"name\":\"BOB\"}"))
+                    .submit(transfer("old", "A", "B", "5").replace("}", ",\"plan\":\"USD\"}"))
                     .ok();
         }
     }
@@ -43,7 +43,7 @@ class OldResendsTest {
     void soDoAnyNumberOfThemInTheirZoneButNotInAnotherCurrency() {
         var old = new Transfer(Name.of("old"), Name.of("A"), Name.of("B"), 500, 1_799_143_200_000_000L, false, null);
         var line = transfer("old", "A", "B", "5")
-                .replace("}", ",\"time\":\"2027-01-05T11:00:00\",\"tz\":\"Europe/Berlin\",\"scheme\":\"CUP\"}");
+                .replace("}", ",\"time\":\"2027-01-05T11:00:00\",\"tz\":\"Europe/Berlin\",\"scheme\":\"USD\"}");
         try (var upgraded = Served.createdIn(4, new FakeService())) {
             upgraded.node.stored =
                     new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));

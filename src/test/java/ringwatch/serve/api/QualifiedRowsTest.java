@@ -85,6 +85,7 @@ class QualifiedRowsTest {
                 "'utc_offset_hours':120",
                 "'utc_offset':120",
                 "'para_birimi':'JPY'",
+                "'para_birimi':'usd'",
                 "'saat_dilimi':'Asia/Tokyo'",
                 "'fuso':'+09:00'",
                 "'success':'FALSO'",
@@ -166,6 +167,10 @@ class QualifiedRowsTest {
                 "'para_birimi':'EUR'",
                 "'currency':'EUR','first_name':'BOB'",
                 "'first_name':'Bob'",
+                "'first_name':'BOB'",
+                "'scheme':'CUP'",
+                "'region':'WEST'",
+                "'payer_iso3':'EST'",
                 "'fuso':'UTC'",
                 "'dial':'+44'",
                 "'memo':{'a':1.5}"

@@ -30,6 +30,7 @@ class MeaningsTest extends ImportStory {
     @CsvSource({
         "Ccy, EUR, JPY",
         "Para Birimi, EUR, TRY",
+        "Para Birimi, eur, usd",
         "Payment Currency, Euro, Yen",
         "State, COMPLETED, REVERTED",
         "status, Booked, pending",
