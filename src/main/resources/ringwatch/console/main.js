@@ -44,11 +44,13 @@ let watching;
 let shown = new AbortController();
 let latest = shown;
 let shownAddress = "";
+/** Kept, since a dialog that a sign-out closes has the page drawn again. */
+let whySignedOut = "";
 
 /** The old page stays until the new one is ready, and a page that was overtaken is never shown. */
 async function draw() {
   takeTokenFromAddress();
-  if (token() === null) return signOut();
+  if (token() === null) return signOut(whySignedOut);
   const visit = new AbortController();
   if (latest !== shown) latest.abort();
   latest = visit;
@@ -119,6 +121,7 @@ async function signIn() {
   if (me.role === "bank")
     throw new Problem(403, "This is a bank's token. The console needs an analyst's or an admin's.");
   session = me;
+  whySignedOut = "";
   setCluster(me.cluster);
   const text = el("input", {
     type: "search",
@@ -163,6 +166,7 @@ function endSession() {
 }
 
 function signOut(problem = "") {
+  whySignedOut = problem;
   closeDialogs();
   endSession();
   setToken(null);

@@ -3,6 +3,7 @@ import { act, alertLinks, deedsOn, explain, remark, resolveButtons } from "./act
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
+import { pauseNotice } from "./rules.js";
 import {
   age,
   alertCount,
@@ -36,7 +37,7 @@ const REASONS = ["ring", "mule", "near_mule", "high_risk_flow", "report"];
 export async function queuePage(visit) {
   const view = visit.query.get("view") ?? "";
   const isOpenView = !["mine", "unresolved", "closed"].includes(view);
-  const { queue, badLeast } = await readQueue(visit.query);
+  const [{ queue, badLeast }, rules] = await Promise.all([readQueue(visit.query), json("rules")]);
   const rows = table(
     queue.items,
     {
@@ -61,6 +62,7 @@ export async function queuePage(visit) {
     ),
     el("div", "row apart", tabs(visit, "view", VIEWS), isOpenView && filters(visit)),
     badLeast && el("p", "notice", `The least value is not used. ${badLeast}`),
+    pauseNotice(rules),
     listed(queue, "No cases here.", rows),
   ];
 }
@@ -83,8 +85,8 @@ async function readQueue(query) {
 
 /** @param {Visit} visit */
 export async function timeoutsPage(visit) {
-  /** @type {Timeouts} */
-  const queue = await json(`timeouts?${visit.query}&limit=${ROWS}`);
+  /** @type {[Timeouts, Record<string, RuleValue>]} */
+  const [queue, rules] = await Promise.all([json(`timeouts?${visit.query}&limit=${ROWS}`), json("rules")]);
   const rows = table(queue.items, {
     Transfer: (transfer) => link("transfer", transfer.id, short(transfer.id, 21)),
     From: (transfer) => endLink(transfer, "payer"),
@@ -132,6 +134,7 @@ export async function timeoutsPage(visit) {
         running: "Still checking",
       }),
     ),
+    pauseNotice(rules),
     listed(queue, "No timeouts are waiting here.", rows),
   ];
 }

@@ -148,6 +148,19 @@ export function ruleInWords(name, value, before, me) {
   return `${title}: ${before === undefined ? "" : `from ${inWords(before)} to `}${inWords(value)}`;
 }
 
+/**
+ * @param {Record<string, Value>} rules
+ * @param {...Child} more
+ */
+export const pauseNotice = (rules, ...more) =>
+  rules.expiry_paused === true &&
+  el(
+    "p",
+    "notice",
+    "Expiry is paused since this cluster was restored, because a waiting transfer may have been resolved after the backup. Nothing expires until an admin resumes it. ",
+    ...more,
+  );
+
 /** @param {Visit} visit */
 export async function rulesPage(visit) {
   const answer = await call("rules");
@@ -167,12 +180,14 @@ export async function rulesPage(visit) {
     card("High-risk countries", rules.high_risk_countries.join(", ") || "None."),
   );
   const settings = groups.flatMap((group) => group.settings);
-  if (mayChange) addSaving(form, settings, answer.headers.get(POSITION_HEADER) ?? "", visit.reload);
+  const position = answer.headers.get(POSITION_HEADER) ?? "";
+  if (mayChange) addSaving(form, settings, position, visit.reload);
   return [
     heading(
       "Rules",
       mayChange ? "A change applies to the transfers that come after it." : "Only an admin can change them.",
     ),
+    pauseNotice(rules, mayChange && resumeButton(rules.on_expiry, position, visit.reload)),
     rules.policy === "strict" &&
       el(
         "p",
@@ -182,6 +197,26 @@ export async function rulesPage(visit) {
     form,
   ];
 }
+
+/**
+ * Setting the rule again ends the pause. Saving the form never does so in passing, as it sends only what was edited.
+ * @param {Value | undefined} on_expiry
+ * @param {string} position
+ * @param {() => void} reload
+ */
+const resumeButton = (on_expiry, position, reload) =>
+  button(`Resume, and ${on_expiry} what is overdue`, () =>
+    call("rules", { on_expiry }, { position }).then(
+      (answer) => {
+        toast(answer.status === 202 ? WAITS : "Expiry is resumed.");
+        reload();
+      },
+      (failure) => toast(whyNotSaved(failure)),
+    ),
+  );
+
+/** @param {unknown} failure */
+const whyNotSaved = (failure) => (failure instanceof Problem && failure.status === 412 ? OUTDATED : messageOf(failure));
 
 /**
  * @param {string} name
@@ -228,7 +263,7 @@ function addSaving(form, settings, position, reload) {
       },
       (failure) => {
         save.disabled = false;
-        error.textContent = failure instanceof Problem && failure.status === 412 ? OUTDATED : messageOf(failure);
+        error.textContent = whyNotSaved(failure);
         if (!form.isConnected) toast(error.textContent);
       },
     );

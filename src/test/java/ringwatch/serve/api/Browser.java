@@ -121,6 +121,14 @@ final class Browser implements AutoCloseable {
                 window.fetch = (path, how) => path === wanted ? Promise.resolve(new Response(json)) : plain(path, how);""", path, json);
     }
 
+    /** From now on the node's answers to a call also have this field, as true. */
+    void pretendAlso(String path, String field) {
+        driver.executeScript("""
+                const [plain, wanted, field] = [window.fetch, ...arguments];
+                window.fetch = (path, how) => plain(path, how).then(async (answer) =>
+                  path === wanted ? Response.json({ ...(await answer.json()), [field]: true }, answer) : answer);""", path, field);
+    }
+
     /** From now on the page gets no answer to this call. */
     void fail(String path) {
         driver.executeScript("""

@@ -2,16 +2,19 @@ package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** What pages say of requests for a second approval. */
 class ConsoleRequestsIT extends ConsoleStory {
     private static Caller cleo;
+    private static Caller dora;
 
     @BeforeAll
     static void askForSecondApprovals() {
         cleo = admin.as("admin", "cleo");
+        dora = admin.as("analyst", "dora");
         admin.post("/v1/rules", "{'second_approval_from':10000}").ok();
     }
 
@@ -77,15 +80,7 @@ class ConsoleRequestsIT extends ConsoleStory {
 
     @Test
     void aTokenToEnableIsNamedAndGroupsWithCommasAreToldApart() {
-        var token = admin.get("/v1/tokens")
-                .ok()
-                .get("items")
-                .valueStream()
-                .filter(each -> each.get("name").asString().equals("ben"))
-                .findFirst()
-                .orElseThrow()
-                .get("id")
-                .asString();
+        var token = tokenOf("ben");
         var request = "{'id':'1','who':'admin','role':'admin','at':'2027-01-01T00:00:00Z','kind':'%s','what':%s}";
         signIn(cleo);
         browser.sees("Changes");
@@ -99,6 +94,44 @@ class ConsoleRequestsIT extends ConsoleStory {
         browser.press("Approvals");
 
         browser.sees("Enable token\nben, analyst, with no expiry", "[\"cn=ops\",\"ou=staff\"]");
+    }
+
+    @Test
+    void aPauseOfExpiryShowsAndOnlyItsOwnButtonAsksToEndIt() {
+        answer(ask(admin, "/v1/rules", "{'hold_for':'P30D','on_expiry':'release'}"), true);
+        signIn(cleo);
+        browser.sees("Changes");
+        browser.pretendAlso("v1/rules", "expiry_paused");
+        for (var page : List.of(
+                List.of("Cases", "need a person"),
+                List.of("Timeouts", "missed the deadline"),
+                List.of("Rules", "Hold for"))) {
+            browser.press(page.getFirst());
+            browser.sees(page.getLast(), "Expiry is paused");
+        }
+
+        browser.fill("#hold_for", "31");
+        browser.press("Save changes");
+        browser.until("the request", () -> ana.get("/v1/approvals").body().contains("hold_for"));
+        assertThat(ana.get("/v1/approvals").body()).doesNotContain("on_expiry");
+        browser.until("the page anew", () -> browser.valueOf("#hold_for").equals("30"));
+
+        browser.press("Resume, and release what is overdue");
+        browser.until("its request", () -> ana.get("/v1/approvals").body().contains("\"on_expiry\":\"release\""));
+    }
+
+    @Test
+    void aRevocationDuringAQuestionIsExplained() {
+        signIn(dora);
+        browser.press("Timeouts");
+        browser.press("Release all clean");
+        browser.seesInDialog("This cannot be undone");
+
+        admin.delete("/v1/tokens/" + tokenOf("dora")).ok();
+
+        browser.sees("Sign in");
+        browser.open(ana.node() + "/#/queue");
+        browser.until("the cause", () -> browser.textOf(".error").contains("token"));
     }
 
     @Test
@@ -118,5 +151,17 @@ class ConsoleRequestsIT extends ConsoleStory {
 
     private static void answer(String request, boolean approve) {
         cleo.post("/v1/approvals/" + request, "{'approve':" + approve + "}").ok();
+    }
+
+    private static String tokenOf(String name) {
+        return admin.get("/v1/tokens")
+                .ok()
+                .get("items")
+                .valueStream()
+                .filter(each -> each.get("name").asString().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .get("id")
+                .asString();
     }
 }
