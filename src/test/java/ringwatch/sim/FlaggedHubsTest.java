@@ -195,6 +195,25 @@ class FlaggedHubsTest {
         cluster.healAndCheck();
     }
 
+    @Test
+    void norDoesTheEndOfItsIdentifiersExemption() {
+        var banks = banksThatPayShops();
+        var kiosk = Name.of("device:kiosk");
+        save(null, List.of(new Event.Flagged(kiosk, Flag.EXEMPT_IDENTIFIER, false)));
+        flag("HOLDER0", true);
+        banks.begin(Banks.ALL, 300, ofSeconds(3));
+        cluster.runFor(ofSeconds(1));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "slow", Nanos.millis(300)));
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(kiosk, Flag.EXEMPT_IDENTIFIER, true)));
+        cluster.runFor(ofSeconds(1));
+        assertEachNodeFinds("PAL", Reason.NEAR_MULE);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(banks.all().timeouts() + banks.all().refused()).isZero();
+        cluster.healAndCheck();
+    }
+
     /** The live traffic, for whose sake the first chunk waits, ends meanwhile. */
     @Test
     void noChunkOvertakesOneThatWaitsForItsReading() {

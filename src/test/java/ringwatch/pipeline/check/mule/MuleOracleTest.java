@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -362,7 +363,12 @@ class MuleOracleTest {
                     new Event.Account(account(), customer(), null, null),
                     new Event.Identifier(customer(), identifier(), false),
                     new Event.Identifier(customer(), identifier(), false));
-            nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(links));
+            var lifts = links.stream()
+                    .skip(1)
+                    .map(link ->
+                            new Event.Flagged(((Event.Identifier) link).identifier(), Flag.EXEMPT_IDENTIFIER, true));
+            var coming = Stream.concat(links.stream(), lifts).toList();
+            nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(coming));
             for (var link : links) {
                 if (chance(20)) {
                     save(link);

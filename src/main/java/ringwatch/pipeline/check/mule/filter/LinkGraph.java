@@ -1,8 +1,10 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -56,7 +58,10 @@ public final class LinkGraph {
 
     /** A name at a level, and a relative that an event gives it. */
     record Link(Level level, Name name, Name relative) {
-        /** A mule's customer, or an identifier of that customer, if the event would give one. Either can bring a crowd of neighbours. */
+        /**
+         * A mule's customer, or an identifier of that customer, if the event would give one. An identifier that ceases to be exempt gains all
+         * its holders, and stands for them itself. Each can bring a crowd of neighbours.
+         */
         static @Nullable Link towardsNeighbours(Event event) {
             return switch (event) {
                 case Event.Account row
@@ -64,6 +69,9 @@ public final class LinkGraph {
                     new Link(Level.MULE, row.account(), Objects.requireNonNull(row.customer()));
                 case Event.Identifier given
                 when !given.remove() -> new Link(Level.MULE_CUSTOMER, given.customer(), given.identifier());
+                case Event.Flagged(Name identifier, Flag flag, boolean remove)
+                when flag == Flag.EXEMPT_IDENTIFIER && remove ->
+                    new Link(Level.MULE_IDENTIFIER, identifier, identifier);
                 default -> null;
             };
         }
@@ -88,6 +96,9 @@ public final class LinkGraph {
     private final LevelReads[] stages = new LevelReads[Level.LINKED.ordinal()];
     private final ObjIntConsumer<Stages> planRoot;
     private @Nullable Preparation preparation;
+
+    /** Mules' identifiers whose exemption is about to end. Their holders are read and followed as if it had. */
+    private final Set<Name> lifted = new HashSet<>();
 
     /** The reads that checks wait for. */
     final Stages needed = level -> stages[level.ordinal()];
@@ -180,7 +191,13 @@ public final class LinkGraph {
         var ahead = new Preparation(needed, via -> newStage(via, log.end()));
         preparation = ahead;
         roots.forEach(root -> read(ahead, first, root, context.notices.through));
-        links.forEach(coming -> link(ahead, coming.level, coming.name, coming.relative));
+        for (var coming : links) {
+            if (coming.level != Level.MULE_IDENTIFIER) {
+                link(ahead, coming.level, coming.name, coming.relative);
+            } else if (lifted.add(coming.name)) {
+                read(ahead, coming.level, coming.name, 0);
+            }
+        }
         advance();
     }
 
@@ -314,21 +331,31 @@ public final class LinkGraph {
                     link(needed, customers, customer, identifier);
                 }
                 boolean isHere = spreads(identifiers, identifier);
-                if (!remove && isHere && !context.table.isExemptIdentifier(identifier, saved.position())) {
+                if (!remove
+                        && isHere
+                        && (isLifted(identifiers, identifier)
+                                || !context.table.isExemptIdentifier(identifier, saved.position()))) {
                     link(needed, identifiers, identifier, customer);
                 }
                 yield remove && isHere;
             }
             case Event.Flagged(Name identifier, Flag flag, boolean remove)
             when flag == Flag.EXEMPT_IDENTIFIER && spreads(identifiers, identifier) -> {
-                // Its holders were passed over while it was exempt.
-                if (remove) {
+                if (remove && isLifted(identifiers, identifier)) {
+                    lifted.remove(identifier);
+                    onReached(needed, identifiers, identifier);
+                } else if (remove) {
+                    // Its holders were passed over while it was exempt.
                     read(identifiers, identifier, 0);
                 }
                 yield !remove;
             }
             default -> false;
         };
+    }
+
+    private boolean isLifted(Level level, Name name) {
+        return level == Level.MULE_IDENTIFIER && lifted.contains(name);
     }
 
     /** Takes a relative of a name at a level. */
@@ -392,12 +419,12 @@ public final class LinkGraph {
             Name name,
             @Nullable Name from,
             Consumer<LoadQuestions.Relatives> then) {
-        var ahead = from == null ? context.prefetch.find(level.kind(), name, span(stage)) : null;
+        var ahead = from == null ? context.prefetch.find(level.kind(), name, span(stage, level, name)) : null;
         var known = ahead == null ? null : ahead.answer();
         if (ahead == null) {
             via.add(
                     keys.shard(name),
-                    lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage), lane, true),
+                    lane -> new LoadQuestions.Related(level.kind(), name, from, span(stage, level, name), lane, true),
                     then);
         } else if (known == null) {
             via.await(ahead::whenAnswered, then);
@@ -416,10 +443,10 @@ public final class LinkGraph {
         }
     }
 
-    /** Positions that are covered already cannot need what is read now. */
-    private Span span(LevelReads stage) {
+    /** Positions that are covered already cannot need what is read now. Only a span from before its exemption gives an identifier's holders. */
+    private Span span(LevelReads stage, Level level, Name name) {
         long through = context.notices.lastReference;
-        return new Span(Math.min(through, Math.max(floor, stage.covered + 1)), through);
+        return new Span(isLifted(level, name) ? 0 : Math.min(through, Math.max(floor, stage.covered + 1)), through);
     }
 
     /** Among so many of the name's newest. */
