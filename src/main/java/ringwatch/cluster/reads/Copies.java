@@ -29,8 +29,11 @@ public final class Copies {
         areCold = cold;
     }
 
+    /** Most changes of the placement leave these as they are, and must not end what is remembered {@link WhileHeld}. */
     public void setWhole(BitSet shards) {
-        whole = (BitSet) shards.clone();
+        if (!whole.equals(shards)) {
+            whole = (BitSet) shards.clone();
+        }
     }
 
     public void setWrittenIndex(long index) {

@@ -23,6 +23,7 @@ import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.LoadServer;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
+import ringwatch.pipeline.check.mule.hubs.FormerHubs;
 import ringwatch.pipeline.check.mule.hubs.Probe;
 import ringwatch.pipeline.check.mule.hubs.Prober;
 import ringwatch.pipeline.check.mule.search.MuleSearch;
@@ -41,6 +42,8 @@ public final class MuleCheck implements Check, Packer.Mules {
     private final Filters filters;
     private final LoadServer loads;
     private final Prober prober;
+    private final FormerHubs formerHubs;
+    private final Optional<FilterFiles> files;
     private final Turns.Giver turns;
     private final int scanEdges;
 
@@ -98,6 +101,9 @@ public final class MuleCheck implements Check, Packer.Mules {
         this.filters = new Filters(keys, limits, files, heap, () -> format.getAsInt() >= Probe.ANY_MULE_FORMAT);
         this.loads = new LoadServer(keys, edges, facts, limits, holdings);
         this.prober = new Prober(keys, edges, filters, limits, holdings, heap);
+        this.files = files;
+        this.formerHubs =
+                new FormerHubs(prober, filters, files.map(FilterFiles::readHubs).orElse(List.of()));
         heap.whenTaken(prober::giveWay);
     }
 
@@ -132,11 +138,12 @@ public final class MuleCheck implements Check, Packer.Mules {
     @Override
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         prober.onAnnounced(through, events);
+        formerHubs.onAnnounced(work -> background.accept(_ -> work.run()));
     }
 
     @Override
     public boolean isWarm() {
-        return filters.isWarm();
+        return filters.isWarm() && formerHubs.areRead();
     }
 
     @Override
@@ -179,6 +186,7 @@ public final class MuleCheck implements Check, Packer.Mules {
      */
     public void save() {
         filters.save();
+        files.ifPresent(stored -> stored.saveHubs(formerHubs.toStore()));
     }
 
     /** About how much of the heap the account table and the filters take. */

@@ -92,18 +92,25 @@ final class KeptEdges {
     }
 
     Probe.Leads leads(Probe probe, WantedKeys wanted, int steps) {
-        return locked(() -> select(probe, wanted, steps));
+        return locked(() -> {
+            boolean isSure = select(wanted, steps);
+            return probe.answer(selectionFor(wanted).edges.newest(probe, probe.leadsTo(wanted)), isSure);
+        });
     }
 
-    private Probe.Leads select(Probe probe, WantedKeys wanted, int steps) {
+    /** Goes on selecting the edges that lead to some keys, and returns whether it has them all. */
+    boolean select(WantedKeys wanted, int steps) {
+        return locked(() -> selectionFor(wanted).catchUp(LOOKS_FOR_AN_EDGE * steps) && unread == null);
+    }
+
+    private Selection selectionFor(WantedKeys wanted) {
         var selection = selections.get(wanted);
         if (selection == null) {
             selections.keySet().removeIf(WantedKeys::isClosed);
             selection = new Selection(wanted);
             selections.put(wanted, selection);
         }
-        boolean isSure = selection.catchUp(LOOKS_FOR_AN_EDGE * steps) && unread == null;
-        return probe.answer(selection.edges.newest(probe, probe.leadsTo(wanted)), isSure);
+        return selection;
     }
 
     private void keep(long other, long ref) {

@@ -75,6 +75,28 @@ public final class Prober {
         makeRoom();
     }
 
+    /** The keys of the hubs that had to be read to their end, the last used first. */
+    List<Long> wholeHubs() {
+        record Use(long account, long notice) {}
+        return hubs.get().all().stream()
+                .filter(KeptEdges::isWhole)
+                .map(hub -> new Use(hub.account, hub.lastUsedNotice))
+                .sorted(Comparator.comparingLong(Use::notice).reversed())
+                .map(Use::account)
+                .toList();
+    }
+
+    /** Does a slice of what a probe of a hub would have to, and returns whether more is left and has room. From any thread. */
+    boolean readAhead(long account, WantedKeys wanted) {
+        if (!isLongWork(account) || isFull()) {
+            return false;
+        }
+        var hub = kept(account);
+        hub.lastUsedNotice = notices;
+        hub.readOn(edges, limits.sliceEdges());
+        return !hub.select(wanted, limits.sliceEdges());
+    }
+
     /** Forgets hubs if they no longer fit. From any thread. */
     public void giveWay() {
         if (isOverfull()) {

@@ -1,0 +1,14 @@
+# After a restart, payments to a large hub timed out
+
+**Found by** a reviewer (a model) of this journal, by reading. [An earlier run](caches-outgrew-a-small-heap.md) had seconds of timeouts for a hub of two million payers.
+
+**Cause.** A node keeps an innocent hub's edges only in memory, and said that it was ready without them. It also forgot them at every change of the placement, even one that left its own shards alone.
+
+**Fix.** With each checkpoint a node stores the keys of the hubs that it has read to their end. At a start it reads those in the slow lane before it is ready, within the room for hubs and 4,500 slices.
+What a copy remembers now ends only when its own shards change. That also spares the queues their walk over closed alerts.
+
+**Cost.** Such a node is ready later, by the time of that reading.
+
+**Not closed.** The first payment to a hub still waits on a node that has never read it, or whose shards have changed. A node that only stands in for another has often never read it.
+
+**Test.** `FormerHubsTest`.
