@@ -7,7 +7,9 @@
 **Fix.** With each checkpoint a node stores the keys of the hubs that it has read to their end. At a start it reads those in the slow lane before it is ready, within the room for hubs and 4,500 slices.
 What a copy remembers now ends only when its own shards change. That also spares the queues their walk over closed alerts.
 
-**Cost.** Such a node is ready later, by the time of that reading.
+On five real nodes with a hub of two million payers, 16 of the first 80 payments to it timed out, and none of 80 after a restart of all. We did not repeat that run without the fix.
+
+**Cost.** Such a node is ready later, by the time of that reading. The whole start took 19 s on six busy cores.
 
 **Not closed.** The first payment to a hub still waits on a node that has never read it, or whose shards have changed. A node that only stands in for another has often never read it.
 

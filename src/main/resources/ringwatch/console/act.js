@@ -286,6 +286,8 @@ export const objectionsTo = ({ objections }) =>
  */
 export const briefOn = (transfer) => [
   ...objectionsTo(transfer),
+  ...transfer.flag_changes.map((text) => el("p", "notice said", `${text} the transfer was made.`)),
+  alertLinks(transfer),
   remarks([...deedsOn(transfer), ...transfer.case_actions]),
 ];
 

@@ -82,6 +82,7 @@ interface Standing extends Transfer, ReadMark {
   objections: { ground: Ground; text: string }[];
   requests: Approval[];
   case_actions: Action[];
+  flag_changes: string[];
 }
 
 interface Preview {

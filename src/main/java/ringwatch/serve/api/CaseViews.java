@@ -163,6 +163,7 @@ record CaseViews(Service service, Currency currency) {
                 json.writeStringProperty("case", objection.caseId());
             });
             Json.objects(json, "case_actions", standing.caseActions(), CaseViews::actionWithSubject);
+            Json.strings(json, "flag_changes", standing.flagChanges(), text -> text);
             Json.objects(
                     json,
                     "requests",

@@ -47,7 +47,15 @@ public record Standing(
     public record InCase(CaseStatus status, long number, boolean isOwn) {}
 
     /** An account's two flags, and when the mule flag was last cleared. */
-    public record Flags(Name account, FlagState mule, FlagState exempt, long lastClearing) {}
+    public record Flags(Name account, FlagState mule, FlagState exempt, long lastClearing) {
+        String muleChange() {
+            return account + (mule.set() ? " has been flagged as a mule since" : " has lost its mule flag since");
+        }
+
+        String exemptChange() {
+            return account + (exempt.set() ? " has been exempted since" : " has lost its exemption since");
+        }
+    }
 
     /** Those of the distinct ids that a read did not get to. */
     public static List<Name> unread(List<Name> ids, List<Standing> read) {
@@ -83,6 +91,20 @@ public record Standing(
         return cases.stream()
                 .flatMap(inCase -> inCase.status.history().entries().stream())
                 .toList();
+    }
+
+    /** In words, each of its accounts' flags that has changed since it was saved. A view of the transfer vouches for those too. */
+    public List<String> flagChanges() {
+        var changes = new ArrayList<String>();
+        for (var each : flags) {
+            if (each.mule.since() > file.position()) {
+                changes.add(each.muleChange());
+            }
+            if (each.exempt.since() > file.position()) {
+                changes.add(each.exemptChange());
+            }
+        }
+        return changes.stream().distinct().toList();
     }
 
     /** Whether it may be paid without anybody reading its file. */

@@ -98,11 +98,10 @@ public record Viewpoint(List<String> authors, ReadMark seen, boolean isBlind) {
         boolean isEnd = flags.account().equals(file.transfer().payer())
                 || flags.account().equals(file.transfer().payee());
         if (flags.mule().since() > seen.position() && flags.mule().set() == pays && !(pays && isEnd)) {
-            return Optional.of(
-                    flags.account() + (pays ? " has been flagged as a mule since" : " has lost its mule flag since"));
+            return Optional.of(flags.muleChange());
         }
         if (flags.exempt().since() > seen.position() && flags.exempt().set() != pays) {
-            return Optional.of(flags.account() + (pays ? " has lost its exemption since" : " has been exempted since"));
+            return Optional.of(flags.exemptChange());
         }
         return Optional.empty();
     }

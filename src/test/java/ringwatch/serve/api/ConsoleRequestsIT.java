@@ -37,6 +37,28 @@ class ConsoleRequestsIT extends ConsoleStory {
     }
 
     @Test
+    void anApproverSeesTheAlertsAndAFlagThatCameAfterTheRequest() throws Exception {
+        for (var leg : List.of("AB", "BC", "CA")) {
+            admin.submit(Caller.transfer(leg, "R" + leg.charAt(0), "R" + leg.charAt(1), "30000"))
+                    .ok();
+        }
+        caseOf("CA");
+        cluster.await(
+                "the checks",
+                () -> ana.get("/v1/transfers/CA/file").ok().get("objections").isEmpty());
+        var request = ask(ben, "/v1/transfers/CA/actions", "{'action':'release','why':'she rang'}");
+        admin.post("/v1/flags", "{'subject':'RB','flag':'mule'}").ok();
+        var alone = "{\"items\":[" + ana.get("/v1/approvals/" + request).body() + "]}";
+        browser.pretend("v1/approvals?limit=100&after=", alone);
+
+        browser.press("Approvals");
+        browser.press("Approve");
+
+        browser.seesInDialog("RB has been flagged as a mule since", "Ring");
+        answer(request, false);
+    }
+
+    @Test
     void aChangeOfRulesIsInThePagesWordsAndShowsOnceItIsOvertaken() {
         ask(admin, "/v1/rules", "{'flow_window':'P45D','second_approval_from':20000}");
         signIn(cleo);
