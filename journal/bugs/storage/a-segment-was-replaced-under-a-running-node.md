@@ -9,8 +9,10 @@ Its next start is one with an old disk.
 
 **Considered.** Comparing inodes at each sync. That misses `cp`, and Ratis itself begins a segment anew under the same name when it cuts one.
 
-**Left.** A replaced file of the graph, or a replaced closed segment, counts as rot: a read, the scrub or a start finds it.
+**The same elsewhere.** RocksDB only appends to its `MANIFEST`, and the scrub does not read that. Each flush now compares its end with what RocksDB has written, and with what the last flush saw.
 
-**Test.** `BadDisksTest.aMemberStopsWhenOneOfItsSegmentsIsReplaced`.
+**Left.** Any other replaced file of the graph, or a replaced closed segment, counts as rot: a read, the scrub or a start finds it.
+
+**Tests.** `BadDisksTest.aMemberStopsWhenOneOfItsSegmentsIsReplaced` and `RocksFactStoreTest.theNextFlushFindsThatTheManifestWasReplaced`.
 
 **Cost.** At most one segment of 8 MiB is read from the page cache in each look, on the keeper's thread. We did not measure it.

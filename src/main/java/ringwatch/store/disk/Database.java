@@ -56,6 +56,7 @@ final class Database implements AutoCloseable {
     private final RocksSettings settings;
     private final FolderDisk files;
     private final FlushMark mark;
+    private final ManifestWatch manifest = new ManifestWatch();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     /** Every call shares it and closing takes it alone, since a call into a closed RocksDB ends the process. */
@@ -100,6 +101,7 @@ final class Database implements AutoCloseable {
         try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             db.flush(options, families);
         }
+        manifest.look(db, folder);
         mark.raise(sequence);
     }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.DiskWaits;
@@ -94,6 +95,36 @@ class RocksFactStoreTest {
             assertThat(facts.reclaim()).isTrue();
             assertThatNoException().isThrownBy(scrub::step);
             assertThat(facts.scrub().step()).as("erased facts leave no file").isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextFlushFindsThatTheManifestWasReplaced(boolean isWrittenOver) throws IOException {
+        try (var facts = open()) {
+            var file = files("MANIFEST").getFirst();
+            var old = Files.readAllBytes(file);
+            var further = List.of(new Fact(3, Table.ACTIONS, FactKey.of(FACTS), FactKey.of(1)));
+            facts.write(further);
+            facts.flush();
+
+            if (!isWrittenOver) {
+                Files.delete(file);
+            }
+            Files.write(file, old);
+            facts.write(further);
+
+            assertThatThrownBy(facts::flush).isInstanceOf(Damaged.class);
+        }
+    }
+
+    @Test
+    @KnownBug("A running node notices that other single files of its graph are gone only in a read, a scrub or a start")
+    void theNextFlushFindsThatATableFileIsGone() throws IOException {
+        try (var facts = open()) {
+            Files.delete(files(".sst").getFirst());
+
+            assertThatThrownBy(facts::flush).isInstanceOf(Damaged.class);
         }
     }
 
