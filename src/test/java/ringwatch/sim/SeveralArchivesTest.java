@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.serve.backup.Replay;
@@ -91,6 +92,21 @@ class SeveralArchivesTest {
         cluster.runFor(ofSeconds(8));
 
         assertCatchesUp(cluster, clone);
+    }
+
+    @Test
+    @KnownBug("An archive that is stopped while a clone of its volume runs is outrun")
+    void aCloneLeavesTheLogToAnOriginalThatHasNotRunSince() {
+        var cluster = SimulatedCluster.withSeed(2, Shape.FIVE_NODES);
+        var original = SimulatedArchiver.following(cluster);
+        original.kill();
+        var clone = new SimulatedArchiver(cluster, original.shelf.copy());
+        clone.shelf.place = original.shelf.place;
+
+        clone.start();
+        cluster.runFor(ofSeconds(8));
+
+        assertCatchesUp(cluster, original);
     }
 
     @Test

@@ -165,8 +165,10 @@ class LogFilesTest extends OnMembers {
         assertLogHolds(FIVE, "first", "saved");
     }
 
+    /** From format 5 on, this member would wait for the others to mend the segment. */
     @Test
     void aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole() throws IOException {
+        members.useFormat(4);
         members.fill(FIVE);
         members.stop(FIVE);
         var spoilt = members.segments(c).getFirst();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -16,7 +17,9 @@ final class Switchboard implements AutoCloseable {
     private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
     private final List<Line> lines = new CopyOnWriteArrayList<>();
 
-    private static final class Line {
+    private volatile Duration delay = Duration.ZERO;
+
+    private final class Line {
         final Socket caller;
         final Socket member;
         private final StringBuilder carried = new StringBuilder();
@@ -42,6 +45,7 @@ final class Switchboard implements AutoCloseable {
                 to.setTcpNoDelay(true);
                 for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
                     if (!stalled) {
+                        Members.pause(delay);
                         note(new String(buffer, 0, count, ISO_8859_1));
                         to.getOutputStream().write(buffer, 0, count);
                     }
@@ -79,6 +83,10 @@ final class Switchboard implements AutoCloseable {
         } catch (IOException closed) {
             // The test is over.
         }
+    }
+
+    void delayEachWay(Duration by) {
+        delay = by;
     }
 
     /** Returns how many connections have carried the text. */

@@ -1,0 +1,30 @@
+package ringwatch.cluster.log.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.cluster.log.ratis.Members.FIVE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
+
+class SlowVotesTest {
+    /** As on starved cores. */
+    @Test
+    @KnownBug("While every answer takes over 0.3 s, one election fails after another")
+    void membersThatAnswerSlowlyStillElectALeader(@TempDir Path root) throws IOException {
+        try (var switchboard = new Switchboard();
+                var members = new Members(root, FIVE.size())) {
+            members.callThrough(switchboard);
+            var order = members.found();
+
+            switchboard.delayEachWay(Duration.ofMillis(200));
+            members.stop(order.getFirst());
+            Members.pause(Duration.ofSeconds(8));
+
+            assertThat(members.leaders(order.subList(1, order.size()))).isNotEmpty();
+        }
+    }
+}
