@@ -9,5 +9,7 @@
   <logger name="org.apache.ratis" level="ERROR"/>
   <!-- It warns of every failed attempt to connect. The exporter reports an outage itself. -->
   <logger name="org.apache.kafka" level="ERROR"/>
+  <!-- It warns on a host with only a loopback interface, though random ids for channels serve as well. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="WARN"><appender-ref ref="stderr"/></root>
 </configuration>
