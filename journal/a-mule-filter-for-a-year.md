@@ -43,8 +43,10 @@ A filter keeps entries until it is full, as before, and [goes on with marks](bug
 
 - **A flagged hub still makes every check list its payee's links,** 6 questions for 1 in `AgedFilterTest`, where it is a known bug. A mule is a hub from 20,000 edges on, if it has them when it is read or before the filter is full.
   Each hub also has its own sketch, which every check looks at. Marking a hub's neighbours needs a question that pages through their names.
+  An edge has only a key, so every node would read each of the hub's transfers and then four levels of links, some ten million reads for two million payers. We did not build that, since far less reading already times transfers out.
 - **A year at full size does not fit in 4 GiB.** On paper, a full filter leaves its marks about 250 MiB there, of which a third is for the copy that is being stored. At 17 bytes for a neighbour with six linked names, that is some 10 million neighbours.
   A year of Meridian has 200 million accounts. Past that room, wrong marks get steadily more frequent. No metric shows it.
 - **`HeapBudgetTest` keeps its two known bugs,** on heaps of 3 and 6 GiB. Entries take most of a filter's room and hold the least, so the cure is probably to give them less, and to hold the test to a number of neighbours.
+  No share can pass them as they stand: another test leaves room for a table and two filters of that size with their indexes, which is over 1,600 MiB of 3 GiB. A smaller bound for the table alone might, but would take the marks' room.
 - **A rebuild reads every transfer of every mule** that is not forgotten. A flood that outruns the reads of links calls for one, and checks list links until it ends.
 - **Backtests, and clusters before format 5,** still make quiet mules hubs. A backtest loads no exemptions, so a marked shop would be a lead for each of its customers.

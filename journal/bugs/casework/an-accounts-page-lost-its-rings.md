@@ -12,4 +12,4 @@
 
 **Cost.** One more question to every shard for the page.
 
-**Not closed.** Weak rings, and rings through transfers older than the 40 that are listed each way, are still found only among the latest alerts. The page says how far it looked.
+[Weak rings and older transfers](an-accounts-page-missed-old-weak-rings.md) were mended later.

@@ -13,8 +13,10 @@ A node of 0.2.0 would answer that probe with "none", so transfers are marked onl
 | --- | --- | --- |
 | Questions for a check, 80,000 payments | 2.8, 10.8 | 2.8, 2.8 |
 | Milliseconds for a check, 200,000 payments | 0.3, 9 to 11 | 0.36, 0.37 |
+| Questions, 800,000 payments | Not run | 2.8, 2.8, and 2.8 after a restart |
+| Milliseconds, 2 million payments | Not run | 0.36, 0.39 |
 
-A longer run gave 2.8 questions after 400,000 payments. I had no time to reach ten times either load.
+Those runs probe only innocent payees.
 
 **What failed.** The comparison with brute force caught two mistakes in my first draft. The strong search ignored marks, so a strong path passed for weak.
 And a pass read a name again each time that it reached it, so in dense worlds some checks did not end in time.

@@ -142,7 +142,7 @@ final class Witness {
                     alerts.add(alert);
                     announcedAtAlert.put(alert.number(), announcedThrough);
                 }
-                case Change.Reported(var alert) -> {
+                case Change.Reported(var alert, int _) -> {
                     alerts.add(alert);
                     announcedAtAlert.put(alert.number(), announcedThrough);
                 }

@@ -17,9 +17,10 @@ public final class Alerted implements Change {
     private final int evidenceOffset;
     private final long announcedThrough;
     private final long madeAtMicros;
+    private final int format;
 
     /** Takes the next finding of the outcome. */
-    Alerted(long number, Block block, Outcomes outcome, long announcedThrough, long madeAtMicros) {
+    Alerted(long number, Block block, Outcomes outcome, OwedChecks.Moment moment) {
         this.number = number;
         this.kind = outcome.passFinding();
         this.weak = (Rows.weak(outcome.rowBits()) & Rows.bitOf(kind)) != 0;
@@ -28,12 +29,18 @@ public final class Alerted implements Change {
         this.caseShard = outcome.caseShard;
         this.packed = outcome.packed;
         this.evidenceOffset = outcome.evidenceOffset;
-        this.announcedThrough = announcedThrough;
-        this.madeAtMicros = madeAtMicros;
+        this.announcedThrough = moment.announcedThrough();
+        this.madeAtMicros = moment.wallMicros();
+        this.format = moment.format();
     }
 
     public Reason kind() {
         return kind;
+    }
+
+    /** The one that was in force. */
+    public int format() {
+        return format;
     }
 
     public boolean isWeak() {

@@ -44,7 +44,7 @@ public sealed interface Change
     record Signed(List<SignedChange> changes, Rules before) implements Change {}
 
     /** A report of fraud has raised its alert. */
-    record Reported(Alert alert) implements Change {}
+    record Reported(Alert alert, int format) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones. */
     record Announced(long through, long[] voids, List<Saved> events) implements Change {}

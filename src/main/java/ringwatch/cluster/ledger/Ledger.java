@@ -133,11 +133,11 @@ public final class Ledger {
         }
         if (entry.term() > term && entry.format() == 1) {
             // Release 0.1.0 showed a timeout for all that a change of leader found undecided.
-            owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough(), changes));
+            owed.onOverdue(lastPosition, new Moment(wallMicros, announcedThrough(), format, changes));
         }
         term = Math.max(term, entry.term());
         for (var proposal : entry.proposals()) {
-            var moment = new Moment(wallMicros, announcedThrough(), changes);
+            var moment = new Moment(wallMicros, announcedThrough(), format, changes);
             switch (ending.cut(proposal, lastPosition)) {
                 case null -> {}
                 case Proposal.Transfers(var packed) -> save(packed, ending, changes);
@@ -509,8 +509,8 @@ public final class Ledger {
         if (event instanceof Event.Acted(var action)
                 && action.verb() == Action.Verb.REPORT
                 && action.opened() != null) {
-            changes.add(
-                    new Change.Reported(action.opened().raisedAs(owed.nextAlert(), announcedThrough(), wallMicros)));
+            changes.add(new Change.Reported(
+                    action.opened().raisedAs(owed.nextAlert(), announcedThrough(), wallMicros), format));
         }
     }
 
@@ -614,7 +614,7 @@ public final class Ledger {
             var announced = announcements.take(notice);
             parcels.onAnnounced(announced.through(), index);
             changes.add(announced);
-            owed.onAnnounced(from, announced.voids(), new Moment(wallMicros, announced.through(), changes));
+            owed.onAnnounced(from, announced.voids(), new Moment(wallMicros, announced.through(), format, changes));
         }
     }
 

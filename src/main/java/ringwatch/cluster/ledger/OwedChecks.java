@@ -29,7 +29,7 @@ public final class OwedChecks {
     private static final int USUAL_OUTCOME_BYTES = 32;
 
     /** The entry that is being applied: its time, how far notices reach, and where its changes go. */
-    record Moment(long wallMicros, long announcedThrough, List<Change> changes) {}
+    record Moment(long wallMicros, long announcedThrough, int format, List<Change> changes) {}
 
     private final Debts debts = new Debts();
 
@@ -272,8 +272,7 @@ public final class OwedChecks {
             if (verdict.nextIsAmong(raisedBefore)) {
                 verdict.passFinding();
             } else {
-                moment.changes.add(
-                        new Alerted(++alerts, page.block, verdict, moment.announcedThrough, moment.wallMicros));
+                moment.changes.add(new Alerted(++alerts, page.block, verdict, moment));
             }
         }
     }

@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import ringwatch.base.model.Cutoff;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
@@ -63,7 +64,9 @@ final class Sweep {
             case CASE_ALERTS, CITATIONS -> eraseWithAlerts(shard, table);
             case OPENED_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.alerts() + 1));
             case SELF_PAYERS, STRAY_IDS, ALIASES -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
-            case WORKLISTS -> eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()));
+            case WORKLISTS ->
+                eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()))
+                        || Arrays.compareUnsigned(from, Mentions.keyBeyond(cutoff.alerts())) >= 0;
             case REFERENCE, ACTIONS, COUNTRIES, RULES, NUMBERINGS, CHANGES -> true;
         };
     }

@@ -11,6 +11,7 @@ import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.store.FactKey;
@@ -44,6 +45,10 @@ public final class Indexes {
 
         /** The position of one of the {@link UnnamedResolutions}, to that of its transfer. */
         record ResolvedTransfer() implements Worklist {}
+
+        /** Keys alone, which {@link Mentions} lays out. */
+        @Since(5)
+        record Mentioned() implements Worklist {}
 
         default byte[] prefix() {
             return CODEC.encode(this);
@@ -105,6 +110,7 @@ public final class Indexes {
         long number = FactKey.number(key);
         return switch (Worklist.CODEC.decode(key)) {
             case Worklist.ByValue _ -> number <= lastAlert;
+            case Worklist.Mentioned _ -> falling(number) <= lastAlert;
             case Worklist.Worked _ -> falling(number) <= lastPosition;
             case Worklist.Resolved _, Worklist.ResolvedTransfer _ -> number <= lastPosition;
         };
@@ -112,7 +118,8 @@ public final class Indexes {
 
     /** Whether a key of {@link Table#WORKLISTS} stands for an alert with this number or a lower one. */
     public static boolean listsAlertThrough(byte[] key, long lastAlert) {
-        return FactKey.number(key) <= lastAlert && Worklist.CODEC.decode(key) instanceof Worklist.ByValue;
+        long noEvent = -1;
+        return wasListedBy(key, noEvent, lastAlert);
     }
 
     public static byte[] actionsPrefix(Keys keys, Action.Target target, Name subject) {

@@ -28,6 +28,7 @@ import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.ChangeSink;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
@@ -139,7 +140,7 @@ public final class GraphWriter {
                 case Change.Announced notice -> announce(index, notice);
                 case Rows rows -> record(rows);
                 case Alerted alerted -> record(alerted);
-                case Change.Reported(var alert) -> record(alert);
+                case Change.Reported(var alert, int format) -> record(alert, format);
                 case Change.Placed(var placement, long lastPosition) -> {
                     writeFacts();
                     holdings.assign(placement.shardsOf(self), lastPosition, this::publish);
@@ -310,20 +311,29 @@ public final class GraphWriter {
         if (alerted.isWeak()) {
             int idShard = keys.shard(alerted.idKey(keys));
             if (holdings.holds(idShard)) {
-                batch.addAll(AlertSink.factsOfWeak(idShard, alerted.alert()));
+                var alert = alerted.alert();
+                batch.addAll(AlertSink.factsOfWeak(idShard, alert));
+                mention(idShard, alert, alerted.format());
             }
         } else if (caseShard == Outcomes.ANY_SHARD || holdings.holds(caseShard) || holds(alerted.idKey(keys))) {
-            record(alerted.alert());
+            record(alerted.alert(), alerted.format());
         }
     }
 
-    private void record(Alert alert) {
+    private void mention(int shard, Alert alert, int format) {
+        if (format >= Mentions.FORMAT) {
+            batch.addAll(Mentions.factsOf(keys, shard, alert));
+        }
+    }
+
+    private void record(Alert alert, int format) {
         var caseId = alert.caseId();
         int shard = AlertSink.shardOf(keys, caseId);
         if (holdings.holds(shard)) {
             batch.addAll(alerts.factsOf(shard, caseId, alert));
             batch.addAll(Citations.factsOf(keys, shard, caseId, alert));
             batch.add(Indexes.byValue(shard, caseId, alert));
+            mention(shard, alert, format);
         }
         int idShard = keys.shard(alert.transfer());
         if (holdings.holds(idShard)) {

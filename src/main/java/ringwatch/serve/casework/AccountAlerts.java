@@ -1,9 +1,11 @@
 package ringwatch.serve.casework;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
@@ -12,15 +14,15 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
 /**
- * Finds an account's latest alerts. Nothing stored leads from an account to an alert: weak ones are so many that such an index
- * would burden the writers. So it takes the alerts of the account's own latest transfers and the strong ones that cite those, and searches the end of the feed for
- * others that name it.
+ * Finds an account's latest alerts: those in its {@link Mentions}, those of its own latest transfers, and the strong ones that cite those.
+ * Alerts from before that index are searched only at the end of the feed.
  */
 public final class AccountAlerts {
     private static final int MAX_LISTED = 20;
@@ -36,6 +38,12 @@ public final class AccountAlerts {
     @WireId(727)
     record Naming(Name account, long after, long through) implements Question.Query<AlertSink.Alerts> {}
 
+    @WireId(729)
+    record Mentioning(Name account, long after, long through) implements Question.Query<Mentioned> {}
+
+    /** @param coversAll whether the index has all of the shard's alerts in the range */
+    record Mentioned(List<Alert> alerts, boolean coversAll) {}
+
     private final Archive archive;
     private final Exhibits exhibits;
     private final CitingCases citingCases;
@@ -47,6 +55,7 @@ public final class AccountAlerts {
     }
 
     void serve(Answers answers) {
+        answers.serve(Mentioning.class, Mentioned.class, this::mentioned);
         answers.serve(
                 Naming.class,
                 AlertSink.Alerts.class,
@@ -55,27 +64,74 @@ public final class AccountAlerts {
                         .toList()));
     }
 
-    void find(Reads reads, Surroundings account, Inquiries.Moment moment, Consumer<Page> done) {
-        long through = moment.alerts();
-        long searched =
-                Math.min(through - moment.cutoff().alerts(), (long) ListMerge.MAX_STEPS * archive.keys.shards());
-        var naming = new Naming(account.centre().name(), through - searched, through);
+    void find(Reads reads, Surroundings account, Inquiries.Moment moment, int format, Consumer<Page> done) {
         askAlertsOn(
                 reads,
                 account.transfers(),
                 moment,
-                own -> reads.askEveryShard(archive.keys.shards(), naming, parts -> {
-                    var found = Stream.concat(own.stream(), parts.stream().flatMap(part -> part.alerts().stream()))
+                own -> askNaming(reads, account.centre().name(), moment, format, (naming, searched) -> {
+                    var found = Stream.concat(own.stream(), naming)
                             .distinct()
                             .sorted(Comparator.comparingLong(Alert::number).reversed())
                             .toList();
-                    boolean foundAll = searched == through && account.listsAll();
+                    boolean foundAll = searched == moment.alerts() && account.listsAll();
                     exhibits.read(
                             reads,
                             found.stream().limit(MAX_LISTED).toList(),
                             listed ->
                                     done.accept(new Page(listed, searched, foundAll && listed.size() == found.size())));
                 }));
+    }
+
+    /** Also gives how many alerts were searched. */
+    private void askNaming(
+            Reads reads, Name account, Inquiries.Moment moment, int format, ObjLongConsumer<Stream<Alert>> then) {
+        int shards = archive.keys.shards();
+        long through = moment.alerts();
+        long kept = through - moment.cutoff().alerts();
+        long last = Math.min(kept, (long) ListMerge.MAX_STEPS * shards);
+        Consumer<Stream<Alert>> withTheLast = indexed -> reads.askEveryShard(
+                shards,
+                new Naming(account, through - last, through),
+                parts -> then.accept(
+                        Stream.concat(indexed, parts.stream().flatMap(part -> part.alerts().stream())), last));
+        if (format < Mentions.FORMAT) {
+            withTheLast.accept(Stream.empty());
+            return;
+        }
+        reads.askEveryShard(shards, new Mentioning(account, through - kept, through), parts -> {
+            var indexed = parts.stream().flatMap(part -> part.alerts.stream());
+            if (parts.stream().allMatch(Mentioned::coversAll)) {
+                then.accept(indexed, kept);
+            } else {
+                withTheLast.accept(indexed);
+            }
+        });
+    }
+
+    private Mentioned mentioned(int shard, Mentioning ask) {
+        var byKey = Mentions.latest(
+                        archive.facts, shard, archive.keys.key(ask.account), ask.after, ask.through, MAX_LISTED + 1)
+                .stream()
+                .flatMap(number -> first(shard, number - 1, number).stream())
+                .toList();
+        var byName = byKey.stream()
+                .filter(alert -> alert.evidence().accounts().contains(ask.account))
+                .toList();
+        boolean beginsInTime = first(shard, ask.after, ask.through).stream()
+                .allMatch(oldest -> Mentions.factsOf(archive.keys, shard, oldest).stream()
+                        .anyMatch(fact -> archive.facts.get(shard, fact.table(), fact.key()) != null));
+        return new Mentioned(byName, beginsInTime && byName.size() == byKey.size());
+    }
+
+    /** The first strong alert in a range, and the first weak one. */
+    private List<Alert> first(int shard, long after, long through) {
+        var found = new ArrayList<Alert>();
+        for (var table : List.of(Table.ALERTS, Table.WEAK_ALERTS)) {
+            archive.facts.scanNumbers(
+                    shard, table, FactKey.NONE, after, through, (_, value) -> !found.add(AlertSink.alertIn(value)));
+        }
+        return found;
     }
 
     /** Those that the transfers raised, and the latest strong ones that cite them. */

@@ -251,9 +251,12 @@ public final class Casework {
     }
 
     public CompletableFuture<Read<AccountAlerts.Page>> alertsOfAccount(Name account) {
-        return next(
+        return after(
                 around(new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account), null),
-                around -> (moment, reads, done) -> readers.accountAlerts.find(reads, around, moment, found(done)));
+                around -> inquiries.ofShards(
+                        ledger -> ledger.format(),
+                        format -> (moment, reads, done) ->
+                                readers.accountAlerts.find(reads, around, moment, format, found(done))));
     }
 
     public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {

@@ -26,6 +26,7 @@ import ringwatch.pipeline.retention.Kept;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
@@ -48,14 +49,15 @@ final class Office {
 
     private final FactStore facts;
     private final AlertSink sink;
+    private final RunEdgeStore edges;
     private long rows;
 
     Office(long seed, int shards, FactStore facts) {
         this.keys = new Keys(seed, shards);
         this.facts = facts;
         this.sink = new AlertSink(facts);
-        readers = new Readers(
-                keys, RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]), new Kept(facts, cutoffs), () -> keys);
+        edges = RunEdgeStore.open(new MemoryDisk(), keys, new byte[0]);
+        readers = new Readers(keys, edges, new Kept(facts, cutoffs), () -> keys);
         var node = new OneProcessReads.Node();
         readers.serve(node);
         reads = new OneProcessReads(List.of(node), new SplittableRandom(seed));
@@ -105,9 +107,16 @@ final class Office {
         facts.write(factsOf(new Alert(++alerts, closing, at, 1, evidence, position, 1), true));
     }
 
+    void alertOfFormat4(Name leg, String account) {
+        var alert = closeRing(account, true, leg);
+        facts.write(AlertSink.factsOfWeak(keys.shard(alert.transfer()), alert));
+    }
+
     Alert weakRing(Name leg) {
         var alert = closeRing("A", true, leg);
+        edges.announce(position, new long[0]);
         facts.write(AlertSink.factsOfWeak(keys.shard(alert.transfer()), alert));
+        facts.write(Mentions.factsOf(keys, keys.shard(alert.transfer()), alert));
         return alert;
     }
 
@@ -138,6 +147,7 @@ final class Office {
         var batch = new ArrayList<>(sink.factsOf(shard, id, alert));
         if (indexed) {
             batch.addAll(Citations.factsOf(keys, shard, id, alert));
+            batch.addAll(Mentions.factsOf(keys, shard, alert));
             batch.add(Indexes.byValue(shard, id, alert));
             batch.add(Indexes.byTransfer(keys.shard(alert.transfer()), id, alert));
         }

@@ -2,13 +2,13 @@ package ringwatch.serve.casework;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Evidence;
@@ -53,13 +53,32 @@ class OldAlertsTest {
     }
 
     @Test
-    @KnownBug("An account's page finds a weak ring that only passes through it among the latest alerts alone")
     void soIsAWeakOne() {
         var leg = office.timeout("leg", "B", "A");
         office.weakRing(leg);
         office.alerts += 1_000_000;
 
         assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
+    }
+
+    @Test
+    void theLatestAreFoundAcrossTheWholeFeedAndOnlyIndexedAlertsCountAsSearched() {
+        var leg = office.timeout("leg", "B", "A");
+        office.alertOfFormat4(leg, "ELSEWHERE");
+        var rings = new ArrayList<Alert>();
+        for (int i = 0; i < 90; i++) {
+            rings.add(office.weakRing(leg));
+            office.alerts += 1_000_000;
+        }
+
+        var page = alertsOfPayee(leg, Cutoff.NONE);
+
+        assertThat(page.exhibits())
+                .map(CaseFile.Exhibit::alert)
+                .isEqualTo(rings.reversed().subList(0, 20));
+        assertThat(page.searched()).isEqualTo(3000);
+        assertThat(alertsOfPayee(leg, new Cutoff(1, 0, 0, 0, 1, 0, 0)).searched())
+                .isEqualTo(office.alerts - 1);
     }
 
     @Test
@@ -78,7 +97,7 @@ class OldAlertsTest {
         var paidBy = new Surroundings.Group(Surroundings.Tie.PAID_BY, Count.of(1), List.of(payer));
         var around = new Surroundings(account(file.transfer().payee()), null, History.EMPTY, 0, List.of(paidBy));
         var moment = new Inquiries.Moment(office.position, office.position, 0, false, office.alerts, cutoff);
-        return office.await(done -> office.readers.accountAlerts.find(office.reads, around, moment, done));
+        return office.await(done -> office.readers.accountAlerts.find(office.reads, around, moment, 5, done));
     }
 
     private static Surroundings.Thing account(Name name) {
