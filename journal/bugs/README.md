@@ -19,13 +19,16 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A cut of under a second hid a hang-up](api/a-short-cut-hid-a-hang-up.md)
 - [An ID token for another client, or for nobody, signed in](api/an-id-token-for-another-client-signed-in.md)
 - [An upgrade to HTTP/2 with a body hung](api/an-upgrade-that-expects-to-continue.md)
+- [Backups hold the sign-in provider's secret](api/backups-hold-the-providers-secret.md)
 - [A connection that broke in its first head wrote an error into the log](api/broken-connections-filled-the-log.md)
 - [A caller with no token could end a node, or keep everybody out](api/callers-with-no-token.md)
 - [The install recipe put every key on every host](api/every-host-got-every-key.md)
 - [Lines that need a second approval spoiled their neighbours](api/lines-that-wait-spoiled-their-neighbours.md)
 - [Under second approvals, one admin could get a held payment approved](api/one-admin-took-facts-from-the-checks.md)
+- [Under second approvals, one admin could undo a leg](api/one-admin-undid-a-leg.md)
 - [One bank's connections shut out the others](api/one-banks-connections-shut-out-the-others.md)
 - [One ping for each change ended HTTP/2 sessions](api/pings-ended-http2-sessions.md)
+- [`token rotate` ended no request of the old token](api/requests-outlived-a-rotation.md)
 - [`token revoke` reported 404 for the token that it had revoked](api/revoke-reported-404.md)
 - [`token rotate` as root left the old token working, and the nodes unable to start](api/rotate-as-root-locked-nodes-out.md)
 - [Two changes of the retention at once undid each other](api/two-changes-of-retention-undid-each-other.md)
@@ -35,7 +38,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A timeout never expired once a case had been opened from its weak alert](casework/a-cleared-weak-case-never-expired.md)
 - [An action that kept a case as it was got 200, and was not saved](casework/a-correction-was-taken-for-a-resend.md)
 - [A trace that `hops` had cut short said that it was complete](casework/a-cut-trace-said-complete.md)
+- [An imported flag made an account of an email](casework/a-flag-made-an-account-of-an-email.md)
 - [A mule flag on a customer's email succeeded, and stopped nothing](casework/a-flagged-email-stopped-nothing.md)
+- [A huge open case hid the later cases of its shard](casework/a-huge-case-hid-later-ones.md)
 - [A late action cleared a mule flag that was set after it was sent](casework/a-late-action-cleared-a-new-flag.md)
 - [A late copy of a request let an approval pass that had got 412](casework/a-late-copy-moved-a-request.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](casework/a-leg-outlived-its-confirmed-alert.md)
@@ -45,13 +50,18 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A rejection passed on evidence that had been withdrawn](casework/a-rejection-passed-on-withdrawn-evidence.md)
 - [A release paid a transfer that a new alert had just cited](casework/a-release-passed-a-new-alert.md)
 - [A release that met a retention's cutoff paid a leg of confirmed fraud](casework/a-release-slipped-past-a-cutoff.md)
+- [A release with no `seen` passed all that colleagues had done](casework/a-release-with-no-view-passed-everything.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](casework/a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](casework/a-resent-unflag-got-404.md)
+- [A restore ended all sessions with no item in the feed](casework/a-restore-ended-sessions-untold.md)
 - [A restored cluster released transfers that had been rejected](casework/a-restored-cluster-released-by-itself.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](casework/a-stale-action-undid-a-later-change.md)
+- [A trace missed that a payment dated ahead was forgotten](casework/a-trace-missed-a-payment-dated-ahead.md)
 - [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
 - [An account's page lost the rings that passed through it](casework/an-accounts-page-lost-its-rings.md)
+- [An account's page missed old weak rings](casework/an-accounts-page-missed-old-weak-rings.md)
 - [During an import of flags, an analyst was told that a colleague had acted](casework/an-import-passed-for-a-colleague.md)
+- [*Approve* vouched for a flag that it never showed](casework/approve-vouched-for-an-unseen-flag.md)
 - [Asking again counted against the limit of waiting requests](casework/asking-again-counted-against-the-limit.md)
 - [Asking again never renewed a waiting release](casework/asking-again-never-renewed-a-release.md)
 - [Search needed the prefix for a bank whose last token an older release revoked](casework/banks-that-an-older-release-revoked.md)
@@ -61,6 +71,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Closed alerts hid the open cases from the queues](casework/closed-alerts-hid-open-cases.md)
 - [The console paid from stale pages, and paid a case that was not on screen](casework/console-paid-from-stale-pages.md)
 - [The console said untrue things](casework/console-said-untrue-things.md)
+- [*Release anyway* got 409 during an upgrade](casework/despite-failed-across-releases.md)
 - [The feed of changes lacked the end of three kinds of sign-in](casework/ends-of-sessions-were-not-in-the-feed.md)
 - [Expired tokens of banks slowed every search, until it got 503](casework/expired-bank-tokens-stopped-searches.md)
 - [Expiry of much-cited holds halted each leader in turn](casework/expiry-halted-every-leader.md)
@@ -68,6 +79,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [*Release all clean* paid legs of a confirmed ring, and a mule's own payments](casework/known-fraud-was-called-clean.md)
 - [*Release all clean* paid the legs of a ring whose case was open](casework/legs-of-an-open-case-were-clean.md)
 - [Many readers of cases at one node all failed](casework/many-readers-of-cases-all-failed.md)
+- [Hundreds of much-cited holds stopped all expiry](casework/much-cited-holds-stopped-expiry.md)
 - [A neighbour was shown with transfers that were forgotten](casework/neighbours-counted-forgotten-transfers.md)
 - [One hold that was dated ahead stopped all later ones from expiring](casework/one-hold-dated-ahead-stopped-expiry.md)
 - [One `reopen` that reached two nodes at once counted twice](casework/one-reopen-counted-twice.md)
@@ -77,6 +89,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [*Release anyway* counted above a later confirmation of fraud](casework/release-counted-above-a-confirmation.md)
 - [Under a retention, a reused id took resolutions out of their feed](casework/reused-id-hid-resolutions.md)
 - [The answer to `take` vouched for a release that its author had not seen](casework/taking-a-case-vouches-for-a-release.md)
+- [The console did not show that a restore had paused expiry](casework/the-console-hid-a-pause-of-expiry.md)
 - [The feed of cases lacks those that were opened from weak alerts](casework/the-feed-lacks-cases-from-weak-alerts.md)
 - [On a case, the header did not stand in for `seen`](casework/the-header-was-no-seen-on-a-case.md)
 - [A trace took a forgotten payment for none, and ignored partial returns](casework/trace-took-forgotten-for-absent.md)
@@ -98,6 +111,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Under `ring_skips_exempt`, a search started again for each exempt account](checks/a-new-start-for-each-exempt-account.md)
 - [A payroll run whose payments share one time stalled everybody's checks](checks/a-payroll-run-at-one-instant.md)
 - [A node that got ready quickly inherited no checks](checks/a-rebuilt-node-inherited-no-checks.md)
+- [After a restart, payments to a large hub timed out](checks/a-restart-forgot-the-hubs.md)
 - [A search that is itself too large (open)](checks/a-search-that-is-too-large.md)
 - [`HardSearchesIT` failed on a busy machine](checks/a-test-of-hard-searches-turned-on-noise.md)
 - [A very large search waited for two other banks' to end](checks/a-very-large-search-waited-for-two-others.md)
@@ -117,6 +131,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Resending an unchanged list of mules filled every heap](checks/resent-flags-filled-the-heap.md)
 - [Two banks' floods kept a third bank's search from starting](checks/resting-searches-kept-their-leases.md)
 - [Saving the mule filter could fill the disk](checks/saving-the-mule-filter-could-fill-the-disk.md)
+- [The end of an identifier's exemption timed out every bank](checks/the-end-of-an-exemption-timed-out-all.md)
 - [With 400 sketched mules, every payment to an innocent hub timed out](checks/the-errors-of-sketches-added-up.md)
 - [Trails that met at one account were tried in pairs, in one step](checks/trails-joined-in-pairs.md)
 - [Payments between two accounts that often pay each other timed out other banks](checks/two-accounts-that-pay-each-other.md)
@@ -125,7 +140,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 - [A proxy's 503 hid a change that was saved](client/a-proxys-503-hid-a-saved-change.md)
 - [Behind a proxy, the console hid that a release may have been done](client/a-proxys-page-hid-the-doubt.md)
+- [`bench` missed the first refusals of a run](client/bench-missed-the-first-refusals.md)
 - [Calls of the Java client that never ended, or not as documented](client/client-calls-that-never-ended.md)
+- [Commands warned of a missing hardware address](client/commands-warned-of-a-hardware-address.md)
 - [Four leads in casework and the client](client/four-leads-in-casework-and-the-client.md)
 - [Over a slow link the Java client took healthy nodes for frozen](client/the-client-floods-a-slow-link.md)
 - [The Java client could call a saved transfer refused](client/the-client-forgot-its-doubt.md)
@@ -141,6 +158,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that gave up its seat kept its whole log for good](cluster/a-former-member-kept-its-log.md)
 - [`init` took host names that no node could call](cluster/a-host-that-no-node-could-call.md)
 - [A link of the log connected to itself, and a killed node could not start again](cluster/a-link-connected-to-itself.md)
+- [A link held a stopped node's port](cluster/a-link-held-a-stopped-nodes-port.md)
 - [A log-only node never regained its seat](cluster/a-log-only-node-never-regained-its-seat.md)
 - [A lost name server froze all sites](cluster/a-lost-name-server-froze-all-sites.md)
 - [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
@@ -148,10 +166,14 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A proposal that met its leader stepping down could end the node](cluster/a-proposal-met-a-leader-stepping-down.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](cluster/a-ready-node-that-shows-no-alert.md)
 - [A renewal cut all connections](cluster/a-renewal-cut-all-connections.md)
+- [A restart forgot that a node was declared lost](cluster/a-restart-forgot-a-lost-node.md)
+- [A restart forgot how far the log is trimmed](cluster/a-restart-forgot-the-trim-point.md)
 - [A returning node knew nobody](cluster/a-returning-node-knew-nobody.md)
+- [A node whose writer stalled as it got back in touch refused transfers](cluster/a-stalled-writer-refused-after-a-return.md)
 - [A start of all nodes waits for a dead member (mended for planned stops)](cluster/a-start-waits-for-a-dead-member.md)
 - [An `up` that waited for a node kept another `up` from starting it](cluster/a-waiting-up-kept-another-out.md)
 - [Certificates passed their check and failed in use](cluster/certificates-passed-their-check-and-failed-in-use.md)
+- [Two faults that a halved load had hidden](cluster/distant-sites-at-their-first-load.md)
 - [`down` depended on the folder's lock, and did not hold it](cluster/down-and-the-folders-lock.md)
 - [Former members started a second log](cluster/former-members-started-a-second-log.md)
 - [`nodes add` started a node that was declared lost](cluster/nodes-add-started-a-lost-node.md)
@@ -163,6 +185,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An old cluster's `nodes.json` locked a restored node out](cluster/roster-of-another-cluster.md)
 - [A node that could not be seated held up every replacement](cluster/seat-offered-to-a-node-out-of-reach.md)
 - [The simulator missed long rebuilds, and two planted bugs](cluster/simulator-missed-rebuilds.md)
+- [Members that answer slowly elect nobody (open)](cluster/slow-answers-elect-nobody.md)
 - [Five small mismatches with libraries and standards](cluster/small-mismatches-with-standards.md)
 - [`status` called a sound cluster down](cluster/status-called-a-sound-cluster-down.md)
 - [The archiver kept the old authority](cluster/the-archiver-kept-the-old-authority.md)
@@ -189,6 +212,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Half a statement kept its lock, and no standby could export](exports/half-a-statement-kept-its-lock.md)
 - [Kafka lost results and kept their bookmark](exports/kafka-lost-results-and-kept-their-bookmark.md)
 - [An exporter that was lost in the middle of a page locked out the others](exports/lost-exporter-locked-out-the-others.md)
+- [A test's Kafka broker drew one port twice](exports/two-listeners-drew-one-port.md)
 
 ## Files and imports
 
@@ -196,6 +220,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A changed file undid later changes](files/a-changed-file-undid-later-changes.md)
 - [A chunk of valid rows ended an import with 413](files/a-chunk-grew-past-its-limit.md)
 - [A damaged `.gz` saved altered rows, and what followed a member vanished](files/a-damaged-archive-was-saved.md)
+- [A duplicate's rejection under a scheme's own code undid the payment](files/a-duplicate-under-a-schemes-own-code.md)
 - [A file that was replaced during its import was read as the old one](files/a-file-replaced-during-its-import.md)
 - [A status report did not find a UETR that was saved in mixed case](files/a-follow-up-missed-a-uetr-in-mixed-case.md)
 - [A state, zone or currency under an unknown name was ignored](files/a-meaning-under-an-unknown-name.md)
@@ -205,6 +230,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An import counted rows as saved because their chunk was](files/a-remembered-chunk-passed-for-its-rows.md)
 - [A resumed import set things back](files/a-resumed-import-set-things-back.md)
 - [A second table was read by the first one's header](files/a-second-table-read-by-the-first-header.md)
+- [`declined` under the name of another file's column became a leg](files/a-state-under-another-rows-field.md)
 - [The chunks of a stopped import landed above the next import](files/a-stopped-import-undid-the-next.md)
 - [A `TxId` led to a payment that never had it](files/a-txid-led-to-a-payment-that-never-had-it.md)
 - [An import undid changes that were made meanwhile](files/an-import-undid-changes-made-meanwhile.md)
@@ -212,25 +238,33 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An outcome undid another payment, or one that stands](files/an-outcome-undid-a-payment-that-stands.md)
 - [A rerun with an option called unsaved rows saved](files/another-reading-hid-rows.md)
 - [A currency, state or zone in another column was ignored](files/columns-that-change-a-rows-meaning.md)
+- [A file's credits, tests and payees' countries were ignored](files/credits-tests-and-countries-were-ignored.md)
 - [An import that went back to a file's first dialect saved nothing](files/going-back-to-a-dialect-saved-nothing.md)
 - [`import` misjudged how earlier releases had learnt a file's spellings](files/import-and-how-earlier-releases-learnt.md)
 - [After an upgrade, `import` called unsaved rows saved, and known files new](files/import-counts-across-an-upgrade.md)
 - [Two lone quotes swallowed the rows between them](files/lone-quotes-swallow-rows.md)
 - [A command whose output could not be written exited 0](files/lost-output-passed-for-success.md)
+- [Names and places were taken for currencies and zones](files/names-were-taken-for-currencies.md)
 - [`submit` named no cause for JSON from Windows](files/ndjson-from-windows.md)
+- [A currency, state or zone in a nested object was ignored](files/nested-fields-were-ignored.md)
 - [One byte that was not UTF-8 stopped a file of outcomes](files/one-byte-stopped-a-file-of-outcomes.md)
 - [Under second approvals, one changed account ended a whole import](files/one-guarded-row-ended-an-import.md)
 - [`--overwrite` did nothing for a file that was known](files/overwrite-skipped-a-known-file.md)
 - [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](files/signed-amounts-and-dotted-dates.md)
+- [`--skip-state` dropped sound rows by their free text](files/skip-state-dropped-rows-by-their-memo.md)
 - [Accounts above their header were skipped as a title](files/sorted-accounts-taken-for-a-title.md)
+- [Returns with a reference, a date or an exponent were refused](files/sound-returns-were-refused.md)
 - [`submit` printed 429, "Not saved", for saved transfers](files/submit-called-saved-transfers-refused.md)
 - [`submit` ran out of heap on a pacs.008 of a million payments](files/submit-held-a-whole-message.md)
 - [`submit` ignored its options for NDJSON and XML](files/submit-ignored-its-options.md)
+- [A file's time in the repeated hour was guessed](files/the-repeated-hour-was-guessed.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](files/title-taken-for-header.md)
 
 ## Names and resends
 
+- [A bank's id that had lost its zeros got only a warning](names/a-bank-that-lost-its-zeros.md)
 - [The mark "no resend" rejected saved payments](names/a-mark-for-no-resend.md)
+- [A presumed resend with a masked account got half a check](names/a-masked-resend-got-half-a-check.md)
 - [A presumed resend got another payment's approval](names/a-presumed-resend-was-approved.md)
 - [A resend under a former name got 409 once its edges were forgotten](names/a-resend-under-a-former-name.md)
 - [A second payment under one UETR got `ACCP`, unsaved](names/a-second-payment-under-one-uetr.md)
@@ -245,9 +279,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A flag that a spreadsheet had rewritten landed on another account](names/names-changed-by-spreadsheets.md)
 - [Names that are wrongly one, and why they stay](names/names-that-cannot-be-mended.md)
 - [In a stall, the resend of a transfer that 0.1.0 saved got 400](names/old-resend-called-invalid.md)
+- [Resends of what 0.2.0 saved were read as 0.1.0 would read them](names/old-resends-were-read-as-the-wrong-release.md)
 - [Equal payments under one `TxId` all got `ACCP`, and a lone resend got `RJCT`](names/one-txid-in-a-message.md)
+- [A UETR that came in two spellings at once was saved twice](names/one-uetr-in-two-spellings-at-once.md)
 - [Real email addresses were taken for a mask and a filler](names/real-addresses-were-taken-for-masks.md)
 - [Unicode forms, `(0)` in a phone, and padded customers](names/unicode-forms-trunk-zeros-and-padded-customers.md)
+- [Values that no rule can read rightly](names/values-that-read-two-ways.md)
 - [In version 13 of pacs.008, a payment's own time was not read](names/version-13-had-its-time-elsewhere.md)
 
 ## Overload and timeouts
@@ -279,14 +316,18 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that healed kept its old edges in memory for good](storage/a-healed-node-kept-its-old-edges.md)
 - [A limit on records took old history out of the graph](storage/a-limit-on-records-forgot-old-history.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](storage/a-log-that-was-out-of-reach-was-deleted.md)
+- [Under format 4, a lost keeper of parcels left too soon](storage/a-lost-keeper-left-too-soon-under-format-4.md)
 - [On a nearly full cluster, a new floor forgot edges with no confirmation](storage/a-new-floor-forgot-edges-unasked.md)
 - [A node that the log had outrun gave up its data without looking for another copy](storage/a-node-gave-up-its-last-copy.md)
 - [A read that met a parcel's deletion stopped the node](storage/a-read-met-a-parcels-deletion.md)
+- [A rebuild filled the survivors' memory](storage/a-rebuild-filled-the-survivors-memory.md)
 - [The restore of an upgraded cluster erased second approvers](storage/a-restore-erased-second-approvers.md)
 - [A restore that was unpacked over old data folders never respelt its names](storage/a-restore-over-old-folders-never-respelt.md)
 - [The restore of an upgraded cluster put every `TxId` in doubt](storage/a-restore-put-txids-in-doubt.md)
 - [`restore` refused nodes that had all been started first](storage/a-restore-refused-nodes-that-all-started-first.md)
 - [A restore took another result for its own](storage/a-restore-took-another-result-for-its-own.md)
+- [One rotten segment cost a member its whole log](storage/a-rotten-segment-cost-the-whole-log.md)
+- [A segment was replaced under a running node](storage/a-segment-was-replaced-under-a-running-node.md)
 - [An archive could not begin on a fresh volume](storage/an-archive-on-a-fresh-volume.md)
 - [An old copy was put back for ever](storage/an-old-copy-was-put-back-for-ever.md)
 - [A peer's old disk could vouch for files that were then deleted](storage/an-old-disk-vouched-for-a-copy.md)
@@ -313,6 +354,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node deleted sound files on a suspicion](storage/sound-files-were-deleted.md)
 - [The log and the parcels were never scrubbed](storage/the-log-and-parcels-were-never-scrubbed.md)
 - [The log's scrub turned old rot into an outage](storage/the-scrub-turned-old-rot-into-an-outage.md)
+- [Two clones of an archive's volume shared an id (mended once both have run)](storage/two-clones-of-an-archive-shared-an-id.md)
 
 ## Clocks and retention
 
