@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,7 +87,7 @@ public final class OutcomeRequest {
     private final Executor executor;
     private final List<Fate> fates = new ArrayList<>();
 
-    /** It halves whenever a part does not fit in the log. */
+    /** It halves whenever a part does not fit in the log, and is otherwise twice what the last part got through. */
     private int partLines = PART_IDS;
 
     /** The ledger objects to a whole part if its outcomes that undo cannot wait for their approval. */
@@ -145,6 +146,8 @@ public final class OutcomeRequest {
         private final List<Event> events = new ArrayList<>();
         private final List<Fate> judged = new ArrayList<>();
         private final Set<Precondition.Thing> reads = new LinkedHashSet<>();
+        private final Set<Long> undone = new HashSet<>();
+        private boolean hasEnded;
         private final long readAt;
         private final long announcedThrough;
         private final long nowMicros = service.nowMicros();
@@ -154,7 +157,13 @@ public final class OutcomeRequest {
             announcedThrough = found.announcedThrough();
             found.items().forEach(file -> files.put(file.transfer().id(), file));
             aliases = found.aliases();
-            part.forEach(asked -> judged.add(find(asked.line, asked.ids)));
+            for (var asked : part) {
+                var fate = find(asked.line, asked.ids);
+                if (hasEnded) {
+                    break;
+                }
+                judged.add(fate);
+            }
         }
 
         private Fate find(Line line, List<Name> ids) {
@@ -181,7 +190,14 @@ public final class OutcomeRequest {
                 return new Fate.Found(file.transfer().id());
             }
             var history = grown.getOrDefault(file.position(), file.outcomes());
-            return switch (OutcomeRules.judge(line.wish, file, history, by, nowMicros)) {
+            var verdict = OutcomeRules.judge(line.wish, file, history, by, nowMicros);
+            if (undone.contains(file.position()) && !(verdict instanceof OutcomeRules.Verdict.Resent)) {
+                // Only the log can tell whether that undoing counts or waits for approval, so the next part judges this
+                // line.
+                hasEnded = true;
+                return new Fate.Found(file.transfer().id());
+            }
+            return switch (verdict) {
                 case OutcomeRules.Verdict.Resent(var first) -> new Fate.Saved(first);
                 case OutcomeRules.Verdict.Contradicts(var cause) -> new Fate.Refused(cause);
                 case OutcomeRules.Verdict.New(var outcome) -> {
@@ -191,6 +207,9 @@ public final class OutcomeRequest {
                     var told = new OutcomeSink.Told(events.size() - PART_IDS, outcome);
                     events.add(new Event.OutcomeTold(outcome));
                     grown.put(file.position(), history.with(told));
+                    if (outcome.undoes()) {
+                        undone.add(file.position());
+                    }
                     reads.add(new Precondition.Thing.Outcomes(file.position()));
                     yield new Fate.Saved(told);
                 }
@@ -251,6 +270,7 @@ public final class OutcomeRequest {
                     fates.add(fate);
                 }
             }
+            partLines = Math.min(PART_IDS, 2 * judged.size());
             return saveNextPart(MAX_TRIES);
         }
     }

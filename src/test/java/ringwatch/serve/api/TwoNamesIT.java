@@ -76,6 +76,18 @@ class TwoNamesIT extends CaseworkStory {
     }
 
     @Test
+    void aRejectionThatOnlyWaitsBarsNoLaterLineOfItsRequest() throws InterruptedException {
+        save(eve, "both");
+
+        var answers = eve.post(
+                "/v1/outcomes",
+                Reply.NDJSON,
+                Caller.quoted("{'transfer':'both','outcome':'rejected'}\n{'transfer':'both','outcome':'settled'}"));
+
+        assertThat(answers.statuses()).containsExactly(202, 200);
+    }
+
+    @Test
     void aBankUndoesItsOwnLegOnceTwoNamesHaveMadeItsToken() throws InterruptedException {
         var asked = eve.post("/v1/tokens", "{'name':'north','role':'bank'}");
         var north = eve.with(asked.json().get("token").asString());
