@@ -140,6 +140,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [workload-by-index](workload-by-index.md) | Generated rows as functions of their index | Current |
 | [offering-load](offering-load.md) | A budget for resends, several clients, and the client's collector | Current |
 | [checking-a-benchmarks-answers](checking-a-benchmarks-answers.md) | Right answers at any size | Current |
+| [where-the-documents-disagreed](where-the-documents-disagreed.md) | Which gaps in the manual of 0.2.0 were wrong pages, and which are bugs | Current |
 
 ## Records of runs
 
