@@ -10,7 +10,7 @@
 
 **Test.** `FollowUpsIT.aSchemesOwnCodeMayBeExplainedAsADuplicate`, which failed before.
 
-**Cost.** A true rejection whose text has "duplex" or the like gets 409, and must be sent as JSON.
+**Cost.** A true rejection whose text says "no duplicate" gets 409, and must be sent as JSON. At first, [so did names](a-name-was-taken-for-a-duplicates-code.md).
 
 ## What the input cannot tell
 

@@ -1,9 +1,11 @@
 package ringwatch.base.model;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The spellings of a UUID, which as a UETR are all one id. */
 public final class Uuids {
@@ -31,6 +33,13 @@ public final class Uuids {
             return Optional.empty();
         }
         return respelt(id, uuid -> uuid.toLowerCase(Locale.ROOT));
+    }
+
+    /** The id, and then the same in small letters and in capitals, if after any bank's prefix it is a UUID. */
+    public static List<Name> spellings(Name id) {
+        return Stream.of(Optional.of(id), inSmallLettersIfNot(id), respelt(id, uuid -> uuid.toUpperCase(Locale.ROOT)))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** A bit for each capital in the UUID that ends an id, the lowest for its last character. */

@@ -11,16 +11,16 @@ import java.util.function.Supplier;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.iso.Pacs002Writer;
-import ringwatch.serve.iso.References;
 import ringwatch.serve.iso.Status;
 import ringwatch.serve.query.Read;
 
@@ -48,7 +48,7 @@ final class TransferStatusRoutes {
         }
         Supplier<RuntimeException> missing =
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id));
-        return call.read(find(call.idPrefix(), id), missing, stored -> stored)
+        return call.read(find(call, id), missing, stored -> stored)
                 .thenCompose(stored -> call.read(service.fileOf(stored), missing, file -> reply(call, id, file)));
     }
 
@@ -93,21 +93,30 @@ final class TransferStatusRoutes {
         return OutcomeViews.status(row == null ? new Outcome.Undecided(file.position()) : new Outcome.Decided(row));
     }
 
-    /** A UETR is saved in small letters, and found in any. */
-    private CompletableFuture<Read<StoredTransfer>> find(String idPrefix, String id) {
-        var uetr = References.uetr(id);
-        return service.results().transfer(Name.of(idPrefix + id)).thenCompose(exact -> {
-            if (uetr.equals(id) || !(exact instanceof Read.Missing)) {
+    private CompletableFuture<Read<StoredTransfer>> find(Call call, String id) {
+        var sought = new Sought.ById(Name.of(call.idPrefix() + id));
+        return service.results().transfer(sought.id()).thenCompose(exact -> {
+            if (!(exact instanceof Read.Missing) || sought.ids().size() == 1) {
                 return CompletableFuture.completedFuture(exact);
             }
-            return service.results()
-                    .transfer(Name.of(idPrefix + uetr))
-                    .thenApply(read -> hasOwnId(read) ? exact : read);
+            return call.read(service.casework().filesWithAliases(sought.ids()), Casework.Files::items)
+                    .thenCompose(files -> files.isEmpty()
+                            ? CompletableFuture.completedFuture(exact)
+                            : service.results().transfer(meantAmong(files, sought, call.idPrefix())));
         });
     }
 
-    private static boolean hasOwnId(Read<StoredTransfer> read) {
-        return read instanceof Read.Found<StoredTransfer>(var stored)
-                && stored.payment().transfer().print().kind() != Fingerprint.Kind.UETR;
+    private static Name meantAmong(List<TransferFile> files, Sought sought, String idPrefix) {
+        var known = files.stream().map(TransferFile::transfer).toList();
+        if (sought.among(known) instanceof Sought.Choice.One(var id)) {
+            return id;
+        }
+        var ids = known.stream()
+                .map(it -> it.id().toString().substring(idPrefix.length()))
+                .toList();
+        throw new Problem(
+                409,
+                "id: it could be " + String.join(" or ", ids)
+                        + ", in another letter case. Ask for the one that is meant");
     }
 }

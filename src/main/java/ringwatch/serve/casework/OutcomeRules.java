@@ -13,8 +13,15 @@ public final class OutcomeRules {
     /** A check that weighs the transfer reads them all. */
     private static final int MAX_OUTCOMES = 100;
 
-    /** ISO 20022's reason codes for a payment, a message or an id that has come before, also within a longer reason, and a node's own. */
-    private static final Pattern DUPLICATE = Pattern.compile("(?i)AM05|DUPL|DU0[1-5]|RF01|^conflict$");
+    /** ISO 20022's reason codes for a payment, a message or an id that has come before. */
+    private static final String DUPLICATE_CODES = "AM05|DUPL|DU0[1-5]|RF01";
+
+    /** One of those, also within a longer reason, or a node's own. */
+    private static final Pattern DUPLICATE = Pattern.compile("(?i)" + DUPLICATE_CODES + "|^conflict$");
+
+    /** In free text, a code's letters may be part of a name or a reference. */
+    private static final Pattern DUPLICATE_IN_WORDS =
+            Pattern.compile("(?i)(?<![\\p{L}\\d])(?:" + DUPLICATE_CODES + ")(?![\\p{L}\\d])|dupli[ckq]");
 
     /**
      * What a bank says.
@@ -54,6 +61,10 @@ public final class OutcomeRules {
 
     public static boolean meansDuplicate(String reason) {
         return DUPLICATE.matcher(reason.strip()).find();
+    }
+
+    public static boolean tellsOfDuplicate(String explanation) {
+        return DUPLICATE_IN_WORDS.matcher(explanation).find();
     }
 
     /** Why an outcome that was asked for may not be approved now. */

@@ -19,6 +19,7 @@ public interface Sought {
     sealed interface Choice {
         record One(Name id) implements Choice {}
 
+        /** Each may be meant, and none is sure, even if it is the only one. */
         record Several(List<Name> ids) implements Choice {}
 
         record None(String cause) implements Choice {
@@ -28,7 +29,10 @@ public interface Sought {
         }
     }
 
-    /** The id is exact, but that a UETR is found in any letter case. An account is null unless it is stated. */
+    /**
+     * The id is exact, but that a UETR is found in any letter case. Any other UUID in another letter case is in doubt, as a resend
+     * under that UETR leaves no trace. An account is null unless it is stated.
+     */
     record ById(Name id, @Nullable Name payer, @Nullable Name payee) implements Sought {
         public ById(Name id) {
             this(id, null, null);
@@ -36,7 +40,7 @@ public interface Sought {
 
         @Override
         public List<Name> ids() {
-            return Uuids.inSmallLettersIfNot(id).map(uetr -> List.of(id, uetr)).orElse(List.of(id));
+            return Uuids.spellings(id);
         }
 
         @Override
@@ -45,7 +49,8 @@ public interface Sought {
                     .filter(it -> it.id().equals(id) || it.print().kind() == Fingerprint.Kind.UETR)
                     .findFirst()
                     .map(this::unlessItDiffers)
-                    .orElseGet(() -> Choice.None.hasAnother("letter case"));
+                    .orElseGet(() ->
+                            new Choice.Several(known.stream().map(Transfer::id).toList()));
         }
 
         private Choice unlessItDiffers(Transfer saved) {

@@ -167,8 +167,9 @@ public final class FollowUp {
 
     /** Nothing if it tells of none. */
     public Optional<OutcomeRules.Wish> outcome(Currency currency) {
-        var reason = Stream.concat(reasons(), explanations())
-                .filter(OutcomeRules::meansDuplicate)
+        var reason = Stream.concat(
+                        reasons().filter(OutcomeRules::meansDuplicate),
+                        explanations().filter(OutcomeRules::tellsOfDuplicate))
                 .findFirst()
                 .or(() -> reasons().findFirst().filter(code -> code.length() <= MAX_REASON_CHARS))
                 .orElse("");

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.serve.iso.Messages;
 
@@ -471,6 +472,56 @@ class FollowUpsIT extends ConsoleStory {
                         status("coded", "RJCT", reason.formatted("Account closed. ".repeat(20)))));
 
         assertThat(lines.statuses()).containsExactly(409, 200);
+    }
+
+    @Test
+    void anExplanationMeansADuplicateOnlyByAWordOfItsOwn() {
+        north.submit(transfer("worded")).ok();
+        var reason = "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn><AddtlInf>%s</AddtlInf></StsRsnInf>";
+        var message = report(status("worded", "RJCT", reason));
+
+        for (var text : List.of("/AM05/", "Dupl. payment", "see DU03", "Zahlungsduplikat", "ordre duplique")) {
+            assertThat(send(north, message.formatted(text)).statuses()).as(text).containsExactly(409);
+        }
+        var names = "Mme Duplessis, branch ROTTERDAM05, our ref EDU0317 or RF0123";
+        assertThat(send(north, message.formatted(names)).statuses()).containsExactly(200);
+    }
+
+    @Test
+    void anAcknowledgedUetrNeverGets404ThoughJsonSavedItInAnotherLetterCase() {
+        var stored = List.of(uetr(71).toUpperCase(Locale.ROOT), uetr(72).replace('c', 'C'), uetr(73));
+        var written = List.of(uetr(71), uetr(72), uetr(73).toUpperCase(Locale.ROOT));
+
+        for (int i = 0; i < stored.size(); i++) {
+            sendAsJsonAndThenUnderUetr(stored.get(i), written.get(i));
+            var path = "/v1/transfers/" + written.get(i);
+
+            north.get(path).isProblem(409, stored.get(i));
+            north.post(path + "/outcome", "{'outcome':'rejected'}").isProblem(409, stored.get(i));
+            north.post(path + "/report", "{'why':'a scam'}").isProblem(409, stored.get(i));
+            south.get(path).isProblem(404, "no transfer");
+            north.post("/v1/transfers/" + stored.get(i) + "/outcome", "{'outcome':'settled'}")
+                    .ok();
+        }
+    }
+
+    @Test
+    @KnownBug("a resend under a UETR leaves no trace, so only the spelling that JSON stored finds the transfer")
+    void anAcknowledgedUetrIsFoundThoughJsonSavedItInCapitals() {
+        sendAsJsonAndThenUnderUetr(uetr(74).toUpperCase(Locale.ROOT), uetr(74));
+
+        assertThat(north.get("/v1/transfers/" + uetr(74)).status()).isEqualTo(200);
+    }
+
+    private static void sendAsJsonAndThenUnderUetr(String id, String uetr) {
+        var json =
+                "{'id':'%s','payer':'DE89370400440532013000','payee':'BNPAFRPP:4711','amount':5,'payee_country':'FR','time':'2027-01-05T10:00:00Z'}"
+                        .formatted(id);
+        north.post("/v1/transfers", json).ok();
+        var again = Messages.transaction("again", "5").replace("</TxId>", "</TxId><UETR>" + uetr + "</UETR>");
+        assertThat(north.post("/v1/transfers", Reply.XML, Messages.document("M", again))
+                        .statuses())
+                .containsExactly(200);
     }
 
     @Test
