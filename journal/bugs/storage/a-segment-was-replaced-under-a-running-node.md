@@ -15,4 +15,4 @@ Its next start is one with an old disk.
 
 **Tests.** `BadDisksTest.aMemberStopsWhenOneOfItsSegmentsIsReplaced` and `RocksFactStoreTest.theNextFlushFindsThatTheManifestWasReplaced`.
 
-**Cost.** At most one segment of 8 MiB is read from the page cache in each look, on the keeper's thread. We did not measure it.
+**Cost.** [New entries](a-replaced-segment-was-closed-unnoticed.md) are read from the page cache in each look, on the keeper's thread. We did not measure it.

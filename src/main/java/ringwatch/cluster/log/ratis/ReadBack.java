@@ -3,7 +3,6 @@ package ringwatch.cluster.log.ratis;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +19,24 @@ final class ReadBack {
     /** One look may come just as Ratis renames or cuts a file. */
     private static final int MOST_MISSES = 3;
 
-    /** Where the entry starts that was read last. */
-    private record Bookmark(Path file, long offset, long index) {}
+    /** Where the entry starts that was read last. Its segment keeps its first index when it is closed. */
+    private record Bookmark(long first, long offset, long index) {}
 
     private final LogFolder folder;
     private final Stopwatch sinceLook = new Stopwatch();
     private @Nullable Bookmark bookmark;
     private int misses;
 
-    ReadBack(LogFolder folder) {
+    /** Where the closed segments end that were read to their ends, or that the start found. Only their names are looked at. */
+    private long passedThrough = RaftLog.INVALID_LOG_INDEX;
+
+    ReadBack(LogFolder folder) throws IOException {
         this.folder = folder;
+        for (var segment : Segment.allIn(folder)) {
+            if (segment.last() != Segment.OPEN) {
+                passedThrough = segment.last();
+            }
+        }
     }
 
     /** Throws if the files lack entries that this member has synced. */
@@ -39,7 +46,9 @@ final class ReadBack {
         }
         sinceLook.reset();
         long synced = Math.min(log.getLastCommittedIndex(), log.getFlushIndex());
-        misses = filesReach(log.getSnapshotIndex(), synced) ? 0 : misses + 1;
+        long passedBefore = passedThrough;
+        // A busy log may rename its newest file during every look, so one that gets further is no miss.
+        misses = filesReach(log.getSnapshotIndex(), synced) || passedThrough > passedBefore ? 0 : misses + 1;
         if (misses > MOST_MISSES) {
             throw new IOException(
                     "A file in " + folder.segments()
@@ -51,8 +60,8 @@ final class ReadBack {
         long end = trimmed;
         try {
             for (var segment : Segment.allIn(folder)) {
-                if (end < index && segment.first() <= end + 1) {
-                    end = Math.max(end, segment.last() < index ? segment.last() : readOn(segment, index));
+                if (end < index && segment.first() <= end + 1 && segment.last() > end) {
+                    end = Math.max(end, reachOf(segment, index));
                 }
             }
         } catch (IOException e) {
@@ -62,22 +71,35 @@ final class ReadBack {
         return end >= index;
     }
 
-    /** Returns the last sound entry up to a committed one. Later ones may yet be cut. */
+    private long reachOf(Segment segment, long committed) throws IOException {
+        if (segment.last() <= passedThrough) {
+            return segment.last();
+        }
+        long reach = readOn(segment, committed);
+        passedThrough = reach == segment.last() ? reach : segment.first() - 1;
+        return reach;
+    }
+
+    /**
+     * Returns the last sound entry up to a committed one. Later ones may yet be cut. An old copy has zeros or nothing where entries are
+     * missing. Anything else in a closed segment is rot, which {@link LogScrub} mends while the node runs.
+     */
     private long readOn(Segment segment, long committed) throws IOException {
-        var from =
-                bookmark != null && bookmark.file.equals(segment.file()) && bookmark.index <= committed && misses == 0
-                        ? bookmark
-                        : new Bookmark(segment.file(), SegmentContent.HEADER_BYTES, segment.first());
-        try (var file = new StoredFile(from.file)) {
+        var from = bookmark != null && bookmark.first == segment.first() && bookmark.index <= committed && misses == 0
+                ? bookmark
+                : new Bookmark(segment.first(), SegmentContent.HEADER_BYTES, segment.first());
+        try (var file = new StoredFile(segment.file())) {
             var rest = new byte[(int) Math.max(0, file.size() - from.offset)];
             file.read(from.offset, rest.length, ByteBuffer.wrap(rest));
             var entries = SegmentContent.entriesFrom(rest, 0);
             int last = (int) Math.min(entries.size() - 1, committed - from.index);
             if (last >= 0) {
                 long start = last == 0 ? 0 : SegmentContent.endOf(entries.get(last - 1));
-                bookmark = new Bookmark(from.file, from.offset + start, from.index + last);
+                bookmark = new Bookmark(from.first, from.offset + start, from.index + last);
             }
-            return from.index + last;
+            int stop = entries.isEmpty() ? 0 : SegmentContent.endOf(entries.getLast());
+            boolean isRot = segment.last() <= committed && stop < rest.length && rest[stop] != 0;
+            return isRot ? segment.last() : from.index + last;
         }
     }
 }

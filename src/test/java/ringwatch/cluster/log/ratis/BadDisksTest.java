@@ -21,7 +21,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.cluster.log.ReplicatedLog;
 
 class BadDisksTest extends OnMembers {
     @Test
@@ -132,19 +134,26 @@ class BadDisksTest extends OnMembers {
         assertThat(members.texts(c)).containsExactly("first");
     }
 
-    @Test
-    void aMemberWithACorruptSegmentSetsItsLogAsideAndCatchesUp() throws IOException {
-        members.useFormat(4);
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aMemberWithACorruptSegmentSetsItsLogAsideOrMendsIt(int format) throws IOException {
+        members.useFormat(format);
         members.fill(FIVE);
         members.commit("saved", FIVE);
         members.stop(c);
         var largest = largestClosedSegment(c);
+        var sound = Files.readAllBytes(largest);
         overwrite(largest, Files.size(largest) / 2);
         members.start(c);
 
         assertLogHolds(FIVE, "first", "saved");
-        assertThat(members.folder(c).resolve("damaged/current").resolve(largest.getFileName()))
-                .exists();
+        if (format == 4) {
+            assertThat(members.folder(c).resolve("damaged/current").resolve(largest.getFileName()))
+                    .exists();
+        } else {
+            assertThat(Arrays.mismatch(Files.readAllBytes(largest), sound)).isEqualTo(-1);
+            assertThat(members.folder(c).resolve("damaged")).doesNotExist();
+        }
     }
 
     @Test
@@ -228,24 +237,34 @@ class BadDisksTest extends OnMembers {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"moved over", "written over", "deleted"})
-    void aMemberStopsWhenOneOfItsSegmentsIsReplaced(String how) throws IOException {
+    @CsvSource({"moved over, 0", "written over, 0", "deleted, 0", "moved over, 2", "written over, 2"})
+    void aMemberStopsWhenOneOfItsSegmentsIsReplaced(String how, int laterSegments) throws IOException {
         var closed = closeSegments("saved").get(c);
-        var open = openSegment(c);
-        var copy = Files.copy(open, members.folder(c).resolve("copy"));
-        members.commit("newest", FIVE);
+        var texts = new ArrayList<>(List.of("first", "saved", "after saved"));
+        var copy = members.folder(c).resolve("copy");
+        Path open;
+        // An election closes the segment.
+        do {
+            open = openSegment(c);
+            Files.copy(open, copy, StandardCopyOption.REPLACE_EXISTING);
+            texts.add("newest " + texts.size());
+            members.commit(texts.getLast(), FIVE);
+        } while (!openSegment(c).equals(open));
 
         switch (how) {
             case "moved over" -> Files.move(copy, open, StandardCopyOption.REPLACE_EXISTING);
             case "written over" -> Files.write(open, Files.readAllBytes(copy));
             default -> Files.delete(closed);
         }
+        for (int i = 0; i < laterSegments; i++) {
+            members.log(members.leader(FIVE)).append(new byte[ReplicatedLog.MAX_ENTRY_BYTES]);
+        }
 
         members.await("c stops", () -> !members.failures().isEmpty());
         assertThat(members.failures().removeFirst()).hasMessageContaining("while this node ran");
         members.stop(c);
         members.start(c);
-        assertLogHolds(FIVE, "first", "saved", "after saved", "newest");
+        assertLogHolds(FIVE, texts.toArray(String[]::new));
     }
 
     /** Commits a text, and another in a new term. Gives each member's segment with the first. */
