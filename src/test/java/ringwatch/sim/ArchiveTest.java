@@ -24,6 +24,7 @@ import ringwatch.base.model.Retention;
 import ringwatch.base.model.Row;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.serve.archive.MemoryShelf;
 import ringwatch.serve.backup.Replay;
 import ringwatch.store.Table;
@@ -55,6 +56,11 @@ class ArchiveTest {
         cluster.clients.save(cluster.leader(), null, List.of(new Event.TokenGranted(grant)));
         cluster.retain(new Retention(1L << 40, 1L << 41));
         cluster.runUntil("it is saved", cluster.clients::areIdle);
+        var witnessed = new TreeMap<Long, LedgerState>();
+        cluster.witness.onApplied = () -> {
+            var state = cluster.witness.ledger.state();
+            witnessed.put(state.index(), state);
+        };
         var late = backUp(cluster);
         cluster.runFor(ofSeconds(1));
 
@@ -75,6 +81,10 @@ class ArchiveTest {
                 // The replay ends at a later entry, where the two clocks may round the other way.
                 .withEqualsForFields((Long a, Long b) -> Math.abs(a - b) <= 1, "aging.dates.wallAheadMicros")
                 .isEqualTo(late.snapshot().ledger());
+        assertThat(ledger)
+                .usingRecursiveComparison()
+                .comparingOnlyFields("aging.dates.wallAheadMicros")
+                .isEqualTo(witnessed.get(ledger.index()));
         assertThat(replayed.witness.ledger.grants()).contains(grant.withDisabled(true));
         replayed.runUntilCalm();
         copied.runUntilCalm();

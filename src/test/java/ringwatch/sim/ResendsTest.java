@@ -92,6 +92,17 @@ class ResendsTest {
     }
 
     @Test
+    void thatCheckAlsoFindsAPayeeWhoIsNowAMule() {
+        var old = SimulatedCluster.inFormat(4, 1);
+        var row = old.decide(old.leader(), asJson);
+        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.Decided(row));
+
+        new Staff(old).save(null, new Event.Flagged(payment.payee(), Flag.MULE, false));
+
+        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.PossibleDuplicate());
+    }
+
+    @Test
     void aMarkForNoneIsNoKey() {
         var row = cluster.decide(cluster.leader(), withKey("N/A"));
 

@@ -93,6 +93,7 @@ final class Witness {
 
     long liveTransfers;
     long trimmedThrough;
+    Runnable onApplied = () -> {};
     Runnable onPlaced = () -> {};
     Consumer<Saved> onSaved = _ -> {};
 
@@ -122,6 +123,7 @@ final class Witness {
     void onCommitted(ReplicatedLog.Entry entry) {
         var asNodesSeeIt = new ReplicatedLog.Entry(entry.index() + indexShift, entry.term(), entry.bytes());
         take(ledger.apply(Envelope.open(asNodesSeeIt)));
+        onApplied.run();
     }
 
     private void take(List<Change> changes) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Evidence;
@@ -43,13 +44,14 @@ class OldAlertsTest {
         assertThat(StrengthSentence.of(exhibit, Currency.getInstance("EUR"))).contains(expected);
     }
 
-    @Test
-    void aStrongRingThroughAnAccountIsFoundBehindAMillionAlerts() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aStrongRingThroughAnAccountIsFoundBehindAMillionAlerts(int format) {
         var leg = office.timeout("leg", "A", "MIDDLE");
         office.ring("MIDDLE", leg);
         office.alerts += 1_000_000;
 
-        assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
+        assertThat(alertsOfPayee(leg, Cutoff.NONE, format).exhibits()).hasSize(1);
     }
 
     @Test
@@ -92,12 +94,16 @@ class OldAlertsTest {
     }
 
     private AccountAlerts.Page alertsOfPayee(Name id, Cutoff cutoff) {
+        return alertsOfPayee(id, cutoff, 5);
+    }
+
+    private AccountAlerts.Page alertsOfPayee(Name id, Cutoff cutoff, int format) {
         var file = fileOf(id);
         var payer = new Surroundings.Neighbour(account(file.transfer().payer()), Count.of(1), false, file);
         var paidBy = new Surroundings.Group(Surroundings.Tie.PAID_BY, Count.of(1), List.of(payer));
         var around = new Surroundings(account(file.transfer().payee()), null, History.EMPTY, 0, List.of(paidBy));
         var moment = new Inquiries.Moment(office.position, office.position, 0, false, office.alerts, cutoff);
-        return office.await(done -> office.readers.accountAlerts.find(office.reads, around, moment, 5, done));
+        return office.await(done -> office.readers.accountAlerts.find(office.reads, around, moment, format, done));
     }
 
     private static Surroundings.Thing account(Name name) {

@@ -116,7 +116,7 @@ class QueuesTest {
                 var view = View.values()[random.nextInt(3)];
                 var afresh = new Office(seed, 2, facts);
                 afresh.alerts = office.alerts;
-                int least = 5 * random.nextInt(2);
+                int least = seed < 10 ? 0 : 5 * random.nextInt(2);
                 var cutoff = new Cutoff(step, 0, 0, 0, seed < 10 ? 0 : office.alerts / 2, 0, 0);
                 office.cutoffs.add(cutoff);
                 afresh.cutoffs.add(cutoff);

@@ -165,14 +165,19 @@ class LogFilesTest extends OnMembers {
         assertLogHolds(FIVE, "first", "saved");
     }
 
-    /** From format 5 on, this member would wait for the others to mend the segment. */
-    @Test
-    void aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole() throws IOException {
-        members.useFormat(4);
+    /** From format 5 on, this member would wait for the others to mend a segment that is merely empty. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole(int format) throws IOException {
+        members.useFormat(format);
         members.fill(FIVE);
         members.stop(FIVE);
         var spoilt = members.segments(c).getFirst();
-        Files.write(spoilt, new byte[0]);
+        if (format == 4) {
+            Files.write(spoilt, new byte[0]);
+        } else {
+            Files.delete(spoilt);
+        }
         members.start(c);
         members.await("c waits", () -> !members.log(c).state().waitingFor().isEmpty());
         members.stop(c);

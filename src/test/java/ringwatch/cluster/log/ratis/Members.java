@@ -28,7 +28,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedRunnable;
@@ -431,7 +430,11 @@ final class Members implements AutoCloseable {
     }
 
     static void pause(Duration duration) {
-        LockSupport.parkNanos(duration.toNanos());
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private static void join(Thread thread) {

@@ -24,7 +24,9 @@ class SlowVotesTest {
             members.stop(order.getFirst());
             Members.pause(Duration.ofSeconds(8));
 
-            assertThat(members.leaders(order.subList(1, order.size()))).isNotEmpty();
+            var survivors = order.subList(1, order.size());
+            assertThat(members.leaders(survivors)).isNotEmpty();
+            members.commit("saved", survivors);
         }
     }
 }
