@@ -111,8 +111,9 @@ class MuleOracleTest {
     @Test
     void agreesWhileLinksArePrepared() {
         var found = new EnumMap<Reason, Long>(Reason.class);
-        for (long seed = 0; seed < WORLDS; seed++) {
+        for (long seed = 0; seed < WORLDS + WORLDS / 4; seed++) {
             var world = new World(seed, found);
+            world.liftsExemptions = seed >= WORLDS;
             world.preparePercent = seed % 2 == 0 ? 0 : 4;
             world.linkPercent = seed % 3 == 0 ? 4 : 15;
             world.run();
@@ -227,6 +228,7 @@ class MuleOracleTest {
         private long keptPositions = Long.MAX_VALUE;
         private final List<BooleanSupplier> copies = new ArrayList<>();
         private boolean copiesFilters;
+        private boolean liftsExemptions;
         private int adopted;
         private boolean isGraded;
         private boolean startsEarly;
@@ -367,7 +369,7 @@ class MuleOracleTest {
                     .skip(1)
                     .map(link ->
                             new Event.Flagged(((Event.Identifier) link).identifier(), Flag.EXEMPT_IDENTIFIER, true));
-            var coming = Stream.concat(links.stream(), lifts).toList();
+            var coming = liftsExemptions ? Stream.concat(links.stream(), lifts).toList() : links;
             nodes.stream().filter(_ -> chance(80)).forEach(node -> node.check.prepare(coming));
             for (var link : links) {
                 if (chance(20)) {
