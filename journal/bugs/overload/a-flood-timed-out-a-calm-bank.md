@@ -50,3 +50,6 @@ The harmless burst is 300 to 1,000 lines within 60 ms, beside one calm bank, to 
 
 The variants also cut to the window what was admitted just before the rationing, which alone changes nothing. What spares the calm bank times out plain use. The slow network leaves time for two trips, so most of the burst must go in before any answer. The same lines take the small cluster 350 ms, and before an answer
 the two clusters look alike to a node. A quicker clock than answers, such as the node's own writer, might do better, and was not tried. Nor was a capacity that the cluster remembers or is told.
+
+**Tried with [one queue](../../one-queue.md), and left out.** Until shedding begins, a request that is larger than the limit goes in whole whenever there is any room. A prototype cut it to the room in a flood, if it was overdue or answers were slow.
+On six seeds the calm bank's timeouts fell from 8 to 30 to 3 to 16 with slow checks. With slow writers they were 52 to 86, and then 39 to 68. The first quarter of a second hardly changed. No other story was run with it.

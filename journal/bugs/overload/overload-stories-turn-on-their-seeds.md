@@ -57,3 +57,20 @@ So in the traced run refusals began at 4.2 s, and the timeouts that begin them f
 **The load a fifth above the capacity** had [one more cause](one-node-stayed-open-in-an-overload.md), which is mended.
 
 **Test.** `TimePromisesTest.aStallOfASecondIsOverInFiveOnEverySeed` is the first on twelve seeds, marked as expected to fail. The second and third have none of their own.
+
+## Fifteen more shifts, with one queue (open)
+
+A developer (a model) ran 97 stories at `cf360f68`, adding 1,000, 2,000 and so on to each seed. Fifty shifts were planned, and fifteen and a half ran. 22 of 1,510 runs failed. None was traced or mended.
+
+| Story | Shifts that failed, in thousands | By |
+| --- | --- | --- |
+| `SurgeTest.noisyHosts…` | 1, 2, 3, 8, 9, 10, 15 and 16 with slow writers, 5 with slow checks | 3 to 142 refusals, 3 s or more after the flood |
+| `SurgeTest.busyHosts…` | 8, 12, 15, 16 | 10 to 269 refusals, 8 s or more after the stall |
+| `aFloodDoesNotPassForTheUsualRate` | 5, 6 | 2,900 and 2,000, where under 2,000 are allowed |
+| `aStallOfASecondOnAllNodes` | 7, 8 | 2 timeouts and 1 |
+| `SlowLogTest.aStallAfterWhichOneNode…` | 6, 15 | 31 for under 30, and 588 for none |
+| `aLoadThatStaysAFifthAboveTheCapacity…` | 16 | 1.8 percent timeouts |
+| `banksThatAreOverTheirShare…` | 5 | 3 refusals of banks within their share |
+| `noCheckIsLeftToEachOther…` | 7 | Timeouts |
+
+`SurgeTest.noisyHostsRefuseNothingNeedlesslyOnOtherSeeds` has the first, and is expected to fail. The others have no test.

@@ -5,12 +5,17 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 
 /** A surge or a stall must not become a collapse: not by its refusals, its late checks, or the noise of the hosts. */
 class SurgeTest {
@@ -39,7 +44,7 @@ class SurgeTest {
     void afterAllWritersHaveStalledForTwoSecondsRefusalsEndInOneAndAllIsNormalInThree(
             Bottleneck bottleneck, int percent, boolean arePatient) {
         var cluster = bottleneck.cluster(52);
-        var banks = banksThatCloseRings(cluster);
+        var banks = banksThatCloseRings(cluster, 0.01);
         banks.arePatient = arePatient;
         banks.send(bottleneck.percent(percent), ofSeconds(2));
 
@@ -51,6 +56,35 @@ class SurgeTest {
         assertThat(banks.lastAnswer(Banks.Try::isRefused)).isLessThan(5);
         assertThat(banks.lastAnswer(each -> each.attempt() > 1 || !each.isInTime()))
                 .isLessThan(7);
+    }
+
+    /** The checker counts from the save, and so misses the seconds for which a request waited to be let in. */
+    @ParameterizedTest
+    @CsvSource({"1052, 90, 2", "52, 95, 1", "1052, 95, 1"})
+    void afterAStallEachAlertComesWithinFiveSecondsOfItsRequest(long seed, int percent, int stalledSeconds) {
+        var cluster = Bottleneck.CHECKS.cluster(seed);
+        var banks = banksThatCloseRings(cluster, 0.03);
+        banks.arePatient = true;
+        long startNanos = cluster.scheduler.now();
+        var readNanos = new HashMap<Name, Long>();
+        cluster.scheduler.every(Nanos.millis(10), () -> {
+            for (var alert : cluster.alerts()) {
+                readNanos.putIfAbsent(alert.transfer(), cluster.scheduler.now() - startNanos);
+            }
+        });
+        banks.send(Bottleneck.CHECKS.percent(percent), ofSeconds(2));
+
+        cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(stalledSeconds)));
+        banks.send(Bottleneck.CHECKS.percent(percent), ofSeconds(7));
+
+        cluster.healAndCheck();
+        long slowestNanos = 0;
+        for (var each : banks.tries) {
+            if (each.outcome() instanceof Outcome.Decided(var row)) {
+                slowestNanos = Math.max(slowestNanos, readNanos.getOrDefault(row.id(), 0L) - each.sentNanos());
+            }
+        }
+        assertThat(slowestNanos).isPositive().isLessThan(Nanos.seconds(5));
     }
 
     @ParameterizedTest
@@ -73,7 +107,20 @@ class SurgeTest {
     @ParameterizedTest
     @EnumSource
     void noisyHostsRefuseNothingThatTheyCanCarryBeforeOrAfterAFlood(Bottleneck bottleneck) {
-        var cluster = bottleneck.cluster(54);
+        assertThatNoisyHostsRefuseNothingNeedlessly(bottleneck, 54);
+    }
+
+    /** About half of all seeds fail. */
+    @Test
+    @KnownBug("On noisy hosts a few refusals come seconds after a flood")
+    void noisyHostsRefuseNothingNeedlesslyOnOtherSeeds() {
+        for (long seed = 1054; seed <= 20_054; seed += 1000) {
+            assertThatNoisyHostsRefuseNothingNeedlessly(Bottleneck.WRITERS, seed);
+        }
+    }
+
+    private static void assertThatNoisyHostsRefuseNothingNeedlessly(Bottleneck bottleneck, long seed) {
+        var cluster = bottleneck.cluster(seed);
         cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(7)));
         for (long at = 0; at < Nanos.seconds(14); at += Nanos.millis(cluster.scheduler.between(100, 300))) {
             cluster.scheduler.after(at, () -> {
@@ -143,12 +190,12 @@ class SurgeTest {
         return cluster;
     }
 
-    /** About every hundredth transfer closes a ring of three. */
-    private static Banks banksThatCloseRings(SimulatedCluster cluster) {
+    /** About this share of the transfers closes a ring of three. */
+    private static Banks banksThatCloseRings(SimulatedCluster cluster, double share) {
         var banks = new Banks(cluster);
         var legs = new ArrayDeque<Transfer>();
         banks.transfers = () -> {
-            if (legs.isEmpty() && cluster.scheduler.chance(0.01)) {
+            if (legs.isEmpty() && cluster.scheduler.chance(share)) {
                 legs.addAll(cluster.world.ring(3).legs());
             }
             return legs.isEmpty() ? cluster.world.harmless() : legs.remove();

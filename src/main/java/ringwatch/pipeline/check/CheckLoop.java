@@ -38,6 +38,9 @@ final class CheckLoop {
     /** Late checks give way for this long at most, since their alerts are due. Then they take turns with the rest. */
     private static final long GIVE_WAY_NANOS = Nanos.millis(1500);
 
+    /** Nor do they once one is so far past its deadline: it may have spent most of its alerts' five seconds waiting to be let in. */
+    private static final long ALERTS_DUE_NANOS = Nanos.seconds(3);
+
     private record Waiting(CheckRun run, long addedNanos) implements Comparable<Waiting> {
         @Override
         public int compareTo(Waiting other) {
@@ -60,7 +63,7 @@ final class CheckLoop {
     private final AtomicInteger waitingInTime = new AtomicInteger();
     private volatile long firstStepNanos;
     private volatile boolean hasLate;
-    private long lateSinceNanos;
+    private long giveWayUntilNanos;
 
     /** {@code onEnded} is called from any thread. */
     CheckLoop(Router router, List<Check> checks, Consumer<CheckRun> onEnded) {
@@ -166,14 +169,17 @@ final class CheckLoop {
         runs.forEach(late::add);
         if (!hasLate) {
             hasLate = true;
-            lateSinceNanos = loop.nowNanos();
+            giveWayUntilNanos = loop.nowNanos() + GIVE_WAY_NANOS;
             loop.execute(this::beginLate);
+        }
+        for (var run : runs) {
+            giveWayUntilNanos += Math.min(0, run.deadlineNanos + ALERTS_DUE_NANOS - giveWayUntilNanos);
         }
     }
 
     private void beginLate() {
         long now = loop.nowNanos();
-        if (delayNanos() > 0 && now - lateSinceNanos < GIVE_WAY_NANOS) {
+        if (delayNanos() > 0 && now - giveWayUntilNanos < 0) {
             loop.execute(this::beginLate);
             return;
         }

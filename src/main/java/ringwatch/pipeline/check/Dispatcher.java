@@ -228,12 +228,13 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
         long leftNanos = Worker.LATE;
         for (var timeline : lot) {
             timeline.checker = node;
-            leftNanos = Math.max(leftNanos, timeline.deadlineNanos - loop.nowNanos());
+            long ownLeftNanos = timeline.deadlineNanos - loop.nowNanos();
+            leftNanos = isLate ? Math.min(leftNanos, ownLeftNanos) : Math.max(leftNanos, ownLeftNanos);
             positions.add(timeline.position);
         }
         if (node != self && !isLate) {
             helpers.onGiven(node, lot.size(), loop.nowNanos());
         }
-        worker.assign(node, positions.toLongArray(), isLate ? Worker.LATE : leftNanos);
+        worker.assign(node, positions.toLongArray(), leftNanos);
     }
 }

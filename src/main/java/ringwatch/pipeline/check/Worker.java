@@ -35,7 +35,7 @@ import ringwatch.cluster.uplink.Uplink;
  * for again does not run twice. Owned by the front loop.
  */
 public final class Worker {
-    /** The time that is left for checks whose deadline has passed. */
+    /** Checks whose deadline has passed have this much time left, or less. */
     static final long LATE = 0;
 
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
@@ -69,7 +69,7 @@ public final class Worker {
         void onHelperHeard(int node, Helpers.Load load);
     }
 
-    /** Announced positions, rising. The last of their deadlines is so far off, or they are {@link #LATE}. */
+    /** Announced positions, rising. The last of their deadlines is so far off, or if they are {@link #LATE}, the first. */
     @WireId(220)
     record Assigned(long[] positions, long leftNanos) {}
 
@@ -304,7 +304,7 @@ public final class Worker {
         }
         for (int from = 0, size = lotSize(); from < fresh.size(); from += size) {
             var lot = fresh.subList(from, Math.min(fresh.size(), from + size));
-            if (assigned.leftNanos == LATE) {
+            if (assigned.leftNanos <= LATE) {
                 nextLoop().addLate(lot);
             } else {
                 firstFreeLoop().addInTime(lot);

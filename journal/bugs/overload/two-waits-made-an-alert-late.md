@@ -1,0 +1,20 @@
+# After a stall, two waits added up to a late alert
+
+**Found by** a run at full size, in which an alert took 5.2 s after all writers had stalled for 2 s. A developer (a model) then saw the like in the simulator, by timing each alert from the request that was accepted.
+The simulator's checker counts from the save, and so had missed it. That the run at full size had this cause is not shown.
+
+**Cause.** An overdue request waits 3.5 s or more to be let in. Its check then gave way to newer ones for up to 1.5 s, counted from when it reached its loop, which did not know its age.
+
+**Fix.** A late check's assignment says how long ago its deadline passed, as a negative time left. A loop's late checks stop giving way once one of them is 3 s past its deadline.
+By its code, a helper of 0.2.0 takes such an assignment for one whose deadline has passed, and gives way as before. That was not run.
+
+| Slow checks, four seeds each | The slowest alert before, s | Now |
+| --- | --- | --- |
+| A stall of 2 s at 90 percent | 3.5, 4.3, 4.9, 5.2 | All under 5 |
+| A stall of 1 s at 95 percent | 4.4, 4.7, 5.2, 5.6 | All under 5 |
+
+**Cost.** Such checks take turns with new ones sooner, which can time more of those out.
+
+**Test.** `SurgeTest.afterAStallEachAlertComesWithinFiveSecondsOfItsRequest`, on the three seeds that were late.
+
+**Still open.** A request may wait 4.5 s, which leaves its check half a second. The time that a refused transfer spends on resends is not counted. Nothing was run on real processes.
