@@ -6,7 +6,7 @@ The simulator's checker counts from the save, and so had missed it. That the run
 **Cause.** An overdue request waits 3.5 s or more to be let in. Its check then gave way to newer ones for up to 1.5 s, counted from when it reached its loop, which did not know its age.
 
 **Fix.** A late check's assignment says how long ago its deadline passed, as a negative time left. A loop's late checks stop giving way once one of them is 3 s past its deadline.
-By its code, a helper of 0.2.0 takes such an assignment for one whose deadline has passed, and gives way as before. That was not run.
+Until format 5 is in force, other nodes are told only that the deadline has passed, and give way as before.
 
 | Slow checks, four seeds each | The slowest alert before, s | Now |
 | --- | --- | --- |

@@ -143,7 +143,8 @@ public final class Worker {
         if (node == mesh.self()) {
             onAssigned(node, new Assigned(positions, leftNanos));
         } else {
-            mesh.send(node, new Assigned(positions, leftNanos));
+            // Format 4 has no time left below zero.
+            mesh.send(node, new Assigned(positions, ledger.format() >= 5 ? leftNanos : Math.max(LATE, leftNanos)));
         }
     }
 
