@@ -9,10 +9,23 @@ package ringwatch.base.model;
  * @param rows so many rows are gone from the start of their feed, as are {@code alerts} from theirs
  * @param generation the part of the table of ids that new ones go to. Only it and the one before hold ids that are kept
  * @param generationSince the position at which that generation began
+ * @param alertsAbout no forgotten alert names a transfer above this position. It is above {@code records} while an unfinished
+ *     check keeps transfers past their time
  */
 public record Cutoff(
-        long since, long edges, long records, long rows, long alerts, int generation, long generationSince) {
+        long since,
+        long edges,
+        long records,
+        long rows,
+        long alerts,
+        int generation,
+        long generationSince,
+        @Since(5) long alertsAbout) {
     public static final Cutoff NONE = new Cutoff(0, 0, 0, 0, 0, 0, 0);
+
+    public Cutoff(long since, long edges, long records, long rows, long alerts, int generation, long generationSince) {
+        this(since, edges, records, rows, alerts, generation, generationSince, 0);
+    }
 
     public Cutoff orEarlier(Cutoff other) {
         return since <= other.since ? this : other;

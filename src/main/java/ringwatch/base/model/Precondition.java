@@ -24,7 +24,7 @@ public record Precondition(long readAt, List<Thing> reads) {
         /** All actions on a subject, notes too. Opening a case counts as one on each transfer that it cites. */
         record Actions(Action.Target target, Name subject) implements Thing {}
 
-        /** The record of the transfer at a position. Only a retention changes it, by forgetting it. */
+        /** The record of the transfer at a position. Only a retention changes it, by forgetting it or alerts that may name it. */
         record TransferRecord(long position) implements Thing {}
 
         /** The state of every case. */

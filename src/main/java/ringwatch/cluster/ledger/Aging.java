@@ -24,9 +24,18 @@ public final class Aging {
 
     private static final long MARK_EVERY_MICROS = 250_000;
 
-    /** Every transfer through a position had its row and its alerts, of which there were so many in all. */
-    public record Progress(long position, long rows, long alerts) {
+    /**
+     * Every transfer through a position had its row and its alerts, of which there were so many in all.
+     *
+     * @param announced some of those may be of later transfers, through this position
+     */
+    public record Progress(
+            long position, long rows, long alerts, @Since(5) long announced) {
         static final Progress NONE = new Progress(0, 0, 0);
+
+        public Progress(long position, long rows, long alerts) {
+            this(position, rows, alerts, 0);
+        }
     }
 
     /** The ledger had come so far by this time of the clock. */
@@ -101,7 +110,8 @@ public final class Aging {
                 rows,
                 alerts,
                 inForce.generation() + (turns ? 1 : 0),
-                turns ? position : inForce.generationSince()));
+                turns ? position : inForce.generationSince(),
+                Math.max(inForce.alertsAbout(), alerts > inForce.alerts() ? old.announced : 0)));
     }
 
     /** Where the last cutoff ended that came early, for want of room, or 0. Any thread may ask. */
@@ -123,7 +133,8 @@ public final class Aging {
                 inForce.rows(),
                 inForce.alerts(),
                 inForce.generation(),
-                inForce.generationSince()));
+                inForce.generationSince(),
+                inForce.alertsAbout()));
     }
 
     /** The position through which a retention lets edges be forgotten early. */

@@ -399,7 +399,10 @@ public final class Ledger {
 
     private void age(Envelope.Opened entry, List<Change> changes) {
         aging.onEntry(
-                entry, entry.term() > term, () -> new Aging.Progress(checkedThrough(), owed.rows(), owed.alerts()));
+                entry,
+                entry.term() > term,
+                () -> new Aging.Progress(
+                        checkedThrough(), owed.rows(), owed.alerts(), format >= 5 ? announcedThrough() : 0));
         preconditions.forgetThrough(() -> aging.progressAtAge(RecentWrites.KEPT_MICROS));
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1, format)
                 .ifPresent(cutoff -> saveOwn(new Event.Forgot(cutoff), changes));

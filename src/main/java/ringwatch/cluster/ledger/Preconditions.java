@@ -51,9 +51,9 @@ public final class Preconditions {
 
     /** False also if it was read too long ago to tell. */
     boolean holds(Precondition precondition, Events events, @Nullable Chunk chunk, Cutoff cutoff) {
+        long forgotten = Math.max(cutoff.records(), cutoff.since() > precondition.readAt() ? cutoff.alertsAbout() : 0);
         return precondition.reads().stream()
-                        .noneMatch(read ->
-                                read instanceof Thing.TransferRecord(long position) && position <= cutoff.records())
+                        .noneMatch(read -> read instanceof Thing.TransferRecord(long position) && position <= forgotten)
                 && recent.allow(precondition, events, chunk)
                 && alerts.allow(precondition.alerts());
     }

@@ -149,6 +149,13 @@ final class Standings {
                 long latest = citing.getLast().announcedThrough();
                 objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
             }
+            if (file.position() <= checked.forgottenThrough()) {
+                objections.add(new Objection(
+                        Ground.OPEN_CASE,
+                        file.position(),
+                        "the retention may have forgotten a case that cites it",
+                        null));
+            }
             addFlags(file, objections);
             file.outcomes().undoing().map(Standings::undone).ifPresent(objections::add);
             if (checked.mayGainAlerts(file)) {

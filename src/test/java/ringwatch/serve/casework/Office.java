@@ -219,7 +219,7 @@ final class Office {
     }
 
     private static Checked checked(long through) {
-        return new Checked(through, position -> position > through);
+        return new Checked(through, position -> position > through, 0);
     }
 
     <T> T await(Consumer<Consumer<T>> query) {

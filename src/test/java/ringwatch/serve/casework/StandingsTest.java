@@ -185,6 +185,17 @@ class StandingsTest {
     }
 
     @Test
+    void noReleaseIsSavedAfterAlertsThatMayCiteItWereForgotten() {
+        var clean = office.standing(office.timeout("T"), office.position);
+        long position = clean.file().position();
+
+        assertThat(isSavedAfter(new Event.Forgot(new Cutoff(2, 0, 0, 0, 1, 0, 0, position)), clean, Verb.RELEASE))
+                .isFalse();
+        assertThat(isSavedAfter(new Event.Forgot(new Cutoff(2, 0, 0, 0, 1, 0, 0, position - 1)), clean, Verb.RELEASE))
+                .isTrue();
+    }
+
+    @Test
     void noRejectionIsSavedAfterARowThatItRestsOnWasWithdrawn() {
         var standing = office.standing(office.timeout("T"), office.position);
         var country = new Event.HighRisk("IR", false);

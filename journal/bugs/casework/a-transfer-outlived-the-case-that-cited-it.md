@@ -1,0 +1,18 @@
+# A transfer outlived the case that cited it, and was paid as clean
+
+**Found by** an independent tester (a model) of the core, whose checker flagged 3 of 51,184 releases in an hour's soak under a retention of 8 minutes.
+In the two that it examined, *Release all clean* had paid a leg of a ring whose case nobody had touched. Both legs were among the oldest kept. It had no script, and the simulator then showed the bug at the first try.
+
+**Wrong guess.** The tester thought that the transfer was forgotten between the read and the save. A precondition already refuses that.
+
+**Cause.** A cutoff forgets the transfers through the first unfinished check, but all alerts that there were at that time. Some of those name later transfers, which are kept.
+Such a transfer had no citation left, and so no objection. The gap is as wide as the slowest check was late.
+
+**Fix.** From format 5, a cutoff records how far the log had been announced when its alerts were counted. A transfer through that position has an objection, which an analyst can overrule.
+A cutoff that comes between the read and the save outdates the read.
+
+**Option left.** Keeping those alerts needs a cut with no alert on one side and its transfer on the other. With checks that end out of order there may be none.
+
+**Tests.** `ForgottenAlertsTest`, which failed first, and `StandingsTest.noReleaseIsSavedAfterAlertsThatMayCiteItWereForgotten`. The soak was not run again.
+
+**Cost.** One more number in each mark and cutoff. Transfers that are past their retention are no longer released in bulk or by expiry, unless no alert was forgotten with them.

@@ -1,0 +1,55 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Retention;
+import ringwatch.base.model.Transfer;
+import ringwatch.serve.casework.Standing;
+import ringwatch.serve.query.Read;
+
+/** An unfinished check keeps all later transfers past their retention, but not their alerts. */
+class ForgottenAlertsTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private final Staff staff = new Staff(cluster);
+
+    @Test
+    void aTransferThatOutlivesTheCaseThatCitedItStillHasAnObjection() {
+        var slow = transfer("slow", "X", "Y");
+        var leg = transfer("leg", "A", "MULE");
+        cluster.faults.plant(new BuggyCheck.Bug(slow.id(), BuggyCheck.Place.AT_THE_START, () -> {
+            throw new IllegalStateException("planted");
+        }));
+        staff.save(null, new Event.Flagged(Name.of("MULE"), Flag.MULE, false));
+        for (var each : List.of(slow, leg, transfer("on", "MULE", "B"), transfer("back", "B", "A"))) {
+            cluster.save(List.of(each));
+            cluster.runFor(ofSeconds(1));
+        }
+        assertThat(standingOf(leg).objections())
+                .anyMatch(objection -> objection.text().contains("ring-"));
+
+        staff.save(null, new Event.RetentionChanged(new Retention(10_000_000, 10_000_000)));
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(standingOf(leg).objections()).isNotEmpty();
+        var newer = transfer("newer", "C", "MULE");
+        cluster.save(List.of(newer));
+        cluster.runFor(ofSeconds(1));
+        assertThat(standingOf(newer).objections()).isEmpty();
+    }
+
+    private static Transfer transfer(String id, String payer, String payee) {
+        return new Transfer(Name.of(id), Name.of(payer), Name.of(payee), 100, 0, true, null);
+    }
+
+    private Standing standingOf(Transfer transfer) {
+        Read<List<Standing>> read = staff.await(then -> staff.keepTrying(
+                (_, node) -> node.casework().standings(List.of(transfer.id())), Read.Found.class::isInstance, then));
+        return ((Read.Found<List<Standing>>) read).value().getFirst();
+    }
+}
