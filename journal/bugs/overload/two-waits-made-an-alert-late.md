@@ -13,8 +13,11 @@ Until format 5 is in force, other nodes are told only that the deadline has pass
 | A stall of 2 s at 90 percent | 3.5, 4.3, 4.9, 5.2 | All under 5 |
 | A stall of 1 s at 95 percent | 4.4, 4.7, 5.2, 5.6 | All under 5 |
 
-**Cost.** Such checks take turns with new ones sooner, which can time more of those out.
+The figures before come from a draft of the test, whose runs can differ.
 
-**Test.** `SurgeTest.afterAStallEachAlertComesWithinFiveSecondsOfItsRequest`, on the three seeds that were late.
+**Cost.** Such checks take turns with new ones sooner, which can time more of those out.
+After a stall of 2 s at 70 percent, refusals went on for 3.6 s on the one seed that was run with the fix. Without it they did for 0.3 s on two seeds, that one included, and about 3.7 s on two others.
+
+**Test.** `SurgeTest.afterAStallEachAlertComesWithinFiveSecondsOfItsRequest`. Only one of its three cases fails without the fix: a stall of 1 s on seed 52, at 5.16 s.
 
 **Still open.** A request may wait 4.5 s, which leaves its check half a second. The time that a refused transfer spends on resends is not counted. Nothing was run on real processes.
