@@ -8,7 +8,7 @@
 
 **Fix.** The Rules page and both queues have a notice. An admin's has a button that sets the rule again, and names what will then happen. It costs a queue's page one more read.
 
-Two small points of [the console's tester](pages-and-pictures-misled.md) went with it. The sign-in page now keeps the cause of a sign-out when it is drawn again, and the sentence on why a ring is strong is split in two.
+A small point of [the console's tester](pages-and-pictures-misled.md) went with it. The sign-in page now keeps the cause of a sign-out when it is drawn again. We also reworded the sentence on why a ring is strong, and put it back: `StoredClusterIT` holds old alerts to the words that 0.2.0 gave.
 
 **Tests.** In `ConsoleRequestsIT`: `aPauseOfExpiryShowsAndOnlyItsOwnButtonAsksToEndIt`, where the pause is made up in the browser, and `aRevocationDuringAQuestionIsExplained`.
 

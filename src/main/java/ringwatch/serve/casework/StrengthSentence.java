@@ -45,7 +45,7 @@ public final class StrengthSentence {
         return switch (evidence.kind()) {
             case MULE -> "a payment to a flagged mule always is";
             case RING ->
-                "no account on it was busy, or only one that paid on within an hour. Busy means more than %s of half that size or more between being paid and paying on"
+                "at most one of its accounts had more than %s of half that size or more between its two legs, and then those are within an hour"
                         .formatted(others);
             case HIGH_RISK_FLOW ->
                 "its last %d legs are within %s of this transfer, and no account between them had more than %s of half that size or more within %s"
