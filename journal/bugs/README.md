@@ -17,6 +17,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restore revived revoked tokens, and the metrics named banks](api/a-restore-revived-tokens.md)
 - [A request was carried out after its token's revocation had answered](api/a-revoked-token-ended-its-request.md)
 - [A cut of under a second hid a hang-up](api/a-short-cut-hid-a-hang-up.md)
+- [A rejection that only waited got a settlement refused](api/a-waiting-rejection-barred-a-settlement.md)
 - [An ID token for another client, or for nobody, signed in](api/an-id-token-for-another-client-signed-in.md)
 - [An upgrade to HTTP/2 with a body hung](api/an-upgrade-that-expects-to-continue.md)
 - [Backups hold the sign-in provider's secret](api/backups-hold-the-providers-secret.md)
@@ -57,6 +58,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restored cluster released transfers that had been rejected](casework/a-restored-cluster-released-by-itself.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](casework/a-stale-action-undid-a-later-change.md)
 - [A trace missed that a payment dated ahead was forgotten](casework/a-trace-missed-a-payment-dated-ahead.md)
+- [A transfer outlived the case that cited it, and was paid as clean](casework/a-transfer-outlived-the-case-that-cited-it.md)
 - [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
 - [An account's page lost the rings that passed through it](casework/an-accounts-page-lost-its-rings.md)
 - [An account's page missed old weak rings](casework/an-accounts-page-missed-old-weak-rings.md)
@@ -224,6 +226,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A file that was replaced during its import was read as the old one](files/a-file-replaced-during-its-import.md)
 - [A status report did not find a UETR that was saved in mixed case](files/a-follow-up-missed-a-uetr-in-mixed-case.md)
 - [A state, zone or currency under an unknown name was ignored](files/a-meaning-under-an-unknown-name.md)
+- [A name was taken for a duplicate's code](files/a-name-was-taken-for-a-duplicates-code.md)
 - [A return that was only pending undid its payment](files/a-pending-return-was-booked.md)
 - [A refused row decided how a whole file was read](files/a-refused-row-settled-the-spelling.md)
 - [A rejected group in a pacs.002 got no line](files/a-rejected-group-got-no-line.md)
@@ -269,6 +272,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A resend under a former name got 409 once its edges were forgotten](names/a-resend-under-a-former-name.md)
 - [A second payment under one UETR got `ACCP`, unsaved](names/a-second-payment-under-one-uetr.md)
 - [A second payment under one `TxId` got `ACCP` if only the first had its own time](names/a-twin-with-its-own-time.md)
+- [An acknowledged UETR got 404](names/an-acknowledged-uetr-got-404.md)
 - [The upgrade kept phones that name nothing](names/an-upgrade-kept-phones-that-name-nothing.md)
 - [Joined empty values linked strangers, and quotes became part of an account](names/joined-empty-values-and-quoted-names.md)
 - [A label split one account, and masks and fillers joined strangers](names/labels-masks-and-fillers.md)
@@ -302,6 +306,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Promises of time that still miss (open)](overload/promises-of-time-that-still-miss.md)
 - [Refusals outlast a stall of all writers (open)](overload/refusals-outlast-a-stall.md)
 - [A dozen status reports from the hub ended a node](overload/status-reports-filled-the-heap.md)
+- [After a stall, two waits added up to a late alert](overload/two-waits-made-an-alert-late.md)
 
 ## Disks, backups and upgrades
 
@@ -314,6 +319,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An election on a full disk cost a member its whole log](storage/a-full-disk-emptied-the-log.md)
 - [One dead node made a half empty cluster forget edges](storage/a-half-empty-cluster-forgot-edges.md)
 - [A node that healed kept its old edges in memory for good](storage/a-healed-node-kept-its-old-edges.md)
+- [A late merge failed a test of files that are set aside](storage/a-late-merge-failed-a-test.md)
 - [A limit on records took old history out of the graph](storage/a-limit-on-records-forgot-old-history.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](storage/a-log-that-was-out-of-reach-was-deleted.md)
 - [Under format 4, a lost keeper of parcels left too soon](storage/a-lost-keeper-left-too-soon-under-format-4.md)
@@ -321,6 +327,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that the log had outrun gave up its data without looking for another copy](storage/a-node-gave-up-its-last-copy.md)
 - [A read that met a parcel's deletion stopped the node](storage/a-read-met-a-parcels-deletion.md)
 - [A rebuild filled the survivors' memory](storage/a-rebuild-filled-the-survivors-memory.md)
+- [A replaced segment was closed before the node noticed](storage/a-replaced-segment-was-closed-unnoticed.md)
 - [The restore of an upgraded cluster erased second approvers](storage/a-restore-erased-second-approvers.md)
 - [A restore that was unpacked over old data folders never respelt its names](storage/a-restore-over-old-folders-never-respelt.md)
 - [The restore of an upgraded cluster put every `TxId` in doubt](storage/a-restore-put-txids-in-doubt.md)

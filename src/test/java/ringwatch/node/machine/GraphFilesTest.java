@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -270,6 +271,10 @@ class GraphFilesTest {
         var disk = new FolderDisk(graph.folder.edges());
         try (var facts = GraphFiles.openFacts(graph.folder, MEMORY_BYTES)) {
             grow(Checkpoint.open(disk, facts, CONFIG, 0), facts).writeTo(disk, facts);
+            // A merge that is left over would replace sound tables at some later start.
+            while (facts.isCompacting()) {
+                LockSupport.parkNanos(1_000_000);
+            }
         }
     }
 
