@@ -61,6 +61,16 @@ public record History(List<Entry> entries) {
                 .filter(entry -> entry.position > seen);
     }
 
+    /** Their last closing or reopening of a case, which no taking or putting back undoes. */
+    Optional<Entry> verdictByOthers(List<String> authors, long seen) {
+        return last(action -> isVerdict(action) && !authors.contains(action.by()))
+                .filter(entry -> entry.position > seen);
+    }
+
+    private static boolean isVerdict(Action action) {
+        return action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
+    }
+
     public Optional<Entry> noteByOthers(List<String> authors, long seen) {
         return last(action -> action.verb() == Action.Verb.NOTE && !authors.contains(action.by()))
                 .filter(entry -> entry.position > seen);
@@ -151,7 +161,7 @@ public record History(List<Entry> entries) {
 
     /** The action that last closed a case, unless the case was reopened since. */
     public Optional<Action> closing() {
-        return last(action -> action.verb().closesCase() || action.verb() == Action.Verb.REOPEN)
+        return last(History::isVerdict)
                 .map(Entry::action)
                 .filter(action -> action.verb().closesCase());
     }

@@ -69,8 +69,12 @@ public record Viewpoint(List<String> authors, ReadMark seen, boolean isBlind) {
     }
 
     private Optional<String> missedIn(History history, Predicate<Action.Verb> counts) {
-        return history.changeByOthers(authors, seen.position())
+        return Stream.of(
+                        history.changeByOthers(authors, seen.position()),
+                        history.verdictByOthers(authors, seen.position()))
+                .flatMap(Optional::stream)
                 .filter(entry -> counts.test(entry.action().verb()))
+                .findFirst()
                 .or(() -> history.noteByOthers(authors, seen.position()))
                 .map(History.Entry::asCause);
     }

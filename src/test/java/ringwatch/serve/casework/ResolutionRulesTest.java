@@ -107,6 +107,22 @@ class ResolutionRulesTest {
     }
 
     @Test
+    void puttingACaseBackHidesNeitherItsClosingNorItsReopening() {
+        var blind = Viewpoint.asSent("ben", new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE));
+        var id = office.timeout("leg");
+        var ring = office.ring("A", id);
+        List.of(Verb.TAKE, Verb.PUT_BACK).forEach(verb -> office.act(Target.CASE, ring, verb));
+        assertThat(all(ring, id, Verb.RELEASE, blind)).isInstanceOf(Ruling.Allowed.class);
+
+        List.of(Verb.FALSE_ALARM, Verb.TAKE, Verb.PUT_BACK).forEach(verb -> office.act(Target.CASE, ring, verb));
+        assertThat(one(id, Verb.REJECT, blind, 0)).isInstanceOf(Ruling.Refused.class);
+
+        List.of(Verb.REOPEN, Verb.TAKE, Verb.PUT_BACK).forEach(verb -> office.act(Target.CASE, ring, verb));
+        assertThat(one(id, Verb.RELEASE, blind, 0)).isInstanceOf(Ruling.Refused.class);
+        assertThat(all(ring, id, Verb.RELEASE, blind)).isInstanceOf(Ruling.Refused.class);
+    }
+
+    @Test
     void nothingFinalPassesAColleaguesNewNoteOnTheTransferOrItsCase() {
         for (var target : List.of(Target.TRANSFER, Target.CASE)) {
             var id = office.timeout("on" + target);
