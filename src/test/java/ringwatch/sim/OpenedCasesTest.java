@@ -6,19 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Retention;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.query.Results.OpenedPage;
 
 class OpenedCasesTest {
-    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
-    private final Staff staff = new Staff(cluster);
+    private SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private Staff staff = new Staff(cluster);
 
     @Test
     void aCaseThatTheCopiesRememberAsClosedReturnsToItsPlaceInTheQueue() {
@@ -39,13 +43,7 @@ class OpenedCasesTest {
 
     @Test
     void aCaseThatIsOpenedFromAWeakAlertIsInTheFeed() {
-        staff.save(null, Staff.rule(Rules.Field.STRONG_MIN_AMOUNT, 1000));
-        for (int i = 0; i < 3; i++) {
-            cluster.save(List.of(
-                    new Transfer(Name.of("T" + i), Name.of("A" + i), Name.of("A" + (i + 1) % 3), 100, 0, true, null)));
-        }
-        cluster.runFor(ofSeconds(1));
-        var weak = staff.read(node -> node.results().alerts(0, 10)).items().getFirst();
+        var weak = weakAlert();
         var opening = new Event.Acted(Action.opening(weak, "ana", 1, "why"));
         staff.save(null, opening);
         var page = staff.read(node -> node.results().openedCases(0, 10));
@@ -55,6 +53,42 @@ class OpenedCasesTest {
         assertThat(staff.read(node -> node.results().openedCases(page.next(), 10))
                         .items())
                 .isEmpty();
+    }
+
+    @Test
+    void aForgottenCaseIsKnownToHaveFollowedACursorAfterItIsErased() {
+        var weak = weakAlert();
+        staff.save(null, new Event.Acted(Action.opening(weak, "ana", 1, "why")));
+        var kept = staff.read(node -> node.results().openedCases(0, 10));
+        assertThat(kept.forgotten()).isZero();
+
+        cluster.retain(new Retention(2_000_000, 2_000_000));
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(staff.<OpenedPage>read(node -> node.results().openedCases(0, 10)))
+                .isEqualTo(new OpenedPage(List.of(), 0, weak.number()));
+        assertThat(staff.read(node -> node.results().openedCases(kept.next(), 10))
+                        .forgotten())
+                .isZero();
+    }
+
+    @Test
+    @KnownBug("No 410 tells of a forgotten case that an analyst opened before the upgrade was finished")
+    void soIsOneThatWasOpenedInFormat4() {
+        cluster = SimulatedCluster.inFormat(4, 1);
+        staff = new Staff(cluster);
+
+        aForgottenCaseIsKnownToHaveFollowedACursorAfterItIsErased();
+    }
+
+    private Alert weakAlert() {
+        staff.save(null, Staff.rule(Rules.Field.STRONG_MIN_AMOUNT, 1000));
+        for (int i = 0; i < 3; i++) {
+            cluster.save(List.of(
+                    new Transfer(Name.of("T" + i), Name.of("A" + i), Name.of("A" + (i + 1) % 3), 100, 0, true, null)));
+        }
+        cluster.runFor(ofSeconds(1));
+        return staff.read(node -> node.results().alerts(0, 10)).items().getFirst();
     }
 
     private void act(Action.Verb verb, String caseId, long alertsThrough) {

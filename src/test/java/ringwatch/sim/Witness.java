@@ -137,7 +137,7 @@ final class Witness {
                         announcedAsVoid.add(position);
                     }
                 }
-                case Change.OutOfTurn _, Change.Lapsed _, Change.Signed _ -> {}
+                case Change.OutOfTurn _, Change.Lapsed _, Change.Signed _, Change.Opened _ -> {}
                 case Rows decided -> rows.addAll(decided.unpack());
                 case Alerted alerted -> {
                     var alert = alerted.alert();

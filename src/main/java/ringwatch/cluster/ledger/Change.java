@@ -15,6 +15,7 @@ public sealed interface Change
                 Change.Lapsed,
                 Change.Signed,
                 Change.Reported,
+                Change.Opened,
                 Change.Announced,
                 Rows,
                 Alerted,
@@ -45,6 +46,9 @@ public sealed interface Change
 
     /** A report of fraud has raised its alert. */
     record Reported(Alert alert, int format) implements Change {}
+
+    /** An analyst has opened a case from the weak alert with this number. From format 5 on. */
+    record Opened(long position, long alert) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones. */
     record Announced(long through, long[] voids, List<Saved> events) implements Change {}

@@ -494,6 +494,7 @@ public final class Ledger {
             changes.add(new Change.Signed(signed, rules));
             saved.forEach(each -> raiseIfReport(each.event(), signature.atMicros(), changes));
             if (format >= 5) {
+                saved.forEach(each -> noteIfOpening(each, changes));
                 grants.displacedBy(saved, tokens.values())
                         .forEach(session -> saveOwn(
                                 new Event.SignedOut(session.tokenHash()),
@@ -505,6 +506,12 @@ public final class Ledger {
         }
         if (format >= 5 && !provider().equals(provider)) {
             approvals.endOrphans(lastPosition);
+        }
+    }
+
+    private static void noteIfOpening(Saved saved, List<Change> changes) {
+        if (saved.event() instanceof Event.Acted(var action) && action.verb() == Action.Verb.OPEN_CASE) {
+            changes.add(new Change.Opened(saved.position(), action.alertsThrough()));
         }
     }
 

@@ -50,6 +50,10 @@ public final class Indexes {
         @Since(5)
         record Mentioned() implements Worklist {}
 
+        /** Keys alone, and never forgotten: a weak alert's number, and the position at which a case was opened from it. */
+        @Since(5)
+        record Opened() implements Worklist {}
+
         default byte[] prefix() {
             return CODEC.encode(this);
         }
@@ -112,7 +116,7 @@ public final class Indexes {
             case Worklist.ByValue _ -> number <= lastAlert;
             case Worklist.Mentioned _ -> falling(number) <= lastAlert;
             case Worklist.Worked _ -> falling(number) <= lastPosition;
-            case Worklist.Resolved _, Worklist.ResolvedTransfer _ -> number <= lastPosition;
+            case Worklist.Resolved _, Worklist.ResolvedTransfer _, Worklist.Opened _ -> number <= lastPosition;
         };
     }
 

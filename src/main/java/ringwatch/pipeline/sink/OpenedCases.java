@@ -26,14 +26,20 @@ public final class OpenedCases {
     private static final String PREFIX = "weak-";
     private static final Pattern ID = Pattern.compile(PREFIX + "[1-9][0-9]{0,17}");
     private static final Codec<Alert> ALERT = Codec.of(Alert.class);
+    private static final byte[] TRACES = new Indexes.Worklist.Opened().prefix();
 
     /** Asks for the first cases that were opened on a shard above one position and through another. */
     @WireId(219)
     public record Between(long after, long through, int limit) implements Question.Query<Openings> {}
 
-    public record Opening(long position, String caseId) {}
+    public record Opening(long position, long alert) {
+        public String caseId() {
+            return PREFIX + alert;
+        }
+    }
 
-    public record Openings(List<Opening> items) {}
+    /** {@code forgotten} is the highest number of a forgotten alert whose case was opened in the range, or 0 */
+    public record Openings(List<Opening> items, long forgotten) {}
 
     private OpenedCases() {}
 
@@ -59,20 +65,38 @@ public final class OpenedCases {
         return facts;
     }
 
-    /** It goes through all that the shard keeps, which are no more than analysts have opened one by one. */
+    /** What outlives the case, so that a reader can be told that it has missed one. */
+    public static FactStore.Fact traceOf(Keys keys, long position, long alert) {
+        var key = FactKey.of(FactKey.of(TRACES, alert), position);
+        return new FactStore.Fact(AlertSink.shardOf(keys, PREFIX + alert), Table.WORKLISTS, key, FactKey.NONE);
+    }
+
     static Openings between(Facts facts, int shard, Between ask) {
+        var stored = openingsIn(facts, shard, Table.OPENED_ALERTS, FactKey.NONE, ask);
+        // Read after the scan, so that it covers all that was erased before.
+        long cutoff = facts.cutoff().alerts();
+        long forgotten = openingsIn(facts, shard, Table.WORKLISTS, TRACES, ask).stream()
+                .mapToLong(Opening::alert)
+                .filter(alert -> alert <= cutoff)
+                .max()
+                .orElse(0);
+        return new Openings(first(ask.limit, stored.stream().filter(opening -> opening.alert > cutoff)), forgotten);
+    }
+
+    /** It goes through all that the shard has, which are no more than analysts have opened one by one. */
+    private static List<Opening> openingsIn(Facts facts, int shard, Table table, byte[] prefix, Between ask) {
         var found = new ArrayList<Opening>();
-        long[] last = {facts.cutoff().alerts()};
-        facts.scan(shard, Table.OPENED_ALERTS, FactKey.NONE, FactKey.of(last[0] + 1), (key, _) -> {
-            long number = ByteBuffer.wrap(key).getLong();
+        long[] last = {0};
+        facts.scan(shard, table, prefix, prefix, (key, _) -> {
+            long number = ByteBuffer.wrap(key).getLong(prefix.length);
             long position = FactKey.number(key);
             if (number != last[0] && position > ask.after && position <= ask.through) {
-                found.add(new Opening(position, PREFIX + number));
+                found.add(new Opening(position, number));
             }
             last[0] = number;
             return true;
         });
-        return new Openings(first(ask.limit, found.stream()));
+        return found;
     }
 
     public static List<Opening> first(int limit, Stream<Opening> openings) {

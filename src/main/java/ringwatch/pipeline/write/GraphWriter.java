@@ -141,6 +141,7 @@ public final class GraphWriter {
                 case Rows rows -> record(rows);
                 case Alerted alerted -> record(alerted);
                 case Change.Reported(var alert, int format) -> record(alert, format);
+                case Change.Opened(long position, long alert) -> addIfHeld(OpenedCases.traceOf(keys, position, alert));
                 case Change.Placed(var placement, long lastPosition) -> {
                     writeFacts();
                     holdings.assign(placement.shardsOf(self), lastPosition, this::publish);

@@ -9,48 +9,66 @@ import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.serve.query.Results;
 
 /**
- * The feed of cases. Those that alerts opened go by the alerts' numbers, and those that analysts opened by positions. Once a reader
- * has had one of the latter, its cursor has both, with a dot between.
+ * The feed of cases. Its cursor has up to three parts, with dots between: the number of an alert, for the cases that alerts opened;
+ * a position, for those that analysts opened; and {@link Results.OpenedPage#forgotten} as the reader knows it, from its start or
+ * from a 410.
  */
 final class CasePages {
     private final Results results;
     private final Paging alerts;
-    private final Paging positions;
+
+    /** Never plain: an opening has no alert of its own by which a reader could notice a restore. */
+    private final Cursors positions;
 
     CasePages(Results results, Lineage lineage) {
         this.results = results;
         alerts = new Paging(lineage, Lineage.Fork::alerts);
-        positions = new Paging(lineage, Lineage.Fork::positions);
+        positions = Cursors.of(lineage, Lineage.Fork::positions);
     }
 
     CompletionStage<Reply> page(Call call) {
-        var cursor = Paging.cursor(call);
-        int dot = cursor.indexOf('.');
-        var ofPositions = dot < 0 ? Cursors.BEFORE_FIRST : cursor.substring(dot + 1);
+        var cursor = List.of(Paging.cursor(call).split("\\.", 3));
         long through = alerts.through(call);
-        int limit = Paging.limit(call);
-        return alerts.<StoredCase>read(
+        return alerts.<StoredCase, Paging.Part<StoredCase>>read(
                         call,
-                        dot < 0 ? cursor : cursor.substring(0, dot),
-                        limit,
-                        (after, most) -> results.cases(after, through, most))
-                .thenCompose(raised -> opened(
-                                call, ofPositions, limit - raised.items().size())
-                        .thenApply(opened -> join(raised, opened)))
+                        cursor.getFirst(),
+                        Paging.limit(call),
+                        (after, most) -> results.cases(after, through, most),
+                        raised -> raised)
+                .thenCompose(raised -> wantsOpened(call)
+                        ? withOpened(call, cursor, raised)
+                        : CompletableFuture.completedFuture(raised))
                 .thenApplyAsync(both -> both.reply(Views::oneCase), call.executor());
     }
 
     /** A reader that takes the cursor for an alert's number gets them only if it asks. */
-    private CompletionStage<Paging.Part<StoredCase>> opened(Call call, String cursor, int room) {
-        boolean countsAlerts = Paging.isPlain(call) || call.query("through") != null;
-        return room > 0 && (!countsAlerts || "true".equals(call.query("opened")))
-                ? positions.read(call, cursor, room, (after, most) -> results.openedCases(Math.max(0, after), most))
-                : CompletableFuture.completedFuture(new Paging.Part<>(List.of(), cursor));
+    private static boolean wantsOpened(Call call) {
+        return (!Paging.isPlain(call) && call.query("through") == null) || "true".equals(call.query("opened"));
     }
 
-    private static Paging.Part<StoredCase> join(Paging.Part<StoredCase> raised, Paging.Part<StoredCase> opened) {
-        return new Paging.Part<>(
-                Stream.concat(raised.items().stream(), opened.items().stream()).toList(),
-                opened.next().equals(Cursors.BEFORE_FIRST) ? raised.next() : raised.next() + "." + opened.next());
+    private CompletionStage<Paging.Part<StoredCase>> withOpened(
+            Call call, List<String> cursor, Paging.Part<StoredCase> raised) {
+        boolean begins = cursor.equals(List.of("0"));
+        long after = cursor.size() > 1 ? positions.parse("after", cursor.getFirst() + ".", cursor.get(1)) : 0;
+        long knownForgotten = cursor.size() > 2 ? Cursors.number("after", cursor.get(2)) : 0;
+        return call.read(
+                results.openedCases(after, Paging.limit(call) - raised.items().size()),
+                () -> Cursors.bad("after", Paging.cursor(call)),
+                opened -> {
+                    if (raised.missed() || (!begins && opened.forgotten() > knownForgotten)) {
+                        var ofAlerts = raised.missed() ? raised.next() : cursor.getFirst();
+                        return new Paging.Part<>(List.of(), text(ofAlerts, after, opened.forgotten()), true);
+                    }
+                    return new Paging.Part<>(
+                            Stream.concat(raised.items().stream(), opened.items().stream())
+                                    .toList(),
+                            text(raised.next(), opened.next(), Math.max(knownForgotten, opened.forgotten())),
+                            false);
+                });
+    }
+
+    private String text(String ofAlerts, long position, long forgotten) {
+        var two = ofAlerts + "." + positions.text(position);
+        return forgotten > 0 ? two + "." + forgotten : position > 0 ? two : ofAlerts;
     }
 }

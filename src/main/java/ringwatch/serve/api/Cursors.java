@@ -42,6 +42,11 @@ final class Cursors {
 
     /** Refuses a cursor whose item this cluster does not have. */
     long parse(String field, String text) {
+        return parse(field, "", text);
+    }
+
+    /** @param before what precedes this part of a longer cursor */
+    long parse(String field, String before, String text) {
         long number = number(field, text);
         var suffix = Objects.requireNonNullElse(match(field, text).group(2), "");
         if (suffix.equals(suffixOf(number))) {
@@ -53,7 +58,7 @@ final class Cursors {
                 throw new BadInput(field
                         + ": this cursor is not known to lie within the backup from which the cluster was restored,"
                         + " so other items may have taken the place of those. Read again from cursor "
-                        + text(stretch.after));
+                        + before + text(stretch.after));
             }
             earlier = stretch.suffix;
         }

@@ -25,8 +25,14 @@ final class Paging {
     }
 
     /** A page, with the text of its cursor. */
-    record Part<T>(List<T> items, String next) {
+    record Part<T>(List<T> items, String next, boolean missed) {
         Reply reply(Function<T, Json.Members> view) {
+            if (missed) {
+                throw new Problem(
+                        410,
+                        "after: items that follow this cursor have outlived the retention. The oldest that is kept follows cursor "
+                                + next);
+            }
             return Reply.ok(json -> {
                 Json.objects(json, "items", items, view);
                 json.writeStringProperty("next", next);
@@ -45,17 +51,14 @@ final class Paging {
         return call -> read(call, cursor(call), limit(call), feed, part -> part.reply(view));
     }
 
-    <T> CompletionStage<Part<T>> read(Call call, String cursor, int limit, Feed<T> feed) {
-        return read(call, cursor, limit, feed, part -> part);
-    }
-
-    private <T, R> CompletionStage<R> read(
-            Call call, String cursor, int limit, Feed<T> feed, Function<Part<T>, R> then) {
+    <T, R> CompletionStage<R> read(Call call, String cursor, int limit, Feed<T> feed, Function<Part<T>, R> then) {
         var cursors = cursors(call);
         long after = Cursors.BEFORE_FIRST.equals(cursor) ? Results.BEFORE_FIRST : cursors.parse("after", cursor);
         call.reserve((long) limit * BYTES_PER_ITEM);
         return call.read(
-                feed.page(after, limit), () -> Cursors.bad("after", cursor), page -> then.apply(partOf(page, cursors)));
+                feed.page(after, limit),
+                () -> Cursors.bad("after", cursor),
+                page -> then.apply(new Part<>(page.items(), cursors.text(page.next()), page.missed())));
     }
 
     static String cursor(Call call) {
@@ -78,16 +81,6 @@ final class Paging {
 
     private Cursors cursors(Call call) {
         return isPlain(call) ? Cursors.PLAIN : marked;
-    }
-
-    private static <T> Part<T> partOf(Results.Page<T> page, Cursors cursors) {
-        if (page.missed()) {
-            throw new Problem(
-                    410,
-                    "after: items that follow this cursor have outlived the retention. The oldest that is kept follows cursor "
-                            + cursors.text(page.next()));
-        }
-        return new Part<>(page.items(), cursors.text(page.next()));
     }
 
     static int limit(Call call) {

@@ -75,7 +75,7 @@ public final class Queries implements Results {
     }
 
     @Override
-    public CompletableFuture<Read<Page<StoredCase>>> openedCases(long after, int limit) {
+    public CompletableFuture<Read<OpenedPage>> openedCases(long after, int limit) {
         return new OpenedCaseFeed(keys, after, limit).read(inquiries);
     }
 

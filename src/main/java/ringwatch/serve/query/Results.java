@@ -36,6 +36,13 @@ public interface Results {
         }
     }
 
+    /**
+     * Cases that analysts opened. They are forgotten with their alerts, and so not in the order of this feed.
+     *
+     * @param forgotten the highest number of a forgotten alert whose case followed the given cursor, or 0
+     */
+    record OpenedPage(List<StoredCase> items, long next, long forgotten) {}
+
     /** The ledger's own counts at one moment. Each live transfer has a decision or is among the owed checks. */
     record Totals(long liveTransfers, long decisions, long alerts, long owedChecks) {}
 
@@ -51,7 +58,7 @@ public interface Results {
     CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit);
 
     /** Those that analysts opened from weak alerts. The cursor is the position of the last one's opening. */
-    CompletableFuture<Read<Page<StoredCase>>> openedCases(long after, int limit);
+    CompletableFuture<Read<OpenedPage>> openedCases(long after, int limit);
 
     CompletableFuture<Read<StoredCase>> oneCase(String id, long alertsAfter);
 

@@ -23,7 +23,7 @@ record Bookmark(
     private static final int FIRST_FORMAT = 1;
     static final int FORMAT = 4;
 
-    /** The second part of the cursor of cases has a mark of its own, which an exporter of 0.2.0 keeps and ignores. */
+    /** {@link CaseCursor#rest} is the fingerprint in a mark of its own, which an exporter of 0.2.0 keeps and ignores. */
     private static final String OPENED_CASES = "opened-cases";
 
     static final Bookmark START = new Bookmark(FIRST_FORMAT, Map.of(), null);
@@ -85,13 +85,16 @@ record Bookmark(
     @Nullable
     String cursor(Feed feed) {
         return mark(feed)
-                .map(mark -> feed == Feed.CASES ? new CaseCursor(mark.next, openedReach()).text() : mark.next)
+                .map(mark -> feed == Feed.CASES ? new CaseCursor(mark.next, opened().last).text() : mark.next)
                 .orElse(null);
     }
 
     long openedReach() {
-        var mark = feeds.get(OPENED_CASES);
-        return mark == null ? 0 : Long.parseLong(mark.next);
+        return Long.parseLong(opened().next);
+    }
+
+    private Mark opened() {
+        return feeds.getOrDefault(OPENED_CASES, new Mark("0", 0, null, 0, ""));
     }
 
     /** The cursor as a number. */
@@ -110,9 +113,9 @@ record Bookmark(
             var feed = page.feed();
             var old = mark(feed).orElse(new Mark(page.next(), 0, null, 0, ""));
             int items = page.items().size();
-            long opened = CaseCursor.parse(page.next()).opened();
-            if (opened > 0) {
-                marks.put(OPENED_CASES, new Mark(Long.toString(opened), 0, null, 0, ""));
+            var cursor = CaseCursor.parse(page.next());
+            if (!cursor.rest().isEmpty()) {
+                marks.put(OPENED_CASES, new Mark(Long.toString(cursor.opened()), 0, null, 0, cursor.rest()));
             }
             marks.put(
                     feed.label(),

@@ -1,19 +1,22 @@
 package ringwatch.tools.export;
 
 /**
- * The two parts of a cursor of cases.
+ * A cursor of cases.
  *
- * @param opened the position of the last case that an analyst opened, or 0
+ * @param rest all that follows the alert's number, or empty. It goes back as it came, since the cluster tells a restore by it
  */
-record CaseCursor(String alerts, long opened) {
+record CaseCursor(String alerts, String rest) {
     static CaseCursor parse(String text) {
-        int dot = text.indexOf('.');
-        return dot < 0
-                ? new CaseCursor(text, 0)
-                : new CaseCursor(text.substring(0, dot), Long.parseLong(text.substring(dot + 1)));
+        var parts = text.split("\\.", 2);
+        return new CaseCursor(parts[0], parts.length > 1 ? parts[1] : "");
+    }
+
+    /** The position of the last case that an analyst opened, or 0. */
+    long opened() {
+        return rest.isEmpty() ? 0 : Long.parseLong(rest.split("[-.]", 2)[0]);
     }
 
     String text() {
-        return opened == 0 ? alerts : alerts + "." + opened;
+        return rest.isEmpty() ? alerts : alerts + "." + rest;
     }
 }

@@ -262,12 +262,12 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit) {
-        return found(new Page<>(List.of(), after));
+        return found(new Page<>(List.of(), Math.max(0, after)));
     }
 
     @Override
-    public CompletableFuture<Read<Page<StoredCase>>> openedCases(long after, int limit) {
-        return found(new Page<>(List.of(), after));
+    public CompletableFuture<Read<OpenedPage>> openedCases(long after, int limit) {
+        return found(new OpenedPage(List.of(), after, 0));
     }
 
     @Override

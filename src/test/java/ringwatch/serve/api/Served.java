@@ -46,7 +46,7 @@ final class Served implements AutoCloseable {
         this(CONFIG, node, tls, limits);
     }
 
-    private Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
+    Served(ClusterConfig config, FakeService node, Optional<Credentials> tls, Limits limits) {
         var self = new Member(0, "127.0.0.1", ports.base(), true);
         this.node = node;
         server = ApiServer.start(config, self, tls, node, metrics, HeapAccount.ofWholeHeap(), limits);

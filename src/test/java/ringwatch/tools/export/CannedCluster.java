@@ -28,6 +28,7 @@ final class CannedCluster implements AutoCloseable {
     private int made;
     private int opened;
     private int forgotten;
+    private String afterPosition = "";
 
     CannedCluster() throws IOException {
         server.createContext("/", this::answer);
@@ -47,6 +48,11 @@ final class CannedCluster implements AutoCloseable {
 
     synchronized void openCases(int count) {
         opened += count;
+    }
+
+    /** A restore's mark, or a third part. Cursors whose position is followed by anything else are refused. */
+    synchronized void endCursorsOfCasesWith(String text) {
+        afterPosition = text;
     }
 
     synchronized void resolve() {
@@ -111,6 +117,9 @@ final class CannedCluster implements AutoCloseable {
         var all = name.equals("resolutions") ? resolved : name.equals("cases") ? cases : ids;
         int gone = name.equals("resolutions") ? 0 : forgotten;
         var both = CaseCursor.parse(query.getOrDefault("after", "0"));
+        if (both.opened() > 0 && !both.rest().equals(both.opened() + afterPosition)) {
+            return Map.of("status", 400);
+        }
         var cursor = both.alerts();
         int after = Integer.parseInt(cursor);
         if (after > all.size() || (after < gone && !cursor.equals("0"))) {
@@ -133,7 +142,7 @@ final class CannedCluster implements AutoCloseable {
                 && items.size() < Integer.parseInt(query.get("limit"))) {
             items.add(Map.of("id", "weak-" + ++lastOpened, "opened_at", ""));
         }
-        return Map.of(
-                "items", items, "next", new CaseCursor(next == 0 ? "00" : Integer.toString(next), lastOpened).text());
+        var rest = lastOpened == 0 ? "" : lastOpened + afterPosition;
+        return Map.of("items", items, "next", new CaseCursor(next == 0 ? "00" : Integer.toString(next), rest).text());
     }
 }

@@ -71,6 +71,22 @@ class ExporterTest {
     }
 
     @Test
+    void aTargetThatIsAheadOfARestoreOnlyInOpenedCasesIsRefused() throws Exception {
+        cluster.alert("mule", 3);
+        cluster.endCursorsOfCasesWith("-a51364ba.7");
+        for (int i = 0; i < 2; i++) {
+            cluster.openCases(1);
+            export(true);
+        }
+
+        cluster.endCursorsOfCasesWith("-5f3a9c1e.7");
+        cluster.openCases(1);
+
+        assertThatThrownBy(() -> export(true)).hasMessageContaining("cases that this cluster never made");
+        assertThat(target.ids(Feed.CASES)).containsExactly("mule", "weak-1", "weak-2");
+    }
+
+    @Test
     void oneThatHasSeenOnlyEmptyFeedsIsToldWhatItMissed() throws Exception {
         export(true);
         cluster.alert("mule", 3);
