@@ -62,7 +62,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
 - [An account's page lost the rings that passed through it](casework/an-accounts-page-lost-its-rings.md)
 - [An account's page missed old weak rings](casework/an-accounts-page-missed-old-weak-rings.md)
+- [After a restore, an export skipped cases that analysts had opened](casework/an-export-skipped-opened-cases-after-a-restore.md)
 - [During an import of flags, an analyst was told that a colleague had acted](casework/an-import-passed-for-a-colleague.md)
+- [A reader missed a forgotten case that an analyst had opened, and got no 410](casework/an-opened-case-was-forgotten-with-no-410.md)
 - [*Approve* vouched for a flag that it never showed](casework/approve-vouched-for-an-unseen-flag.md)
 - [Asking again counted against the limit of waiting requests](casework/asking-again-counted-against-the-limit.md)
 - [Asking again never renewed a waiting release](casework/asking-again-never-renewed-a-release.md)
@@ -88,6 +90,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Pages and pictures misled](casework/pages-and-pictures-misled.md)
 - [Pages promised flags, passed over news, and hid transfers](casework/pages-that-hid-or-promised-things.md)
 - [Pages counted a colleague's warning as seen without showing it](casework/pages-vouched-for-unshown-warnings.md)
+- [Putting a case back hid its reopening from a release with no `seen`](casework/putting-back-hid-a-reopening.md)
 - [*Release anyway* counted above a later confirmation of fraud](casework/release-counted-above-a-confirmation.md)
 - [Under a retention, a reused id took resolutions out of their feed](casework/reused-id-hid-resolutions.md)
 - [The answer to `take` vouched for a release that its author had not seen](casework/taking-a-case-vouches-for-a-release.md)
@@ -180,6 +183,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Former members started a second log](cluster/former-members-started-a-second-log.md)
 - [`nodes add` started a node that was declared lost](cluster/nodes-add-started-a-lost-node.md)
 - [`nodes lost` skipped running nodes](cluster/nodes-lost-skipped-running-nodes.md)
+- [`nodes lost` exits with 0 while the log still waits (open)](cluster/nodes-lost-trusts-a-stored-declaration.md)
 - [Nodes that joined together got too few shards](cluster/nodes-that-joined-together-got-too-few-shards.md)
 - [A node that reached only a copy which was cut off from the log stayed ready](cluster/ready-beside-a-stale-copy.md)
 - [Removing all five members of the log never ended](cluster/removing-all-members-never-ended.md)

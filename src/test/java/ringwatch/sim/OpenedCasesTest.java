@@ -57,6 +57,10 @@ class OpenedCasesTest {
 
     @Test
     void aForgottenCaseIsKnownToHaveFollowedACursorAfterItIsErased() {
+        assertThatItsReaderIsTold();
+    }
+
+    private void assertThatItsReaderIsTold() {
         var weak = weakAlert();
         staff.save(null, new Event.Acted(Action.opening(weak, "ana", 1, "why")));
         var kept = staff.read(node -> node.results().openedCases(0, 10));
@@ -78,7 +82,7 @@ class OpenedCasesTest {
         cluster = SimulatedCluster.inFormat(4, 1);
         staff = new Staff(cluster);
 
-        aForgottenCaseIsKnownToHaveFollowedACursorAfterItIsErased();
+        assertThatItsReaderIsTold();
     }
 
     private Alert weakAlert() {
