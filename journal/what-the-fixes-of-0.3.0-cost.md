@@ -32,3 +32,13 @@ The processor time of a whole run was 1,413, 1,329 and 1,368 s before, and 1,361
 | Seconds that the machine waited for its host | 1.2, 3.6, 3.0 | 23.2, 8.6, 5.6 |
 
 The median at the high rate is 17 percent higher, and every run with the fixes took more than every run without. The host was busier during those runs, so some of that may not be ours. We have not traced it to a fix.
+
+The same command then timed `cf360f68` against `a91bbf73`, which adds the index of alerts by account, the ledger's recent UUIDs and the reading back of the log. Again no run had a timeout or a wrong answer.
+
+| | Before | After |
+| --- | --- | --- |
+| The nodes' cores at 3,000 a second | 3.28, 3.07, 3.36 | 3.56, 3.82, 3.25 |
+| At 15,000 a second | 6.81, 6.75, 7.64 | 7.60, 7.92, 6.69 |
+| p99 at 15,000, in ms | 44.5, 37.6, 38.8 | 38.5, 39.7, 37.5 |
+
+That median is 12 percent higher, but within the range of the runs before.

@@ -8,7 +8,7 @@ In the two that it examined, *Release all clean* had paid a leg of a ring whose 
 **Cause.** A cutoff forgets the transfers through the first unfinished check, but all alerts that there were at that time. Some of those name later transfers, which are kept.
 Such a transfer had no citation left, and so no objection. The gap is as wide as the slowest check was late.
 
-**Fix.** From format 5, a cutoff records how far the log had been announced when its alerts were counted. A transfer through that position has an objection, which an analyst can overrule.
+**Fix.** From format 5, a cutoff records how far the log had been announced when its alerts were counted. A transfer through that position has an objection, which an analyst can overrule. We first added it beside confirmed fraud too, which `HardSearchesTest` refused.
 A cutoff that comes between the read and the save outdates the read.
 
 **Option left.** Keeping those alerts needs a cut with no alert on one side and its transfer on the other. With checks that end out of order there may be none.
@@ -16,3 +16,5 @@ A cutoff that comes between the read and the save outdates the read.
 **Tests.** `ForgottenAlertsTest`, which failed first, and `StandingsTest.noReleaseIsSavedAfterAlertsThatMayCiteItWereForgotten`. The soak was not run again.
 
 **Cost.** One more number in each mark and cutoff. Transfers that are past their retention are no longer released in bulk or by expiry, unless no alert was forgotten with them.
+
+**Still open.** Marks from before format 5 lack the position, so the bug remains for alerts of that time.

@@ -149,7 +149,9 @@ final class Standings {
                 long latest = citing.getLast().announcedThrough();
                 objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
             }
-            if (file.position() <= checked.forgottenThrough()) {
+            // No forgotten case could speak against it more than confirmed fraud does.
+            if (file.position() <= checked.forgottenThrough()
+                    && objections.stream().noneMatch(each -> each.ground() == Ground.CONFIRMED_FRAUD)) {
                 objections.add(new Objection(
                         Ground.OPEN_CASE,
                         file.position(),

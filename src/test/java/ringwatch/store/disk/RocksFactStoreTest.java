@@ -102,7 +102,9 @@ class RocksFactStoreTest {
     @ValueSource(booleans = {false, true})
     void theNextFlushFindsThatTheManifestWasReplaced(boolean isWrittenOver) throws IOException {
         try (var facts = open()) {
-            var file = files("MANIFEST").getFirst();
+            // The last start's may not have been deleted yet.
+            var current = files("MANIFEST").getFirst().resolveSibling("CURRENT");
+            var file = current.resolveSibling(Files.readString(current).strip());
             var old = Files.readAllBytes(file);
             var further = List.of(new Fact(3, Table.ACTIONS, FactKey.of(FACTS), FactKey.of(1)));
             facts.write(further);
