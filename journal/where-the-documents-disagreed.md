@@ -60,3 +60,5 @@ Another model judged all 50 against the manual of 0.3.0, and read the code where
 | The upgrade stops all nodes | Fixed | From 0.2.0 on it goes node by node. Earlier releases cannot run beside another |
 
 Two sentences had also outlived their bugs, and are gone: that a restore lists no ends of sessions, and that a trace cannot notice a forgotten payment that was dated ahead. Both hold only for what came before format 5.
+
+Two rewordings narrowed a promise, and were taken back: the deadline in a request of over 100 lines, and the loss of any one of three sites. Both limits are known issues instead.
