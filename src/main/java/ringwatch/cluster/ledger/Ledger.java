@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -22,7 +21,6 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.OwedChecks.Moment;
-import ringwatch.cluster.legacy.Proviso;
 
 /** A pure function of the log's entries. Owned by the front loop; the placement, the policy and the tokens may be read anywhere. */
 public final class Ledger {
@@ -42,6 +40,7 @@ public final class Ledger {
     private volatile Policy policy;
     private Aging aging;
     private Approvals approvals;
+    private LedgerAmendments amendments;
     private List<String> backups;
     private Archives archives;
     private volatile Grants grants;
@@ -72,6 +71,7 @@ public final class Ledger {
         aging = new Aging(state.aging());
         grants = new Grants(state.grants(), state.signIns());
         approvals = new Approvals(state.approvals(), grants);
+        amendments = new LedgerAmendments(this, grants, preconditions, repeats);
         backups = state.backups();
         archives = new Archives(state.archives());
         placement = state.placement();
@@ -142,10 +142,10 @@ public final class Ledger {
                 case null -> {}
                 case Proposal.Transfers(var packed) -> save(packed, ending, changes);
                 case Proposal.Amended(var batch, var permit, var precondition) ->
-                    amendOrLapse(batch, permit, precondition, wallMicros, changes);
+                    amendments.amendOrLapse(batch, permit, precondition, wallMicros, changes);
                 case Proposal.Batch batch -> save(batch, this::asOnceSaved, WriteSet::of, changes);
                 case Proposal.Provided(var batch, var proviso)
-                when holds(proviso, batch) -> save(batch, this::asOnceSaved, WriteSet::of, changes);
+                when amendments.holds(proviso, batch) -> save(batch, this::asOnceSaved, WriteSet::of, changes);
                 case Proposal.Provided provided -> lapse(provided.batch().id(), changes);
                 case Proposal.Turn turn -> lapse(turn.id(), changes);
                 case Proposal.Notice notice -> announce(notice, wallMicros, changes);
@@ -317,66 +317,8 @@ public final class Ledger {
         return through >= Math.max(parcels.lastFlagPosition(), savedBefore(4));
     }
 
-    /**
-     * Why no such batch may be offered now. That includes what format 4 would wrongly save. The token must be in force, or null
-     * for that of the cluster's folder.
-     */
-    public Optional<String> objectionTo(
-            Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
-        return objectionInLog(events, chunk, tokenHash, precondition)
-                .or(() -> format < 5 ? objectionUntilFormat5(events, tokenHash, precondition) : Optional.empty());
-    }
-
-    /** Whoever sends it. That includes what format 4 refuses, since it cannot hold it back. */
-    public boolean needsSecondName(Event event, Precondition precondition) {
-        return guard(5, precondition).of(event, grants.sign(null, 0)).isPresent();
-    }
-
-    private Optional<String> objectionInLog(
-            Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
-        return approvals.objectionTo(toJudge(events), chunk != null, tokenHash, guard(format, precondition));
-    }
-
-    private Optional<String> objectionUntilFormat5(
-            Events events, @Nullable String tokenHash, Precondition precondition) {
-        var batch = toJudge(events);
-        if (approvals.approvesOrphan(batch)) {
-            return Optional.of(
-                    "the sign-in that asked for it ended with a restore or a change of the provider. Decline it, and ask anew");
-        }
-        var now = guard(format, precondition);
-        var later = guard(5, precondition);
-        var sender = grants.sign(tokenHash, 0);
-        boolean wouldWait = precondition.reads().stream().anyMatch(Precondition.Thing.Unlinked.class::isInstance)
-                || batch.stream().anyMatch(event -> !later.of(event, sender).equals(now.of(event, sender)));
-        return wouldWait
-                ? Optional.of("this needs a second approval, which it can get only after `upgrade --finish`")
-                : Optional.empty();
-    }
-
-    /** Rows in columns are unpacked only if one may need a second name. */
-    private List<Event> toJudge(Events events) {
-        return events instanceof Events.Plain(var plain)
-                ? plain
-                : policy.rules().hasSecondApprovals() && !events.isHistory() && !(events instanceof Events.Parcelled)
-                        ? events.asList()
-                        : List.of();
-    }
-
-    private Guard guard(int ofFormat, Precondition precondition) {
-        return new Guard(ofFormat, policy.rules(), aging.retention(), grants, precondition);
-    }
-
-    private boolean holds(Permit permit) {
-        return permit.term() == term
-                && aging.leaderMicros() <= permit.untilMicros()
-                && (permit.tokenHash() == null || grant(permit.tokenHash()).isPresent());
-    }
-
-    private boolean holds(Proviso old, Proposal.Batch batch) {
-        return holds(new Permit(old.term(), old.untilMicros(), old.tokenHash()))
-                && holds(Precondition.at(old.since()), batch.events(), batch.chunk())
-                && old.premiseHolds(aging.retention(), premise -> holds(premise, new Events.Plain(List.of()), null));
+    public LedgerAmendments amendments() {
+        return amendments;
     }
 
     private void judge(Proposal.Judged judged, Moment moment) {
@@ -391,7 +333,7 @@ public final class Ledger {
     }
 
     /** It keeps its place in its sender's order, and saves nothing. */
-    private void lapse(BatchId id, List<Change> changes) {
+    void lapse(BatchId id, List<Change> changes) {
         if (isInTurn(id.sender(), id.sequence(), changes)) {
             changes.add(new Change.Lapsed(id));
         }
@@ -422,7 +364,7 @@ public final class Ledger {
         return saved;
     }
 
-    private void saveOwn(Event event, Signature signature, List<Change> changes) {
+    void saveOwn(Event event, Signature signature, List<Change> changes) {
         changes.add(new Change.Signed(approvals.sign(List.of(saveOwn(event, changes)), signature), policy.rules()));
     }
 
@@ -452,75 +394,6 @@ public final class Ledger {
                 : order.event() instanceof Event.BackupBegan(var id) && !hasBegunBackup(id);
         if (counts) {
             saveOwn(order.event(), grants.sign(order.tokenHash(), wallMicros), changes);
-        }
-    }
-
-    private void amendOrLapse(
-            Proposal.Batch batch, Permit permit, Precondition precondition, long wallMicros, List<Change> changes) {
-        if (!holds(permit)) {
-            lapse(batch.id(), changes);
-            return;
-        }
-        // Before the batch, so that it approves no request of a rotated token, and after it, for its own requests.
-        approvals.onFolderToken(permit.folderTokenId(), lastPosition);
-        if (holds(precondition, batch.events(), batch.chunk())
-                && objectionInLog(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
-                        .isEmpty()) {
-            amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
-            approvals.onFolderToken(permit.folderTokenId(), lastPosition);
-        } else {
-            lapse(batch.id(), changes);
-        }
-    }
-
-    /** A file is signed once, and not its rows. */
-    private void amend(Proposal.Batch batch, Precondition precondition, Signature signature, List<Change> changes) {
-        preconditions.endConditions();
-        var rules = policy.rules();
-        var provider = provider();
-        var tokens = grants.byHash();
-        var chunk = batch.chunk();
-        boolean isOfNewFile = chunk != null && !repeats.hasChunkOf(chunk.fileDigest());
-        var saved = save(
-                batch,
-                events -> events instanceof Events.Plain(var plain)
-                        ? new Events.Plain(approvals.holdBack(
-                                plain, signature, guard(format, precondition), lastPosition + 1, owed.alerts()))
-                        : events,
-                events -> WriteSet.of(events, precondition),
-                changes);
-        if (chunk == null && !saved.isEmpty()) {
-            var signed = approvals.sign(saved, signature);
-            changes.add(new Change.Signed(signed, rules));
-            saved.forEach(each -> raiseIfReport(each.event(), signature.atMicros(), changes));
-            if (format >= 5) {
-                saved.forEach(each -> noteIfOpening(each, changes));
-                grants.displacedBy(saved, tokens.values())
-                        .forEach(session -> saveOwn(
-                                new Event.SignedOut(session.tokenHash()),
-                                signed.getFirst().signature(),
-                                changes));
-            }
-        } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
-            saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
-        }
-        if (format >= 5 && !provider().equals(provider)) {
-            approvals.endOrphans(lastPosition);
-        }
-    }
-
-    private static void noteIfOpening(Saved saved, List<Change> changes) {
-        if (saved.event() instanceof Event.Acted(var action) && action.verb() == Action.Verb.OPEN_CASE) {
-            changes.add(new Change.Opened(saved.position(), action.alertsThrough()));
-        }
-    }
-
-    private void raiseIfReport(Event event, long wallMicros, List<Change> changes) {
-        if (event instanceof Event.Acted(var action)
-                && action.verb() == Action.Verb.REPORT
-                && action.opened() != null) {
-            changes.add(new Change.Reported(
-                    action.opened().raisedAs(owed.nextAlert(), announcedThrough(), wallMicros), format));
         }
     }
 
@@ -555,7 +428,7 @@ public final class Ledger {
         return repeats.take(sender, sequence);
     }
 
-    private List<Saved> save(
+    List<Saved> save(
             Proposal.Batch batch,
             UnaryOperator<Events> asSaved,
             Function<Events, WriteSet> writes,

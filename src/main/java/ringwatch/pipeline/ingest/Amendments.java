@@ -210,7 +210,8 @@ public final class Amendments {
             } else if (!ledger.holds(precondition, Events.of(amendment.events()), chunk)) {
                 return Optional.of(new Receipt.Outdated());
             }
-            return ledger.objectionTo(Events.of(amendment.events()), chunk, loggedToken, precondition)
+            return ledger.amendments()
+                    .objectionTo(Events.of(amendment.events()), chunk, loggedToken, precondition)
                     .map(Receipt.Objected::new);
         }
 

@@ -77,13 +77,7 @@ public final class Casework {
     public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
             List<TimeoutQueue.LateCheck> checks, Predicate<TransferFile> among, long checkedThrough, int limit) {
         return afterChecks(checked -> (moment, reads, done) -> readers.timeouts.list(
-                reads,
-                checks,
-                among,
-                checked.atMost(checkedThrough).under(moment.cutoff()),
-                ReadMark.of(moment),
-                limit,
-                found(done)));
+                reads, checks, among, checked.atMost(checkedThrough), moment, limit, found(done)));
     }
 
     /** The rules as far as this node has followed the log. Does not wait. */
@@ -160,8 +154,7 @@ public final class Casework {
             if (moment.rowsAwaitNotice() && files.stream().anyMatch(TransferFile::lacksRow)) {
                 done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));
             } else {
-                readers.standings.readFirst(
-                        reads, files, checked.under(moment.cutoff()), ReadMark.of(moment), found(done));
+                readers.standings.readFirst(reads, files, checked, moment, found(done));
             }
         }));
     }

@@ -2,7 +2,6 @@ package ringwatch.serve.casework;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.function.LongPredicate;
-import ringwatch.base.model.Cutoff;
 import ringwatch.cluster.ledger.Ledger;
 
 /**
@@ -10,23 +9,18 @@ import ringwatch.cluster.ledger.Ledger;
  *
  * @param through those of all transfers through this position had
  * @param isOwed tells the others apart
- * @param forgottenThrough a retention may have forgotten alerts that name the transfers through this position
  */
-record Checked(long through, LongPredicate isOwed, long forgottenThrough) {
+record Checked(long through, LongPredicate isOwed) {
     /** On the front loop. */
     static Checked of(Ledger ledger) {
         long announced = ledger.announcedThrough();
         var owed = new LongOpenHashSet();
         ledger.owed().forEachThrough(announced, owed::add);
-        return new Checked(ledger.checkedThrough(), position -> position > announced || owed.contains(position), 0);
+        return new Checked(ledger.checkedThrough(), position -> position > announced || owed.contains(position));
     }
 
     Checked atMost(long position) {
-        return new Checked(Math.min(through, position), isOwed, forgottenThrough);
-    }
-
-    Checked under(Cutoff cutoff) {
-        return new Checked(through, isOwed, cutoff.alertsAbout());
+        return new Checked(Math.min(through, position), isOwed);
     }
 
     /** A timeout can have some of its alerts, and more to come. */

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.cluster.reads.Question;
@@ -26,6 +27,7 @@ import ringwatch.serve.casework.Standing.Flags;
 import ringwatch.serve.casework.Standing.Ground;
 import ringwatch.serve.casework.Standing.InCase;
 import ringwatch.serve.casework.Standing.Objection;
+import ringwatch.serve.query.Inquiries.Moment;
 
 /** Gathers the {@link Standing} of transfers. This alone knows what speaks against paying one. Owned by the query loop. */
 final class Standings {
@@ -38,22 +40,22 @@ final class Standings {
     }
 
     /** The files were read after {@code checked} was. */
-    void read(Reads reads, List<TransferFile> files, Checked checked, ReadMark mark, Consumer<List<Standing>> done) {
+    void read(Reads reads, List<TransferFile> files, Checked checked, Moment moment, Consumer<List<Standing>> done) {
         citingCases.find(
                 reads,
                 asCited(files),
-                mark.alerts(),
-                found -> new Reading(reads, files, checked, mark).finish(found, done));
+                moment.alerts(),
+                found -> new Reading(reads, files, checked, moment).finish(found, done));
     }
 
     /** The same for the first of them, as many as bounded work allows. */
     void readFirst(
-            Reads reads, List<TransferFile> files, Checked checked, ReadMark mark, Consumer<List<Standing>> done) {
+            Reads reads, List<TransferFile> files, Checked checked, Moment moment, Consumer<List<Standing>> done) {
         citingCases.findFirst(
                 reads,
                 asCited(files),
-                mark.alerts(),
-                (found, count) -> new Reading(reads, files.subList(0, count), checked, mark).finish(found, done));
+                moment.alerts(),
+                (found, count) -> new Reading(reads, files.subList(0, count), checked, moment).finish(found, done));
     }
 
     private static List<Cited> asCited(List<TransferFile> files) {
@@ -66,17 +68,19 @@ final class Standings {
         private final List<TransferFile> files;
         private final Checked checked;
         private final ReadMark mark;
+        private final Cutoff cutoff;
         private final Map<Cited, List<Citation>> citations = new HashMap<>();
         private final Set<Cited> crowded = new HashSet<>();
         private final Map<String, CaseStatus> cases = new HashMap<>();
         private final Map<Finding, Alert> alerts = new HashMap<>();
         private final Map<Name, Flags> flags = new HashMap<>();
 
-        Reading(Reads reads, List<TransferFile> files, Checked checked, ReadMark mark) {
+        Reading(Reads reads, List<TransferFile> files, Checked checked, Moment moment) {
             this.reads = reads;
             this.files = files;
             this.checked = checked;
-            this.mark = mark;
+            this.mark = ReadMark.of(moment);
+            this.cutoff = moment.cutoff();
         }
 
         void finish(CitingCases.Found found, Consumer<List<Standing>> done) {
@@ -150,7 +154,7 @@ final class Standings {
                 objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
             }
             // No forgotten case could speak against it more than confirmed fraud does.
-            if (file.position() <= checked.forgottenThrough()
+            if (file.position() <= cutoff.alertsAbout()
                     && objections.stream().noneMatch(each -> each.ground() == Ground.CONFIRMED_FRAUD)) {
                 objections.add(new Objection(
                         Ground.OPEN_CASE,

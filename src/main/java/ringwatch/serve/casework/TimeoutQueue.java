@@ -13,6 +13,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.serve.query.Inquiries;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
@@ -70,7 +71,7 @@ public final class TimeoutQueue {
             List<LateCheck> checks,
             Predicate<TransferFile> among,
             Checked checked,
-            ReadMark mark,
+            Inquiries.Moment moment,
             int limit,
             Consumer<Page> done) {
         long checkedThrough = checked.through();
@@ -81,7 +82,7 @@ public final class TimeoutQueue {
                 checks.contains(LateCheck.CLEAN) == checks.contains(LateCheck.FLAGGED) ? 0 : MIN_PER_FURTHER_QUESTION;
         var rows = new HashMap<Rank, Row>();
         ListMerge.Sieve<Hit> sieve = (hits, then) ->
-                standings.read(reads, hits.stream().map(Hit::file).toList(), checked, mark, found -> {
+                standings.read(reads, hits.stream().map(Hit::file).toList(), checked, moment, found -> {
                     for (int i = 0; i < hits.size(); i++) {
                         var row = rowOf(found.get(i), checkedThrough);
                         if (checks.contains(row.check) && among.test(row.standing.file())) {
@@ -95,7 +96,9 @@ public final class TimeoutQueue {
         new ListMerge<Hit, Hits>(reads, limit, sieve, hits -> {
                     var page = hits.items().stream().map(hit -> Objects.requireNonNull(rows.get(hit.rank)));
                     done.accept(new Page(
-                            new Listing<>(page.toList(), hits.gaveUpAt() == null), mark.position(), checkedThrough));
+                            new Listing<>(page.toList(), hits.gaveUpAt() == null),
+                            moment.lastPosition(),
+                            checkedThrough));
                 })
                 .gather(
                         ListMerge.everyShard(

@@ -137,7 +137,7 @@ public final class ImportQueries implements Imports {
     @Override
     public CompletableFuture<Read<List<Integer>>> guardedAmong(List<Event> rows, Precondition precondition) {
         return inquiries.ofLedger(ledger -> IntStream.range(0, rows.size())
-                .filter(i -> ledger.needsSecondName(rows.get(i), precondition))
+                .filter(i -> ledger.amendments().needsSecondName(rows.get(i), precondition))
                 .boxed()
                 .toList());
     }

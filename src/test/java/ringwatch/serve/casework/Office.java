@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
@@ -30,6 +31,7 @@ import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
+import ringwatch.serve.query.Inquiries;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.Transfers;
@@ -171,7 +173,9 @@ final class Office {
 
     List<Standing> firstStandings(List<Name> ids, long checkedThrough) {
         return await(done -> readers.archive.askTransfers(
-                reads, ids, files -> readers.standings.readFirst(reads, files, checked(checkedThrough), mark(), done)));
+                reads,
+                ids,
+                files -> readers.standings.readFirst(reads, files, checked(checkedThrough), moment(), done)));
     }
 
     List<Standing.Ground> objectionsTo(Name id, long checkedThrough) {
@@ -215,11 +219,15 @@ final class Office {
 
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return await(done -> readers.timeouts.list(
-                reads, checks, _ -> true, checked(checkedThrough), mark(), limit, page -> done.accept(page.rows())));
+                reads, checks, _ -> true, checked(checkedThrough), moment(), limit, page -> done.accept(page.rows())));
+    }
+
+    private Inquiries.Moment moment() {
+        return new Inquiries.Moment(position, position, rows, false, alerts, Cutoff.NONE);
     }
 
     private static Checked checked(long through) {
-        return new Checked(through, position -> position > through, 0);
+        return new Checked(through, position -> position > through);
     }
 
     <T> T await(Consumer<Consumer<T>> query) {

@@ -1,0 +1,172 @@
+package ringwatch.cluster.ledger;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Chunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Signature;
+import ringwatch.cluster.legacy.Proviso;
+
+/** Whether a batch that is sent under conditions lapses, waits for a second name, or is saved and signed. Owned by the front loop. */
+public final class LedgerAmendments {
+    private final Ledger ledger;
+    private final Grants grants;
+    private final Preconditions preconditions;
+    private final Repeats repeats;
+
+    LedgerAmendments(Ledger ledger, Grants grants, Preconditions preconditions, Repeats repeats) {
+        this.ledger = ledger;
+        this.grants = grants;
+        this.preconditions = preconditions;
+        this.repeats = repeats;
+    }
+
+    /**
+     * Why no such batch may be offered now. That includes what format 4 would wrongly save. The token must be in force, or null
+     * for that of the cluster's folder.
+     */
+    public Optional<String> objectionTo(
+            Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
+        return objectionInLog(events, chunk, tokenHash, precondition)
+                .or(() -> ledger.format() < 5
+                        ? objectionUntilFormat5(events, tokenHash, precondition)
+                        : Optional.empty());
+    }
+
+    /** Whoever sends it. That includes what format 4 refuses, since it cannot hold it back. */
+    public boolean needsSecondName(Event event, Precondition precondition) {
+        return guard(5, precondition).of(event, grants.sign(null, 0)).isPresent();
+    }
+
+    private Optional<String> objectionInLog(
+            Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
+        return ledger.approvals()
+                .objectionTo(toJudge(events), chunk != null, tokenHash, guard(ledger.format(), precondition));
+    }
+
+    private Optional<String> objectionUntilFormat5(
+            Events events, @Nullable String tokenHash, Precondition precondition) {
+        var batch = toJudge(events);
+        if (ledger.approvals().approvesOrphan(batch)) {
+            return Optional.of(
+                    "the sign-in that asked for it ended with a restore or a change of the provider. Decline it, and ask anew");
+        }
+        var now = guard(ledger.format(), precondition);
+        var later = guard(5, precondition);
+        var sender = grants.sign(tokenHash, 0);
+        boolean wouldWait = precondition.reads().stream().anyMatch(Precondition.Thing.Unlinked.class::isInstance)
+                || batch.stream().anyMatch(event -> !later.of(event, sender).equals(now.of(event, sender)));
+        return wouldWait
+                ? Optional.of("this needs a second approval, which it can get only after `upgrade --finish`")
+                : Optional.empty();
+    }
+
+    /** Rows in columns are unpacked only if one may need a second name. */
+    private List<Event> toJudge(Events events) {
+        return events instanceof Events.Plain(var plain)
+                ? plain
+                : ledger.policy().rules().hasSecondApprovals()
+                                && !events.isHistory()
+                                && !(events instanceof Events.Parcelled)
+                        ? events.asList()
+                        : List.of();
+    }
+
+    private Guard guard(int ofFormat, Precondition precondition) {
+        return new Guard(ofFormat, ledger.policy().rules(), ledger.aging().retention(), grants, precondition);
+    }
+
+    private boolean holds(Permit permit) {
+        return permit.term() == ledger.term()
+                && ledger.aging().leaderMicros() <= permit.untilMicros()
+                && (permit.tokenHash() == null
+                        || ledger.grant(permit.tokenHash()).isPresent());
+    }
+
+    boolean holds(Proviso old, Proposal.Batch batch) {
+        return holds(new Permit(old.term(), old.untilMicros(), old.tokenHash()))
+                && ledger.holds(Precondition.at(old.since()), batch.events(), batch.chunk())
+                && old.premiseHolds(
+                        ledger.aging().retention(),
+                        premise -> ledger.holds(premise, new Events.Plain(List.of()), null));
+    }
+
+    void amendOrLapse(
+            Proposal.Batch batch, Permit permit, Precondition precondition, long wallMicros, List<Change> changes) {
+        if (!holds(permit)) {
+            ledger.lapse(batch.id(), changes);
+            return;
+        }
+        // Before the batch, so that it approves no request of a rotated token, and after it, for its own requests.
+        ledger.approvals().onFolderToken(permit.folderTokenId(), ledger.lastPosition());
+        if (ledger.holds(precondition, batch.events(), batch.chunk())
+                && objectionInLog(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
+                        .isEmpty()) {
+            amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
+            ledger.approvals().onFolderToken(permit.folderTokenId(), ledger.lastPosition());
+        } else {
+            ledger.lapse(batch.id(), changes);
+        }
+    }
+
+    /** A file is signed once, and not its rows. */
+    private void amend(Proposal.Batch batch, Precondition precondition, Signature signature, List<Change> changes) {
+        preconditions.endConditions();
+        var rules = ledger.policy().rules();
+        var provider = ledger.provider();
+        var tokens = grants.byHash();
+        var chunk = batch.chunk();
+        boolean isOfNewFile = chunk != null && !repeats.hasChunkOf(chunk.fileDigest());
+        var saved = ledger.save(
+                batch,
+                events -> events instanceof Events.Plain(var plain)
+                        ? new Events.Plain(ledger.approvals()
+                                .holdBack(
+                                        plain,
+                                        signature,
+                                        guard(ledger.format(), precondition),
+                                        ledger.lastPosition() + 1,
+                                        ledger.owed().alerts()))
+                        : events,
+                events -> WriteSet.of(events, precondition),
+                changes);
+        if (chunk == null && !saved.isEmpty()) {
+            var signed = ledger.approvals().sign(saved, signature);
+            changes.add(new Change.Signed(signed, rules));
+            saved.forEach(each -> raiseIfReport(each.event(), signature.atMicros(), changes));
+            if (ledger.format() >= 5) {
+                saved.forEach(each -> noteIfOpening(each, changes));
+                grants.displacedBy(saved, tokens.values())
+                        .forEach(session -> ledger.saveOwn(
+                                new Event.SignedOut(session.tokenHash()),
+                                signed.getFirst().signature(),
+                                changes));
+            }
+        } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
+            ledger.saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
+        }
+        if (ledger.format() >= 5 && !ledger.provider().equals(provider)) {
+            ledger.approvals().endOrphans(ledger.lastPosition());
+        }
+    }
+
+    private static void noteIfOpening(Saved saved, List<Change> changes) {
+        if (saved.event() instanceof Event.Acted(var action) && action.verb() == Action.Verb.OPEN_CASE) {
+            changes.add(new Change.Opened(saved.position(), action.alertsThrough()));
+        }
+    }
+
+    private void raiseIfReport(Event event, long wallMicros, List<Change> changes) {
+        if (event instanceof Event.Acted(var action)
+                && action.verb() == Action.Verb.REPORT
+                && action.opened() != null) {
+            changes.add(new Change.Reported(
+                    action.opened().raisedAs(ledger.owed().nextAlert(), ledger.announcedThrough(), wallMicros),
+                    ledger.format()));
+        }
+    }
+}
