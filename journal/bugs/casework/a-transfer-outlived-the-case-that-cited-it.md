@@ -13,6 +13,14 @@ A cutoff that comes between the read and the save outdates the read.
 
 **Option left.** Keeping those alerts needs a cut with no alert on one side and its transfer on the other. With checks that end out of order there may be none.
 
+**Still open** for marks from before format 5, which do not say how far the log was announced. `ForgottenAlertsTest.soHasOneInFormat4` shows it. Three cures were worked out, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Take the last position before format 5 as the bound | Every hold from before the upgrade would have an objection, so bulk releases and expiry would stop for them |
+| Take the first kept alert's or row's `announced_through` | After a quiet time that is a fresh transfer, which would be objected to falsely |
+| Forget no alerts by such a mark | Alerts would stay for up to twice their retention |
+
 **Tests.** `ForgottenAlertsTest`, which failed first, and `StandingsTest.noReleaseIsSavedAfterAlertsThatMayCiteItWereForgotten`. The soak was not run again.
 
 **Cost.** One more number in each mark and cutoff. Transfers that are past their retention are no longer released in bulk or by expiry, unless no alert was forgotten with them.

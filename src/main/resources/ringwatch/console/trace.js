@@ -10,8 +10,16 @@ const MAX_PER_COLUMN = 8;
 const MAX_LISTED = 100;
 const COLUMN = 240;
 const ROW = 70;
-const CUT_SHORT = "The trace stopped at a limit, and some of the money went on.";
-const FORGOTTEN = "Payments of that time may have outlived the retention, so it is not known where the money rests.";
+
+/** @type {Record<string, string>} */
+const ENDS = {
+  went_on: "The trace stopped at a limit, and some of the money went on.",
+  exempt: "Payments from exempt accounts are not followed, so some of the money may have gone on.",
+  forgotten: "Payments of that time may have outlived the retention, so it is not known where the money rests.",
+};
+
+/** @param {string} ended */
+const endOf = (ended) => (ended in ENDS ? ended : "went_on");
 
 /** @type {Record<string, string>} */
 const WINDOWS = { P1D: "A day", "": "A week", P30D: "30 days" };
@@ -80,8 +88,9 @@ function cardsOf(trace, within, signal) {
   const resting = table(trace.resting.slice(0, MAX_LISTED), {
     Account: ({ account }) => link("account", account),
     "Amount#": ({ amount }) => el("b", {}, money(amount)),
-    "#": ({ ended }) => ended && chip(["exempt", "forgotten"].includes(ended) ? ended : "went_on"),
+    "#": ({ ended }) => ended && chip(endOf(ended)),
   });
+  const ends = new Set(trace.resting.flatMap(({ ended }) => (ended ? [ENDS[endOf(ended)]] : [])));
   return [
     card(
       "Where the money went",
@@ -90,8 +99,7 @@ function cardsOf(trace, within, signal) {
     ),
     card(
       firstOf("Where it rests", trace.resting.length),
-      !trace.complete &&
-        el("p", "notice", trace.resting.some(({ ended }) => ended === "forgotten") ? FORGOTTEN : CUT_SHORT),
+      !trace.complete && el("p", "notice", [...ends].join(" ")),
       resting,
       el(
         "small",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
@@ -15,11 +16,25 @@ import ringwatch.serve.query.Read;
 
 /** An unfinished check keeps all later transfers past their retention, but not their alerts. */
 class ForgottenAlertsTest {
-    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
-    private final Staff staff = new Staff(cluster);
+    private SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private Staff staff = new Staff(cluster);
 
     @Test
     void aTransferThatOutlivesTheCaseThatCitedItStillHasAnObjection() {
+        assertThatTheObjectionOutlivesTheCase();
+    }
+
+    @Test
+    @KnownBug(
+            "A transfer from before the upgrade was finished passes for clean once the case that cited it is forgotten")
+    void soHasOneInFormat4() {
+        cluster = SimulatedCluster.inFormat(4, 1);
+        staff = new Staff(cluster);
+
+        assertThatTheObjectionOutlivesTheCase();
+    }
+
+    private void assertThatTheObjectionOutlivesTheCase() {
         var slow = transfer("slow", "X", "Y");
         var leg = transfer("leg", "A", "MULE");
         cluster.faults.plant(new BuggyCheck.Bug(slow.id(), BuggyCheck.Place.AT_THE_START, () -> {

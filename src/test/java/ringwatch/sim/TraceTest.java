@@ -121,6 +121,19 @@ class TraceTest {
     }
 
     @Test
+    void isIncompleteAtAnExemptAccount() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var origin = transfer("in", "V", "SHOP", 100, 1);
+        load(cluster, List.of(origin, transfer("on", "SHOP", "B", 100, 2)));
+        var staff = new Staff(cluster);
+        staff.save(null, new Event.Flagged(Name.of("SHOP"), Flag.EXEMPT_ACCOUNT, false));
+
+        assertThat(trace(staff, origin, 5, WEEK_MICROS))
+                .isEqualTo(
+                        new Trace(List.of(), List.of(new Trace.Rest(Name.of("SHOP"), 100, Trace.End.EXEMPT)), false));
+    }
+
+    @Test
     void isIncompleteWhereARetentionMayHaveForgottenALaterPayment() {
         var cluster = SimulatedCluster.withSeed(1);
         var staff = new Staff(cluster);

@@ -1,9 +1,11 @@
 package ringwatch.serve.casework;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +20,8 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.serve.query.Inquiries;
+import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
 import ringwatch.store.Direction;
 import ringwatch.store.FactKey;
@@ -30,8 +34,7 @@ import ringwatch.store.Table;
 public final class BankAlerts {
     private static final int ALERTS_PER_STEP = 1000;
 
-    /** After so many a page ends, even if it is empty. */
-    private static final int MAX_STEPS = 10;
+    private static final int MAX_UNFINISHED = 1024;
 
     /** All that the bank may see of an alert. The id is another for each bank, and tells nothing of the alert's number. */
     public record Item(long id, Reason kind, List<Name> accounts, List<Leg> legs) {}
@@ -54,7 +57,12 @@ public final class BankAlerts {
     @WireId(747)
     record IsAt(Name account, String bank, long position) implements Question.Query<Boolean> {}
 
+    private record Start(String bank, long after) {}
+
     private final Archive archive;
+
+    /** How far searches had come without a find when their time was up. Owned by the query loop. */
+    private final LinkedHashMap<Start, Long> unfinished = new LinkedHashMap<>();
 
     BankAlerts(Archive archive) {
         this.archive = archive;
@@ -79,37 +87,73 @@ public final class BankAlerts {
         });
     }
 
-    /** The cursor is that of the feed of alerts. */
-    void page(Reads reads, String bank, long after, long through, int limit, Consumer<Results.Page<Item>> done) {
-        new Search(reads, bank, through, limit, done).step(after, MAX_STEPS);
+    /** The cursor is that of the feed of alerts. A page is empty only at the end, so a search that runs out of time gives none. */
+    void page(
+            Reads reads,
+            String bank,
+            long after,
+            int limit,
+            Inquiries.Moment moment,
+            BooleanSupplier timeIsUp,
+            Consumer<Read<Results.Page<Item>>> done) {
+        long forgotten = moment.cutoff().alerts();
+        if (after > moment.alerts()) {
+            done.accept(new Read.Missing<>());
+        } else if (after != 0 && Math.max(0, after) < forgotten) {
+            done.accept(new Read.Found<>(new Results.Page<>(List.of(), forgotten, true)));
+        } else {
+            var start = new Start(bank, after);
+            long passed = Math.clamp(unfinished.getOrDefault(start, after), forgotten, moment.alerts());
+            new Search(reads, start, moment.alerts(), limit, timeIsUp, done).step(passed);
+        }
     }
 
     private final class Search {
         private final Reads reads;
-        private final String bank;
+        private final Start start;
         private final long through;
         private final int limit;
-        private final Consumer<Results.Page<Item>> done;
+        private final BooleanSupplier timeIsUp;
+        private final Consumer<Read<Results.Page<Item>>> done;
 
-        Search(Reads reads, String bank, long through, int limit, Consumer<Results.Page<Item>> done) {
+        Search(
+                Reads reads,
+                Start start,
+                long through,
+                int limit,
+                BooleanSupplier timeIsUp,
+                Consumer<Read<Results.Page<Item>>> done) {
             this.reads = reads;
-            this.bank = bank;
+            this.start = start;
             this.through = through;
             this.limit = limit;
+            this.timeIsUp = timeIsUp;
             this.done = done;
         }
 
-        void step(long after, int stepsLeft) {
+        private void passOver(long passed) {
+            if (!timeIsUp.getAsBoolean()) {
+                step(passed);
+                return;
+            }
+            unfinished.putLast(start, Math.max(passed, unfinished.getOrDefault(start, passed)));
+            if (unfinished.size() > MAX_UNFINISHED) {
+                unfinished.pollFirstEntry();
+            }
+            done.accept(
+                    new Read.Unavailable<>(
+                            "Very many alerts of other banks follow this cursor. Ask again, and the search goes on from where it is"));
+        }
+
+        void step(long after) {
             new ListMerge<Hit, Hits>(
-                            reads,
-                            ALERTS_PER_STEP,
-                            hits -> sift(hits.asPage(ALERTS_PER_STEP, through, Hit::alert), stepsLeft))
+                            reads, ALERTS_PER_STEP, hits -> sift(hits.asPage(ALERTS_PER_STEP, through, Hit::alert)))
                     .gather(
                             ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(through, from, wanted)),
                             Rank.of(after + 1));
         }
 
-        private void sift(Results.Page<Alert> all, int stepsLeft) {
+        private void sift(Results.Page<Alert> all) {
             var asks =
                     all.items().stream().flatMap(this::questionsOf).distinct().toList();
             reads.<IsAt, Boolean>askAll(asks, ask -> archive.keys.shard(ask.account), ask -> ask, answers -> {
@@ -121,8 +165,8 @@ public final class BankAlerts {
                         .filter(alert -> questionsOf(alert).anyMatch(own::contains))
                         .limit(limit)
                         .toList();
-                if (alerts.isEmpty() && all.next() < through && stepsLeft > 1) {
-                    step(all.next(), stepsLeft - 1);
+                if (alerts.isEmpty() && all.next() < through) {
+                    passOver(all.next());
                     return;
                 }
                 long next = alerts.size() == limit ? alerts.getLast().number() : all.next();
@@ -130,16 +174,16 @@ public final class BankAlerts {
                         archive,
                         reads,
                         alerts,
-                        kept -> done.accept(new Results.Page<>(
+                        kept -> done.accept(new Read.Found<>(new Results.Page<>(
                                 alerts.stream()
                                         .map(alert -> itemOf(alert, kept, own))
                                         .toList(),
-                                next)));
+                                next))));
             });
         }
 
         private Stream<IsAt> questionsOf(Alert alert) {
-            return alert.evidence().accounts().stream().map(account -> new IsAt(account, bank, alert.position()));
+            return alert.evidence().accounts().stream().map(account -> new IsAt(account, start.bank, alert.position()));
         }
 
         private Item itemOf(Alert alert, Exhibits.Kept kept, Set<IsAt> own) {
@@ -156,7 +200,7 @@ public final class BankAlerts {
                             new Leg(leg.payee(), Direction.IN, leg.amountMinor(), leg.timeMicros())))
                     .filter(leg -> accounts.contains(leg.account))
                     .toList();
-            long id = archive.keys.key(Name.of(alert.number() + " " + alert.madeAtMicros() + " " + bank));
+            long id = archive.keys.key(Name.of(alert.number() + " " + alert.madeAtMicros() + " " + start.bank));
             return new Item(id, alert.evidence().kind(), accounts, legs);
         }
     }

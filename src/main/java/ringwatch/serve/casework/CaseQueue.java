@@ -65,7 +65,11 @@ public final class CaseQueue {
     final WaitingTransfers waiting;
     private final ShardMemory<PassedAlerts> passedAlerts;
 
+    /** Among the actions on cases, those whose case nobody had when it was passed. Taking it lists it anew, so they stay true. */
+    private final ShardMemory<Runs<Long>> unowned;
+
     CaseQueue(Archive archive, Supplier<Object> holdings) {
+        this.unowned = new ShardMemory<>(holdings, _ -> new Runs<>());
         this.passedAlerts = new ShardMemory<>(holdings, shard -> new PassedAlerts(archive, shard));
         this.archive = archive;
         this.waiting = new WaitingTransfers(archive);
@@ -128,20 +132,38 @@ public final class CaseQueue {
                                 scan.filter,
                                 scan.through,
                                 passed -> new OpenAlertScan(archive, shard, scan, passed, hits).run());
-            case MINE, CLOSED, UNRESOLVED -> {
-                var prefix = new Indexes.Worklist.Worked().prefix();
-                archive.facts.scan(
-                        shard, Table.WORKLISTS, prefix, FactKey.of(prefix, scan.from.major()), (key, value) -> {
-                            var rank = Rank.of(FactKey.number(key));
-                            return hits.step(rank, () -> ifInView(shard, scan, rank, new Name(value).toString()));
-                        });
-            }
+            case MINE -> scanWorked(shard, scan, unowned.of(shard), hits);
+            case CLOSED, UNRESOLVED -> scanWorked(shard, scan, new Runs<>(), hits);
         }
         return new Hits(hits.items(), hits.next());
     }
 
-    private Optional<Hit> ifInView(int shard, Scan scan, Rank rank, String caseId) {
-        var history = archive.history(Action.Target.CASE, Name.of(caseId));
+    /** Seeks again after each run that it can jump over. New actions come in front, so no run begins before the first. */
+    private void scanWorked(int shard, Scan scan, Runs<Long> runs, BoundedScan<Hit> hits) {
+        var prefix = new Indexes.Worklist.Worked().prefix();
+        long[] after = {Long.MAX_VALUE};
+        boolean[] jumped = {true};
+        for (long from = scan.from.major(); jumped[0]; from = after[0] + 1) {
+            jumped[0] = false;
+            archive.facts.scan(shard, Table.WORKLISTS, prefix, FactKey.of(prefix, from), (key, value) -> {
+                long number = FactKey.number(key);
+                long start = Math.min(after[0], number - 1);
+                runs.add(start, number - 1);
+                boolean looked = hits.step(Rank.of(number), () -> {
+                    var history = archive.history(Action.Target.CASE, new Name(value));
+                    if (history.owner().isEmpty()) {
+                        runs.add(start, number);
+                    }
+                    return ifInView(shard, scan, Rank.of(number), new Name(value).toString(), history);
+                });
+                after[0] = runs.skip(number);
+                jumped[0] = looked && after[0] > number;
+                return looked && !jumped[0];
+            });
+        }
+    }
+
+    private Optional<Hit> ifInView(int shard, Scan scan, Rank rank, String caseId, History history) {
         long closed = CaseState.closedThrough(archive, shard, caseId, history, scan.through);
         var open = archive.alertNumbers(shard, caseId, closed, scan.through, 1);
         boolean inView =

@@ -222,16 +222,9 @@ public final class Casework {
 
     /** A page of the strong alerts on one bank's accounts. Its cursors are those of the feed of alerts. */
     public CompletableFuture<Read<Results.Page<BankAlerts.Item>>> alertsOfBank(String bank, long after, int limit) {
-        return inquiries.ofShards((moment, reads, done) -> {
-            long forgotten = moment.cutoff().alerts();
-            if (after > moment.alerts()) {
-                done.accept(new Read.Missing<>());
-            } else if (after != 0 && Math.max(0, after) < forgotten) {
-                done.accept(new Read.Found<>(new Results.Page<>(List.of(), forgotten, true)));
-            } else {
-                readers.bankAlerts.page(reads, bank, Math.max(after, forgotten), moment.alerts(), limit, found(done));
-            }
-        });
+        var timeIsUp = inquiries.timeToWrapUp();
+        return inquiries.ofShards(
+                (moment, reads, done) -> readers.bankAlerts.page(reads, bank, after, limit, moment, timeIsUp, done));
     }
 
     /** Strong and weak. */

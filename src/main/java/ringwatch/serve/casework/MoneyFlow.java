@@ -88,8 +88,7 @@ final class MoneyFlow {
 
     Trace trace() {
         var all = holders.stream().map(Holder::rest).toList();
-        return new Trace(
-                legs, all, all.stream().allMatch(rest -> rest.end() == null || rest.end() == Trace.End.EXEMPT));
+        return new Trace(legs, all, all.stream().allMatch(rest -> rest.end() == null));
     }
 
     private boolean isNextSure() {

@@ -12,7 +12,7 @@ import ringwatch.base.model.Transfer;
  *
  * @param legs the later payments that carry some, by time and then position
  * @param resting largest first
- * @param complete false if some of the money went on beyond a bound, or may have by a payment that is forgotten
+ * @param complete false if some of the money went on beyond a bound, or may have from an exempt account or by a forgotten payment
  */
 public record Trace(List<Leg> legs, List<Rest> resting, boolean complete) {
     public Trace {

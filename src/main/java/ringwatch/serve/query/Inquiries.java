@@ -84,7 +84,7 @@ public final class Inquiries {
     }
 
     /** For a query that starts now and may answer in part: whether it should answer with what it has, lest it be given up. */
-    BooleanSupplier timeToWrapUp() {
+    public BooleanSupplier timeToWrapUp() {
         long startNanos = front.nowNanos();
         return () -> front.nowNanos() - startNanos > GATHERING_NANOS;
     }

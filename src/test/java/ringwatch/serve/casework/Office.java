@@ -161,8 +161,12 @@ final class Office {
     }
 
     void flag(String account, Flag flag, boolean remove) {
+        save(new Event.Flagged(Name.of(account), flag, remove));
+    }
+
+    void save(Event reference) {
         var batch = new ArrayList<FactStore.Fact>();
-        var saved = new Saved(++position, new Event.Flagged(Name.of(account), flag, remove));
+        var saved = new Saved(++position, reference);
         ReferenceData.addFacts(keys, saved, _ -> true, batch);
         facts.write(batch);
     }
@@ -222,7 +226,7 @@ final class Office {
                 reads, checks, _ -> true, checked(checkedThrough), moment(), limit, page -> done.accept(page.rows())));
     }
 
-    private Inquiries.Moment moment() {
+    Inquiries.Moment moment() {
         return new Inquiries.Moment(position, position, rows, false, alerts, Cutoff.NONE);
     }
 

@@ -184,13 +184,48 @@ class QueuesTest {
                 .hasSize(1);
     }
 
+    @Test
+    void anAnalystsOldCaseIsReachedBehindAnyNumberOfLaterActions() {
+        var office = new Office(1, 1, new MemoryFacts());
+        var mine = office.alert(SOME, Reason.MULE, "MINE", 1).caseId();
+        office.act(Target.CASE, Name.of(mine), Verb.TAKE);
+        var closed = closeVeryManyCases(office);
+
+        assertThat(office.queue(View.MINE, Office.ALL, 0, 50).complete()).isFalse();
+        assertThat(office.queue(View.MINE, Office.ALL, 0, 50).complete()).isTrue();
+
+        office.act(Target.CASE, Name.of(closed.get(1000)), Verb.TAKE);
+        assertThat(office.queue(View.MINE, Office.ALL, 0, 50).items())
+                .map(row -> row.alert().caseId())
+                .containsExactly(closed.get(1000), mine);
+    }
+
     private static Office behindVeryManyClosedCases() {
         var office = new Office(1, 1, new MemoryFacts());
-        IntStream.range(0, 245_000)
-                .mapToObj(i -> office.alert(SOME, Reason.MULE, "OLD" + i, 9).caseId())
-                .forEach(id -> office.act(Target.CASE, Name.of(id), Verb.CONFIRM));
+        closeVeryManyCases(office);
         office.alert(SOME, Reason.MULE, "NEW", 1);
         return office;
+    }
+
+    private static List<String> closeVeryManyCases(Office office) {
+        var cases = IntStream.range(0, 245_000)
+                .mapToObj(i -> office.alert(SOME, Reason.MULE, "OLD" + i, 9).caseId())
+                .toList();
+        cases.forEach(id -> office.act(Target.CASE, Name.of(id), Verb.CONFIRM));
+        return cases;
+    }
+
+    @Test
+    @KnownBug("A page of timeouts reads every case that cites its rows, and gets 503 if they are very many")
+    void aPageOfMuchCitedTimeoutsDoesBoundedWork() {
+        var office = new Office(1, 4, new MemoryFacts());
+        var legs =
+                IntStream.range(0, 500).mapToObj(i -> office.timeout("T" + i)).toList();
+        legs.forEach(leg -> IntStream.range(0, 120).forEach(i -> office.ring(leg + "-" + i, leg)));
+
+        office.timeouts(List.of(TimeoutQueue.LateCheck.values()), office.position, legs.size());
+
+        assertThat(office.reads.questions()).isLessThan(3L * CitingCases.BUDGET);
     }
 
     @Test

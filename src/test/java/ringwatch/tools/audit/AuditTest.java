@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.KnownBug;
 
 final class AuditTest {
     private final CannedRecords records = new CannedRecords();
@@ -76,6 +77,17 @@ final class AuditTest {
         records.cases.removeFirst();
         records.totals.put("alerts", 2);
         assertFails("transfer T3 has no alert for [RING]");
+    }
+
+    @Test
+    @KnownBug("An audit exits with 0 despite a ring that was approved with no alert")
+    void aMissedRingFails() throws IOException {
+        records.rows.get(2).put("decision", "approve").putArray("reasons");
+        records.transfers.get("T3").put("decision", "approve").putArray("reasons");
+        records.alerts.removeFirst();
+        records.cases.removeFirst();
+        records.totals.put("alerts", 2);
+        assertFails("T3");
     }
 
     @Test

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
@@ -47,6 +49,16 @@ final class RingCheckTest {
         bank.pay("F", "E", 96, 3);
 
         assertThat(bank.ring(bank.pay("E", "D", 94, 4))).isEmpty();
+    }
+
+    @Test
+    @KnownBug("Two accounts of a ring that share a key hide it")
+    void ringIsFoundThoughItsAccountsShareAKey() {
+        var twoKeys = new Bank(new Keys(1, 2, 1), Integer.MAX_VALUE, 1, Bank.LIMITS, DeadEnds.Limits.DEFAULT);
+        twoKeys.pay("A", "B", 100, 1);
+        twoKeys.pay("B", "C", 100, 2);
+
+        assertThat(twoKeys.ring(twoKeys.pay("C", "A", 100, 3))).isPresent();
     }
 
     @Test
