@@ -202,6 +202,22 @@ class TraceTest {
     }
 
     @Test
+    void followsTheMoneyPastHundredsOfPaymentsThatCameBack() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        var origin = transfer("in", "V", "A", 100, 1);
+        var tries = IntStream.range(0, 200)
+                .mapToObj(i -> transfer("T" + i, "A", "B", 100, 2))
+                .toList();
+        load(cluster, List.of(origin, transfer("out", "A", "C", 100, 3)));
+        load(cluster, tries);
+        tries.forEach(each -> returnPart(staff, each, 100));
+
+        assertThat(trace(staff, origin, 5, WEEK_MICROS).resting())
+                .containsExactly(new Trace.Rest(Name.of("C"), 100, null));
+    }
+
+    @Test
     void endsAtTenThousandLegsOfAHubAndSaysSo() {
         var cluster = SimulatedCluster.withSeed(1);
         var origin = transfer("in", "VICTIM", "HUB", 20_000, 1);

@@ -30,6 +30,9 @@ final class MoneyFlow {
         /** How much came by each number of hops. */
         final long[] money;
 
+        /** So many more unread payments are guessed to have come back, which doubles each round's reading of a run of them. */
+        int doubts;
+
         long movableMinor;
         boolean hasPaymentDue;
         boolean isUnread;
@@ -37,6 +40,7 @@ final class MoneyFlow {
 
         Holder(Account account, int hops) {
             this.account = account;
+            this.doubts = account.cameBack();
             this.money = new long[hops + 1];
         }
 
@@ -99,16 +103,17 @@ final class MoneyFlow {
         var detailed = payment instanceof Detailed known ? known : null;
         var from = holder(payment.payer);
         var to = detailed == null ? new Holder(payment.payer, hops) : holder(detailed.payee);
+        long amountMinor = detailed == null && from.doubts-- > 0 ? 0 : payment.amountMinor;
         long traced = 0;
         int fewest = hops;
         for (int hop = 0; hop < hops; hop++) {
-            long part = Math.min(from.money[hop], payment.amountMinor - traced);
+            long part = Math.min(from.money[hop], amountMinor - traced);
             from.add(hop, -part);
             to.add(hop + 1, part);
             traced += part;
             fewest = part > 0 ? Math.min(fewest, hop + 1) : fewest;
         }
-        if (traced < payment.amountMinor && from.money[hops] > 0) {
+        if (traced < amountMinor && from.money[hops] > 0) {
             from.end = Trace.End.HOPS;
         }
         from.hasPaymentDue = false;

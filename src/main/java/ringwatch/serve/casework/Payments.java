@@ -65,6 +65,7 @@ final class Payments {
         final int number;
         private @Nullable Reading latest;
         private int stretchesRead;
+        private int cameBack;
 
         private Account(Name name, int number) {
             this.name = name;
@@ -78,6 +79,11 @@ final class Payments {
 
         int stretchesRead() {
             return stretchesRead;
+        }
+
+        /** How many of its payments have turned out to carry less than their edges say. */
+        int cameBack() {
+            return cameBack;
         }
 
         private @Nullable Reading lastToBeginBy(Place place) {
@@ -149,7 +155,9 @@ final class Payments {
 
     /** @param keptMinor how much of it stayed with its payee */
     void add(long ref, Transfer transfer, long keptMinor) {
-        byRef.put(ref, new Detailed(ref, transfer, account(transfer.payer()), account(transfer.payee()), keptMinor));
+        var payer = account(transfer.payer());
+        payer.cameBack += keptMinor < transfer.amountMinor() ? 1 : 0;
+        byRef.put(ref, new Detailed(ref, transfer, payer, account(transfer.payee()), keptMinor));
     }
 
     int accountsMet() {
