@@ -9,10 +9,9 @@
 **Fix.** From format 5, the ledger's `RecentUuids` keeps the spelling of each recent UETR, and of each UUID with capitals. It gives a later copy the first one's spelling, if either came as a UETR. One shard then rules on both, as on any resend.
 
 **Turned down.** Saving every UUID in small letters needs no state. But JSON's ids compare exactly, and a bank whose ids have capitals would no longer find them in the feeds and exports. The look-up would stay too, for imported and older transfers.
-A precondition on a batch of live transfers would make its other transfers lapse, and let a request's later lines overtake them.
 
 **Tests.** `ResendsTest.twoSpellingsThatComeAtOnceAreOnePayment`, which was marked as a known bug, and `RecentUuidsTest`.
 
 **Cost.** Each node unpacks and hashes each such transfer once more, which we did not time. It keeps 10 s of them, up to 524,288: by calculation at most 40 MB of heap, and 8 MB in a checkpoint.
 
-**What is left.** A node stops offering a transfer 5 s after its deadline, and the ledger's memory lasts 8.7 s at 60,000 UETRs a second. A copy that the network holds back for longer than that memory, after its look-up, is still saved twice. So are both copies until an upgrade from 0.2.0 is finished.
+**What is left.** Both copies are saved until an upgrade from 0.2.0 is finished. [A copy that came late](a-late-copy-of-a-uetr.md) needed a second fix.

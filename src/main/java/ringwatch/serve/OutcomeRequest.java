@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -147,7 +148,6 @@ public final class OutcomeRequest {
         private final List<Fate> judged = new ArrayList<>();
         private final Set<Precondition.Thing> reads = new LinkedHashSet<>();
         private final Set<Long> undone = new HashSet<>();
-        private boolean hasEnded;
         private final long readAt;
         private final long announcedThrough;
         private final long nowMicros = service.nowMicros();
@@ -159,14 +159,15 @@ public final class OutcomeRequest {
             aliases = found.aliases();
             for (var asked : part) {
                 var fate = find(asked.line, asked.ids);
-                if (hasEnded) {
+                if (fate.isEmpty()) {
                     break;
                 }
-                judged.add(fate);
+                judged.add(fate.get());
             }
         }
 
-        private Fate find(Line line, List<Name> ids) {
+        /** Empty if the next part must judge the line. */
+        private Optional<Fate> find(Line line, List<Name> ids) {
             var known = Stream.concat(
                             ids.stream(), ids.stream().flatMap(id -> aliases.getOrDefault(id, List.of()).stream()))
                     .distinct()
@@ -174,29 +175,29 @@ public final class OutcomeRequest {
                     .map(TransferFile::transfer)
                     .toList();
             if (known.isEmpty()) {
-                return new Fate.Unmatched("none is saved under that id");
+                return Optional.of(new Fate.Unmatched("none is saved under that id"));
             }
-            return switch (line.sought.among(known)) {
-                case Sought.Choice.None(var cause) -> new Fate.Unmatched(cause);
-                case Sought.Choice.Several(var several) -> new Fate.Ambiguous(several);
+            return switch (line.sought.among(known, aliases)) {
+                case Sought.Choice.None(var cause) -> Optional.of(new Fate.Unmatched(cause));
+                case Sought.Choice.Several(var several) -> Optional.of(new Fate.Ambiguous(several));
                 case Sought.Choice.One(var id) -> judge(line, Objects.requireNonNull(files.get(id)));
             };
         }
 
-        private Fate judge(Line line, TransferFile file) {
+        private Optional<Fate> judge(Line line, TransferFile file) {
             if (line.report != null) {
-                return report(file, line.report);
+                return Optional.of(report(file, line.report));
             } else if (line.wish == null) {
-                return new Fate.Found(file.transfer().id());
+                return Optional.of(new Fate.Found(file.transfer().id()));
             }
             var history = grown.getOrDefault(file.position(), file.outcomes());
             var verdict = OutcomeRules.judge(line.wish, file, history, by, nowMicros);
-            if (undone.contains(file.position()) && !(verdict instanceof OutcomeRules.Verdict.Resent)) {
-                // Only the log can tell whether that undoing counts or waits for approval, so the next part judges this
-                // line.
-                hasEnded = true;
-                return new Fate.Found(file.transfer().id());
-            }
+            // Only the log can tell whether an earlier line's undoing counts or waits for approval.
+            boolean mustWait = undone.contains(file.position()) && !(verdict instanceof OutcomeRules.Verdict.Resent);
+            return mustWait ? Optional.empty() : Optional.of(take(verdict, file, history));
+        }
+
+        private Fate take(OutcomeRules.Verdict verdict, TransferFile file, OutcomeHistory history) {
             return switch (verdict) {
                 case OutcomeRules.Verdict.Resent(var first) -> new Fate.Saved(first);
                 case OutcomeRules.Verdict.Contradicts(var cause) -> new Fate.Refused(cause);

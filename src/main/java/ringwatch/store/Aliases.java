@@ -13,8 +13,9 @@ import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 
 /**
- * The facts that lead from a transfer's alias to its id: from a UUID in capitals to its spellings in mixed case, and from a
- * {@code TxId} to the payments that are saved under their UETRs. They stand on the shard of the alias.
+ * The facts that lead from a transfer's alias to its id: from a UUID in capitals to its spellings in mixed case, from a
+ * UETR to the spelling that it is saved in, and from a {@code TxId} to the payments that are saved under their UETRs.
+ * They stand on the shard of the alias.
  */
 public final class Aliases {
     /** Enough for the store's filters, and for a match to need no confirming. */
@@ -34,6 +35,19 @@ public final class Aliases {
         return saved.event() instanceof Event.Payment payment
                 ? aliasOf(payment.transfer()).map(alias -> factOf(keys, saved, alias))
                 : Optional.empty();
+    }
+
+    /** A second fact, which only format 5 can have. */
+    public static Optional<FactStore.Fact> factOfUetr(Keys keys, Saved saved) {
+        return saved.event() instanceof Event.Live(var transfer)
+                        && transfer.print().kind() == Fingerprint.Kind.RESPELT_UETR
+                ? Optional.of(factOf(keys, saved, ofUetr(transfer.id())))
+                : Optional.empty();
+    }
+
+    /** The same in every letter case. */
+    public static Name ofUetr(Name id) {
+        return Name.of(" " + Uuids.inSmallLettersIfNot(id).orElse(id));
     }
 
     public static FactStore.Fact factOf(Keys keys, Saved payment, Name alias) {

@@ -2,6 +2,7 @@ package ringwatch.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,6 +132,29 @@ class ResendsTest {
     }
 
     @Test
+    void aCopyThatIsHeldBackUntilTheLogHasForgottenTheOtherSpellingIsNotSaved() {
+        var far = cluster.followers().getFirst();
+        var copies = new ArrayList<Transfer>();
+        for (int i = 100; i < 180; i++) {
+            var uetr = UETR.replace("011", "" + i);
+            var message = Messages.transfers(MESSAGE.replace(UETR, uetr)).getFirst();
+            copies.add(message.under(Name.of(uetr.toUpperCase(Locale.ROOT))).with(Fingerprint.NONE, message.asRead()));
+            send(far, message, _ -> {});
+            cluster.runFor(Duration.ofNanos(250_000));
+        }
+
+        cluster.faults.slowNetwork(far, Nanos.seconds(13));
+        cluster.runFor(Duration.ofSeconds(1));
+        sendAtOnce(cluster.leader(), copies.toArray(Transfer[]::new));
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.rows())
+                .map(row -> row.id().toString().toLowerCase(Locale.ROOT))
+                .doesNotHaveDuplicates()
+                .hasSameSizeAs(copies);
+    }
+
+    @Test
     void aMarkThatARestoreLeftOnALaterPaymentPutsNoTxIdInDoubt() {
         var doubt = Aliases.ofUnknownTxId("");
         var saved = new Saved(cluster.decide(cluster.leader(), asJson).position(), new Event.Live(asJson));
@@ -145,20 +170,21 @@ class ResendsTest {
     private List<Outcome> sendAtOnce(Host host, Transfer... transfers) {
         var outcomes = new ArrayList<Outcome>();
         for (var transfer : transfers) {
-            host.observer.accept(new Seen.Sent(List.of(new Event.Live(transfer)), null));
-            host.call(
-                    node -> {
-                        host.observer.accept(new Seen.Taken(List.of(transfer), cluster.scheduler.now()));
-                        return node.intake()
-                                .submit(
-                                        "bank1",
-                                        List.of(transfer),
-                                        host.machine().monotonicNanos());
-                    },
-                    answer -> outcomes.addAll(answer.orElseThrow()));
+            send(host, transfer, outcomes::addAll);
         }
         cluster.runUntil("all are answered", () -> outcomes.size() == transfers.length);
         return outcomes;
+    }
+
+    private void send(Host host, Transfer transfer, Consumer<List<Outcome>> then) {
+        host.observer.accept(new Seen.Sent(List.of(new Event.Live(transfer)), null));
+        host.call(
+                node -> {
+                    host.observer.accept(new Seen.Taken(List.of(transfer), cluster.scheduler.now()));
+                    return node.intake()
+                            .submit("bank1", List.of(transfer), host.machine().monotonicNanos());
+                },
+                answer -> then.accept(answer.orElseThrow()));
     }
 
     private static Outcome asRefusedToday(SimulatedCluster cluster, Transfer again) {

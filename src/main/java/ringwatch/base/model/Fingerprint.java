@@ -27,7 +27,10 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
         /** The id is a UETR, which names one payment in the world. */
         UETR,
         /** Format 3 stored it, and so only its key is known. */
-        KEY_ALONE
+        KEY_ALONE,
+        /** The same as {@link #UETR}, but it came or is saved with capitals. If it is void, an alias still shows that it came. */
+        @Since(5)
+        RESPELT_UETR
     }
 
     /** It is short, as it only has to differ among one sender's payments under one id. */
@@ -46,6 +49,14 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
                 .getLong();
     }
 
+    public boolean isOfUetr() {
+        return kind == Kind.UETR || kind == Kind.RESPELT_UETR;
+    }
+
+    public Fingerprint respelt() {
+        return isOfUetr() ? new Fingerprint(Kind.RESPELT_UETR, key, message, numbering, offsetMicros, txId) : this;
+    }
+
     public boolean hasKey() {
         return key != 0;
     }
@@ -55,7 +66,7 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
         if (!hasKey()) {
             return Match.SAME;
         } else if (!first.hasKey()) {
-            return kind == Kind.UETR ? Match.PRESUMED : Match.UNSURE;
+            return isOfUetr() ? Match.PRESUMED : Match.UNSURE;
         } else if (key != first.key) {
             return Match.OTHER;
         }

@@ -85,6 +85,11 @@ public record Transfer(
                 otherId, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
     }
 
+    /** Marks it, if it has a UETR, as one that may be stored in another letter case than it came in. */
+    public Transfer respelt() {
+        return with(print().respelt(), asRead());
+    }
+
     /** Whether this is surely the transfer {@code first} sent again. */
     public boolean repeats(Transfer first) {
         return match(first) == Match.SAME;

@@ -31,12 +31,13 @@ final class AcceptedTransfers {
         times = new LongArrayList(packed.length / SMALL_TRANSFER_BYTES);
     }
 
-    /** Reads to the end of the batch, whether it counts or not. */
-    void read(LiveBatches batch, boolean counts) {
+    /** Reads to the end of the batch, whether it counts or not. One that is too late counts as empty. */
+    void read(LiveBatches batch, boolean counts, boolean isInTime) {
         int before = offsets.size();
         for (int i = 0; i < batch.size; i++) {
             int offset = batch.passTransfer();
             if (counts
+                    && isInTime
                     && (unstamped == null || !batch.needsStamp)
                     && ending.admitsAfter(lastPosition + offsets.size())) {
                 offsets.add(offset);

@@ -405,7 +405,10 @@ public final class Ledger {
     private void save(byte[] packed, Ending ending, List<Change> changes) {
         var accepted = new AcceptedTransfers(packed, lastPosition, stamps, ending);
         for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
-            accepted.read(batch, isInTurn(batch.sender, batch.sequence, changes));
+            accepted.read(
+                    batch,
+                    isInTurn(batch.sender, batch.sequence, changes),
+                    preconditions.uuids().knowsAllAfter(batch.lookedUpAt));
         }
         var transfers = new SavedEvents.Batch(
                 format >= 5

@@ -15,6 +15,8 @@ import ringwatch.base.wire.FormatTag;
  * Reads batches of live transfers in place, one after another. Each is its sender, its sequence number and its size, and then
  * its transfers. Each of those is its length, with a bit that says whether it needs a time stamp, and its stored bytes. Two runs
  * of batches are joined by putting one after the other.
+ *
+ * <p>From format 5, a batch may have the complement of its size, and then the position at which its ids were looked up.
  */
 final class LiveBatches {
     private static final Codec<Transfer> TRANSFER = Codec.of(Transfer.class);
@@ -29,6 +31,7 @@ final class LiveBatches {
     long sender;
     long sequence;
     int size;
+    long lookedUpAt;
 
     /** Of the transfer that was last passed. */
     boolean needsStamp;
@@ -37,12 +40,17 @@ final class LiveBatches {
         in = new Input(packed);
     }
 
-    static byte[] pack(BatchId id, List<Transfer> transfers) {
+    static byte[] pack(BatchId id, List<Transfer> transfers, long lookedUpAt) {
         var out = new Output((transfers.size() + 1) * USUAL_TRANSFER_BYTES, -1);
         var one = new Output(USUAL_TRANSFER_BYTES, -1);
         out.writeLong(id.sender());
         out.writeVarLong(id.sequence(), true);
-        out.writeVarInt(transfers.size(), true);
+        if (lookedUpAt == Proposal.Transfers.NO_LOOK_UP) {
+            out.writeVarInt(transfers.size(), true);
+        } else {
+            out.writeVarInt(~transfers.size(), true);
+            out.writeVarLong(lookedUpAt, true);
+        }
         for (var transfer : transfers) {
             one.reset();
             TRANSFER.write(one, transfer);
@@ -133,7 +141,9 @@ final class LiveBatches {
         }
         sender = in.readLong();
         sequence = in.readVarLong(true);
-        size = in.readVarInt(true);
+        int written = in.readVarInt(true);
+        size = written < 0 ? ~written : written;
+        lookedUpAt = written < 0 ? in.readVarLong(true) : Proposal.Transfers.NO_LOOK_UP;
         return true;
     }
 

@@ -26,9 +26,10 @@ public final class Preconditions {
             List<SettingHistory.Entry> settings,
             List<Saved> conditions,
             @Since(5) RecentAlerts.@Nullable State alerts,
-            @Since(5) List<RecentUuids.Batch> uuids) {
+            @Since(5) List<RecentUuids.Batch> uuids,
+            @Since(5) long uuidsForgottenThrough) {
         State withoutRecentWrites() {
-            return new State(List.of(), settings, conditions, null, List.of());
+            return new State(List.of(), settings, conditions, null, List.of(), 0);
         }
     }
 
@@ -43,7 +44,7 @@ public final class Preconditions {
         recent = new RecentWrites(state.recent);
         settings = new SettingHistory(state.settings);
         conditions = new Conditions(state.conditions);
-        uuids = new RecentUuids(state.uuids);
+        uuids = new RecentUuids(state.uuids, state.uuidsForgottenThrough);
         alerts = state.alerts != null
                 ? new RecentAlerts(state.alerts)
                 : RecentAlerts.after(ledger.decisions().alerts());
@@ -106,7 +107,8 @@ public final class Preconditions {
                 settings.state(),
                 conditions.state(),
                 format >= 5 ? alerts.state() : null,
-                uuids.state());
+                uuids.state(),
+                uuids.forgottenThrough());
     }
 
     /** Those formats kept recent changes among the events, and no history of the settings. */
@@ -119,6 +121,6 @@ public final class Preconditions {
         }
         var settings =
                 SettingHistory.assumed(ledger.policy().rules(), ledger.aging().retention(), ledger.lastPosition());
-        return new State(recent, settings.state(), ledger.kept(), null, List.of());
+        return new State(recent, settings.state(), ledger.kept(), null, List.of(), 0);
     }
 }

@@ -51,8 +51,15 @@ public sealed interface Proposal {
 
     /** Batches that hold only live transfers, or nothing, as {@link LiveBatches}. Each counts only as its sender's next. */
     record Transfers(byte[] packed) implements Proposal {
+        public static final long NO_LOOK_UP = Long.MAX_VALUE;
+
         public Transfers(BatchId id, List<Transfer> transfers) {
-            this(LiveBatches.pack(id, transfers));
+            this(id, transfers, NO_LOOK_UP);
+        }
+
+        /** From format 5. It saves nothing if {@link RecentUuids} has forgotten an id that came after the look-up. */
+        public Transfers(BatchId id, List<Transfer> transfers, long lookedUpAt) {
+            this(LiveBatches.pack(id, transfers, lookedUpAt));
         }
     }
 

@@ -8,14 +8,14 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 
 /**
  * Gives the copies of a UETR that are under way together the letter case of the first in the log, so that one shard rules on them
- * all. An older spelling is found by the look-up that comes before the log. The hashes and the bounds are part of the format.
+ * all. An older spelling is found by the look-up that comes before the log, and the two must {@linkplain #knowsAllAfter meet}.
+ * The hashes and the bounds are part of the format.
  */
 public final class RecentUuids {
     /** Longer than a node goes on offering a transfer after it has looked its id up. */
@@ -32,7 +32,11 @@ public final class RecentUuids {
     private final ArrayDeque<Batch> batches;
     private final Long2LongOpenHashMap spellings = new Long2LongOpenHashMap();
 
-    RecentUuids(List<Batch> state) {
+    /** The first position of the last batch that it forgot. */
+    private long forgottenThrough;
+
+    RecentUuids(List<Batch> state, long forgottenThrough) {
+        this.forgottenThrough = forgottenThrough;
         batches = new ArrayDeque<>(state);
         for (var batch : state) {
             for (int i = 0; i < batch.ids.length; i += 2) {
@@ -51,7 +55,8 @@ public final class RecentUuids {
         var respelt = new Int2ObjectLinkedOpenHashMap<Transfer>();
         candidates.stream().forEach(index -> {
             var transfer = LiveBatches.unpack(transfers.packed(), transfers.offsets()[index]);
-            firstSpelling(transfer, newIds).ifPresent(id -> respelt.put(index, transfer.under(id)));
+            firstSpelling(transfer, newIds)
+                    .ifPresent(id -> respelt.put(index, transfer.under(id).respelt()));
         });
         if (!newIds.isEmpty()) {
             batches.add(new Batch(firstPosition, newIds.toLongArray()));
@@ -68,13 +73,21 @@ public final class RecentUuids {
         }
     }
 
+    boolean knowsAllAfter(long lookedUpAt) {
+        return forgottenThrough <= lookedUpAt;
+    }
+
+    long forgottenThrough() {
+        return forgottenThrough;
+    }
+
     List<Batch> state() {
         return List.copyOf(batches);
     }
 
     /** Empty if its own id stands. Ids compare exactly, unless one of them came as a UETR. */
     private Optional<Name> firstSpelling(Transfer transfer, LongArrayList newIds) {
-        long asUetr = transfer.print().kind() == Fingerprint.Kind.UETR ? CAME_AS_UETR : 0;
+        long asUetr = transfer.print().isOfUetr() ? CAME_AS_UETR : 0;
         var respelt = Uuids.inSmallLettersIfNot(transfer.id());
         if (respelt.isEmpty() && asUetr == 0) {
             return Optional.empty();
@@ -95,6 +108,7 @@ public final class RecentUuids {
     }
 
     private void forgetOldest() {
+        forgottenThrough = batches.element().firstPosition;
         long[] ids = batches.remove().ids;
         for (int i = 0; i < ids.length; i += 2) {
             spellings.remove(ids[i]);

@@ -123,11 +123,12 @@ public final class Outbox {
         uplink.wake();
     }
 
-    /** They time out at the deadline. */
-    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, Consumer<Fate> then) {
+    /** They time out at the deadline. They are given up if the log cannot tell what has come since their ids were looked up. */
+    public void sendTransfers(List<Transfer> transfers, long deadlineNanos, long lookedUpAt, Consumer<Fate> then) {
         var id = new BatchId(sender, ++sequence);
         var onFate = owner.onSent(transfers, deadlineNanos).andThen(then);
-        send(new Sent(id, pack(id, transfers), false, loop.nowNanos(), deadlineNanos, onFate, () -> {}));
+        var bytes = Proposal.CODEC.encode(new Proposal.Transfers(id, transfers, lookedUpAt));
+        send(new Sent(id, bytes, false, loop.nowNanos(), deadlineNanos, onFate, () -> {}));
     }
 
     /** For any events but live transfers. {@code then} gets them as they were saved. After a misfit, nothing is sent or called. */
@@ -149,8 +150,8 @@ public final class Outbox {
         return misfit;
     }
 
-    private static byte[] pack(BatchId id, List<Transfer> transfers) {
-        return Proposal.CODEC.encode(new Proposal.Transfers(id, transfers));
+    private static byte[] empty(BatchId id) {
+        return Proposal.CODEC.encode(new Proposal.Transfers(id, List.of()));
     }
 
     private void send(Sent sent) {
@@ -265,12 +266,12 @@ public final class Outbox {
             barriers = new ArrayList<>();
             var id = new BatchId(sender, ++sequence);
             Consumer<Fate> then = _ -> waiting.forEach(Runnable::run);
-            send(new Sent(id, pack(id, List.of()), false, loop.nowNanos(), null, then, () -> {}));
+            send(new Sent(id, empty(id), false, loop.nowNanos(), null, then, () -> {}));
         }
         isGathering = false;
         for (var sent = unsent.poll(); sent != null; sent = unsent.poll()) {
             // An empty batch keeps its place in the order. The log takes whichever of the two it gets first.
-            uplink.offer(hasLapsed(sent) ? pack(sent.id, List.of()) : sent.bytes);
+            uplink.offer(hasLapsed(sent) ? empty(sent.id) : sent.bytes);
         }
     }
 

@@ -29,6 +29,7 @@ final class Identification {
         void offer(List<Event> events, Runnable then);
     }
 
+    private final Ledger ledger;
     private final TransferLookup lookup;
     private final Log log;
     private final Consumer<Runnable> barrier;
@@ -42,6 +43,7 @@ final class Identification {
             TransferLookup lookup,
             Consumer<Ticket> onIdentified,
             BiConsumer<Ticket, Outcome> onAnswered) {
+        this.ledger = ledger;
         this.lookup = lookup;
         this.barrier = outbox::barrier;
         this.log = (events, then) -> outbox.send(
@@ -67,7 +69,7 @@ final class Identification {
         if (inquiries.isEmpty()
                 || inquiries.getLast().hasBegun()
                 || inquiries.getLast().tickets.size() == MAX_TICKETS) {
-            inquiries.add(new Inquiry(lookup, log, barrier, () -> advance(ticket.submission)));
+            inquiries.add(new Inquiry(ledger, lookup, log, barrier, () -> advance(ticket.submission)));
         }
         inquiries.getLast().tickets.add(ticket);
         return true;

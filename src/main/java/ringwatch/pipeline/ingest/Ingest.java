@@ -2,6 +2,7 @@ package ringwatch.pipeline.ingest;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -48,6 +49,9 @@ public final class Ingest implements Intake {
 
     /** Admission bounds the small ones, and the HTTP server the large, by the bodies that it holds at once. */
     private final Queue<Submission> arrived = new ConcurrentLinkedQueue<>();
+
+    /** The oldest look-up of each batch that is out. A batch cites them all, so that it is given up if one before it is. */
+    private final Queue<Long> lookUps = new PriorityQueue<>();
 
     private List<Ticket> batch = new ArrayList<>();
 
@@ -284,8 +288,13 @@ public final class Ingest implements Intake {
             }
             earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
         }
+        long lookedUpAt = tickets.stream().mapToLong(it -> it.lookedUpAt).min().orElseThrow();
+        lookUps.add(lookedUpAt);
         // Even an empty batch leaves, so that a resend among those held back is looked up in a current ledger.
-        outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, fate -> onLogged(tickets, fate));
+        outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, lookUps.element(), fate -> {
+            lookUps.remove(lookedUpAt);
+            onLogged(tickets, fate);
+        });
     }
 
     /** This node's ledger may be behind. So the log judges a request that leaves whole, whose lines cannot overtake each other. */

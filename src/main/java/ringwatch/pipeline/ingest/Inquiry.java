@@ -8,11 +8,12 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Uuids;
+import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.sink.StoredTransfer;
@@ -36,6 +37,7 @@ final class Inquiry {
 
     final List<Ticket> tickets = new ArrayList<>();
 
+    private final Ledger ledger;
     private final TransferLookup lookup;
     private final Resends resends;
     private final Identification.Log log;
@@ -56,7 +58,13 @@ final class Inquiry {
     private int unanswered;
 
     /** {@code onAnswers} runs whenever it can {@link #advance}. */
-    Inquiry(TransferLookup lookup, Identification.Log log, Consumer<Runnable> barrier, Runnable onAnswers) {
+    Inquiry(
+            Ledger ledger,
+            TransferLookup lookup,
+            Identification.Log log,
+            Consumer<Runnable> barrier,
+            Runnable onAnswers) {
+        this.ledger = ledger;
         this.lookup = lookup;
         this.resends = new Resends(lookup);
         this.log = log;
@@ -96,7 +104,7 @@ final class Inquiry {
             unanswered++;
             barrier.accept(this::onAnswer);
         } else if (step == Step.NEW || step == Step.CATCHING_UP) {
-            tickets.forEach(ticket -> lookUpOtherIds(ticket.transfer));
+            tickets.forEach(this::lookUpOtherIds);
             if (tickets.getFirst().submission.bringsNewNames) {
                 tickets.stream()
                         .filter(it -> !it.transfer.asRead().numberings().isEmpty())
@@ -128,7 +136,11 @@ final class Inquiry {
     }
 
     /** Its own id is ruled on once it is saved, so that matters here only beside another. */
-    private void lookUpOtherIds(Transfer transfer) {
+    private void lookUpOtherIds(Ticket ticket) {
+        var transfer = ticket.transfer;
+        if (ledger.format() >= 5 && !transfer.asRead().otherIds().isEmpty()) {
+            ticket.lookedUpAt = ledger.lastPosition();
+        }
         for (var id : transfer.asRead().otherIds()) {
             if (!id.equals(transfer.id())) {
                 lookup.findOrInMixedCase(
@@ -161,7 +173,7 @@ final class Inquiry {
                 open().filter(ticket -> claims.areNeededBy(ticket.transfer)).toList();
         if (!hasStoredIds) {
             hasStoredIds = true;
-            tickets.forEach(ticket -> ticket.transfer = underStoredId(ticket.transfer));
+            tickets.forEach(ticket -> ticket.transfer = markedIfRespelt(underStoredId(ticket.transfer)));
             head.submission.bringsNewNames = !claimants.isEmpty();
         }
         claimants.forEach(this::checkId);
@@ -240,10 +252,19 @@ final class Inquiry {
         return otherwise;
     }
 
+    /** The first of its other ids is as it was written. */
+    private Transfer markedIfRespelt(Transfer transfer) {
+        boolean hasCapitals = Stream.concat(
+                        Stream.of(transfer.id()),
+                        transfer.asRead().otherIds().stream().limit(1))
+                .anyMatch(id -> Uuids.inSmallLettersIfNot(id).isPresent());
+        return hasCapitals && ledger.format() >= 5 ? transfer.respelt() : transfer;
+    }
+
     /** Ids compare exactly, unless one of them came as a UETR. */
     private static boolean shareAUetr(Transfer one, Transfer other) {
         return one.id().toString().equalsIgnoreCase(other.id().toString())
-                && Stream.of(one, other).anyMatch(it -> it.print().kind() == Fingerprint.Kind.UETR);
+                && Stream.of(one, other).anyMatch(it -> it.print().isOfUetr());
     }
 
     /** Many payments had the filler that an earlier release took for an id, so this one needs the very same time too. */

@@ -3,6 +3,7 @@ package ringwatch.pipeline.ingest;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.ledger.Stamps;
 import ringwatch.cluster.reads.Job;
 
@@ -24,6 +25,9 @@ final class Ticket {
      * the {@link Pacer} would take it for a queue.
      */
     long untimedNanos;
+
+    /** The position through which other spellings of its id were looked for. */
+    long lookedUpAt = Proposal.Transfers.NO_LOOK_UP;
 
     /** Where it was saved, or 0 until that is known. */
     long position;

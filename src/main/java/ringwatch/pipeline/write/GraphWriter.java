@@ -179,7 +179,10 @@ public final class GraphWriter {
             Invariant.check(first == heldThrough + 1, "no gap in the log", first);
             heldThrough += events.size();
             unannounced.add(events);
-            events.siftAliased(saved -> Aliases.factOf(keys, saved).ifPresent(this::addIfHeld));
+            events.siftAliased(saved -> {
+                Aliases.factOf(keys, saved).ifPresent(this::addIfHeld);
+                Aliases.factOfUetr(keys, saved).ifPresent(this::addIfHeld);
+            });
             if (events.lacksPortion()) {
                 // Their transfers come with the shards, but a cutoff among them does not.
                 holdings.forfeit(heldThrough, this::publish);

@@ -34,7 +34,7 @@ final class AlertRoutes {
     private CompletionStage<Reply> ofTransfer(Call call) {
         var id = call.parameter("id");
         return call.read(
-                service.casework().alertsOfTransfer(Name.of(id)),
+                new TransferInPath(service, call).storedId().thenCompose(service.casework()::alertsOfTransfer),
                 () -> CaseRoutes.missing("transfer", id),
                 found -> Reply.ok(CaseRoutes.listing(new Listing<>(found, true), views::exhibit)));
     }
@@ -58,11 +58,12 @@ final class AlertRoutes {
     private CompletionStage<Reply> openCase(Call call, JsonRow row) {
         var kind = Choices.one("kind", row.get("kind"), CaseRoutes.ALERTED);
         var why = Actions.why(row, Action.Verb.OPEN_CASE, Actions.MAX_WHY_CHARS);
-        var id = Name.of(call.parameter("id"));
-        return call.read(service.casework().standings(List.of(id)), found -> found)
+        var id = call.parameter("id");
+        return new TransferInPath(service, call)
+                .storedId()
+                .thenCompose(stored -> call.read(service.casework().standings(List.of(stored)), found -> found))
                 .thenCompose(found -> {
-                    var standing =
-                            found.stream().findFirst().orElseThrow(() -> CaseRoutes.missing("transfer", id.toString()));
+                    var standing = found.stream().findFirst().orElseThrow(() -> CaseRoutes.missing("transfer", id));
                     var known = standing.file().caseOf(kind);
                     if (known.isPresent()) {
                         return reply(known.get()).now();

@@ -123,11 +123,14 @@ final class CaseRoutes {
     }
 
     private CompletionStage<Reply> transferFile(Call call) {
-        var id = call.parameter("id");
+        return new TransferInPath(service, call).storedId().thenCompose(id -> transferFile(call, id));
+    }
+
+    private CompletionStage<Reply> transferFile(Call call, Name id) {
         return releaseRequests(call)
-                .thenCompose(requests -> call.read(service.casework().standings(List.of(Name.of(id))), found -> {
+                .thenCompose(requests -> call.read(service.casework().standings(List.of(id)), found -> {
                     if (found.isEmpty()) {
-                        throw missing("transfer", id);
+                        throw missing("transfer", id.toString());
                     }
                     return Reply.ok(views.standing(found.getFirst(), requests));
                 }));

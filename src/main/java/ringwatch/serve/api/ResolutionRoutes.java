@@ -65,12 +65,14 @@ final class ResolutionRoutes {
     }
 
     private CompletionStage<Reply> onTransfer(Call call, JsonRow row) {
-        var request = new Request(
-                actions.parse(call, row, Action.Target.TRANSFER, call.parameter("id")),
-                CaseRoutes.number("position", row.get("position"), 0),
-                viewOf(call, row),
-                CaseRoutes.number("despite", row.get("despite"), 0));
-        return onTransfer(call, request, Actions.MAX_TRIES);
+        return new TransferInPath(service, call).storedId().thenCompose(id -> {
+            var request = new Request(
+                    actions.parse(call, row, Action.Target.TRANSFER, id.toString()),
+                    CaseRoutes.number("position", row.get("position"), 0),
+                    viewOf(call, row),
+                    CaseRoutes.number("despite", row.get("despite"), 0));
+            return onTransfer(call, request, Actions.MAX_TRIES);
+        });
     }
 
     private CompletionStage<Reply> onTransfer(Call call, Request request, int triesLeft) {

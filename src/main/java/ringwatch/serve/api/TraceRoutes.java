@@ -8,7 +8,6 @@ import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.input.Times;
-import ringwatch.base.model.Name;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.Service;
@@ -42,7 +41,9 @@ final class TraceRoutes {
                 RuleValues.durationMicros("within", Objects.requireNonNullElse(call.query("within"), USUAL_WINDOW));
         call.reserve(LARGEST_ANSWER_BYTES);
         return call.read(
-                        service.casework().files(List.of(Name.of(id))),
+                        new TransferInPath(service, call)
+                                .storedId()
+                                .thenCompose(it -> service.casework().files(List.of(it))),
                         files -> files.items().stream()
                                 .findFirst()
                                 .orElseThrow(() -> CaseRoutes.missing("transfer", id)))

@@ -5,24 +5,18 @@ import java.io.ByteArrayOutputStream;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.pipeline.ingest.Outcome;
-import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
-import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.History;
-import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Status;
-import ringwatch.serve.query.Read;
 
 /** What has become of a transfer by now, in JSON or as a pacs.002. A bank is not told who resolved it, or why. */
 final class TransferStatusRoutes {
@@ -48,7 +42,7 @@ final class TransferStatusRoutes {
         }
         Supplier<RuntimeException> missing =
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id));
-        return call.read(find(call, id), missing, stored -> stored)
+        return call.read(new TransferInPath(service, call).find(), missing, stored -> stored)
                 .thenCompose(stored -> call.read(service.fileOf(stored), missing, file -> reply(call, id, file)));
     }
 
@@ -91,32 +85,5 @@ final class TransferStatusRoutes {
             return new Status(Status.Code.ACCP, "history", "Imported, and so never checked.");
         }
         return OutcomeViews.status(row == null ? new Outcome.Undecided(file.position()) : new Outcome.Decided(row));
-    }
-
-    private CompletableFuture<Read<StoredTransfer>> find(Call call, String id) {
-        var sought = new Sought.ById(Name.of(call.idPrefix() + id));
-        return service.results().transfer(sought.id()).thenCompose(exact -> {
-            if (!(exact instanceof Read.Missing) || sought.ids().size() == 1) {
-                return CompletableFuture.completedFuture(exact);
-            }
-            return call.read(service.casework().filesWithAliases(sought.ids()), Casework.Files::items)
-                    .thenCompose(files -> files.isEmpty()
-                            ? CompletableFuture.completedFuture(exact)
-                            : service.results().transfer(meantAmong(files, sought, call.idPrefix())));
-        });
-    }
-
-    private static Name meantAmong(List<TransferFile> files, Sought sought, String idPrefix) {
-        var known = files.stream().map(TransferFile::transfer).toList();
-        if (sought.among(known) instanceof Sought.Choice.One(var id)) {
-            return id;
-        }
-        var ids = known.stream()
-                .map(it -> it.id().toString().substring(idPrefix.length()))
-                .toList();
-        throw new Problem(
-                409,
-                "id: it could be " + String.join(" or ", ids)
-                        + ", in another letter case. Ask for the one that is meant");
     }
 }

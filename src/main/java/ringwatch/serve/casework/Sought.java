@@ -1,11 +1,13 @@
 package ringwatch.serve.casework;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
+import ringwatch.store.Aliases;
 
 /** The transfer that an outcome or a report is about, as its sender describes it. */
 public interface Sought {
@@ -13,7 +15,7 @@ public interface Sought {
     List<Name> ids();
 
     /** Chooses among the transfers that have those, of which there is at least one. */
-    Choice among(List<Transfer> known);
+    Choice among(List<Transfer> known, Map<Name, List<Name>> aliases);
 
     /** Which is meant. */
     sealed interface Choice {
@@ -30,8 +32,8 @@ public interface Sought {
     }
 
     /**
-     * The id is exact, but that a UETR is found in any letter case. Any other UUID in another letter case is in doubt, as a resend
-     * under that UETR leaves no trace. An account is null unless it is stated.
+     * The id is exact, but that a UETR is found in any letter case. Any other UUID in another letter case is in doubt, as until
+     * format 5 a resend under that UETR left no trace. An account is null unless it is stated.
      */
     record ById(Name id, @Nullable Name payer, @Nullable Name payee) implements Sought {
         public ById(Name id) {
@@ -40,13 +42,18 @@ public interface Sought {
 
         @Override
         public List<Name> ids() {
-            return Uuids.spellings(id);
+            var spellings = Uuids.spellings(id);
+            return spellings.size() == 1
+                    ? spellings
+                    : Stream.concat(spellings.stream(), Stream.of(Aliases.ofUetr(id)))
+                            .toList();
         }
 
         @Override
-        public Choice among(List<Transfer> known) {
+        public Choice among(List<Transfer> known, Map<Name, List<Name>> aliases) {
+            var resentAsUetr = aliases.getOrDefault(Aliases.ofUetr(id), List.of());
             return known.stream()
-                    .filter(it -> it.id().equals(id) || it.print().kind() == Fingerprint.Kind.UETR)
+                    .filter(it -> it.id().equals(id) || it.print().isOfUetr() || resentAsUetr.contains(it.id()))
                     .findFirst()
                     .map(this::unlessItDiffers)
                     .orElseGet(() ->

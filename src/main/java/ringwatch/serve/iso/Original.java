@@ -44,7 +44,7 @@ record Original(
 
     /** Names the first fact that differs. The id is the transfer's, in its id space. */
     Optional<String> difference(Transfer saved, String id) {
-        if (!hasUetr(id) && uetr.isPresent() && saved.print().kind() == Fingerprint.Kind.UETR) {
+        if (!hasUetr(id) && uetr.isPresent() && saved.print().isOfUetr()) {
             return Optional.of("UETR");
         } else if (amountMinor.filter(minor -> minor != saved.amountMinor()).isPresent()) {
             return Optional.of("amount");

@@ -1,6 +1,7 @@
 package ringwatch.serve.iso;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
@@ -27,7 +28,7 @@ record OriginalSearch(Original original, IdSpaces spaces) implements Sought {
     }
 
     @Override
-    public Choice among(List<Transfer> known) {
+    public Choice among(List<Transfer> known, Map<Name, List<Name>> aliases) {
         boolean mayLackSome = original.loneTxId().isPresent() && known.size() >= Aliases.MAX_IDS;
         var left = known.stream()
                 .filter(it -> mayLackSome || difference(it).isEmpty())

@@ -50,7 +50,7 @@ class AliasesTest {
     }
 
     private static List<Events> packings(Transfer transfer) {
-        var packed = LiveBatches.pack(new BatchId(1, 1), List.of(transfer));
+        var packed = new Proposal.Transfers(new BatchId(1, 1), List.of(transfer)).packed();
         var batches = new LiveBatches(packed);
         batches.nextBatch();
         return List.of(

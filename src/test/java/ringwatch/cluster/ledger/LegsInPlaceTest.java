@@ -63,7 +63,7 @@ final class LegsInPlaceTest {
     }
 
     private Events packed(List<Transfer> transfers) {
-        var bytes = LiveBatches.pack(new BatchId(1, 1), transfers);
+        var bytes = new Proposal.Transfers(new BatchId(1, 1), transfers).packed();
         var batches = new LiveBatches(bytes);
         batches.nextBatch();
         return new Events.Live(

@@ -3,6 +3,8 @@ package ringwatch.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Fingerprint.Kind;
@@ -51,12 +53,34 @@ class RecentUuidsTest {
         assertThat(save(CAPITALS, Kind.OWN_ID)).isEqualTo(CAPITALS);
     }
 
+    @Test
+    void aBatchIsSavedOnlyIfNothingIsForgottenThatCameAfterItsLookUpAlsoAfterACheckpoint() {
+        var many = IntStream.rangeClosed(0, RecentUuids.KEPT_IDS)
+                .mapToObj(i -> transfer(new UUID(1, i).toString(), Kind.UETR))
+                .toList();
+        var late = List.of(transfer(CAPITALS, Kind.OWN_ID));
+        apply(new Proposal.Transfers(new BatchId(7, 1), many));
+        ledger = new Ledger(STATE.decode(STATE.encode(ledger.state())));
+
+        apply(new Proposal.Transfers(new BatchId(7, 2), late, 0));
+        assertThat(ledger.lastPosition()).isEqualTo(many.size());
+
+        apply(new Proposal.Transfers(new BatchId(7, 3), late, many.size()));
+        assertThat(ledger.lastPosition()).isEqualTo(many.size() + 1);
+    }
+
     private String save(String id, Kind kind) {
         long at = ledger.lastPosition() + 1;
-        var transfer = new Transfer(Name.of(id), Name.of("X"), Name.of("Y"), 1, 1, false, null)
-                .with(new Fingerprint(kind, 0, 0, 0, 0, 0), Reading.PLAIN);
-        var proposals = List.<Proposal>of(new Proposal.Transfers(new BatchId(7, at), List.of(transfer)));
-        ledger.apply(new Envelope.Opened(ledger.format(), ledger.index() + 1, 1, 1, proposals, 0));
+        apply(new Proposal.Transfers(new BatchId(7, at), List.of(transfer(id, kind))));
         return ledger.owed().subject(at).transfer().id().toString();
+    }
+
+    private void apply(Proposal proposal) {
+        ledger.apply(new Envelope.Opened(ledger.format(), ledger.index() + 1, 1, 1, List.of(proposal), 0));
+    }
+
+    private static Transfer transfer(String id, Kind kind) {
+        return new Transfer(Name.of(id), Name.of("X"), Name.of("Y"), 1, 1, false, null)
+                .with(new Fingerprint(kind, 0, 0, 0, 0, 0), Reading.PLAIN);
     }
 }

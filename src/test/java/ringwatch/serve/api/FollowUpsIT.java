@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.serve.iso.Messages;
 
@@ -488,7 +487,7 @@ class FollowUpsIT extends ConsoleStory {
     }
 
     @Test
-    void anAcknowledgedUetrNeverGets404ThoughJsonSavedItInAnotherLetterCase() {
+    void anAcknowledgedUetrIsFoundThoughJsonSavedItInAnotherLetterCase() {
         var stored = List.of(uetr(71).toUpperCase(Locale.ROOT), uetr(72).replace('c', 'C'), uetr(73));
         var written = List.of(uetr(71), uetr(72), uetr(73).toUpperCase(Locale.ROOT));
 
@@ -496,21 +495,37 @@ class FollowUpsIT extends ConsoleStory {
             sendAsJsonAndThenUnderUetr(stored.get(i), written.get(i));
             var path = "/v1/transfers/" + written.get(i);
 
-            north.get(path).isProblem(409, stored.get(i));
-            north.post(path + "/outcome", "{'outcome':'rejected'}").isProblem(409, stored.get(i));
-            north.post(path + "/report", "{'why':'a scam'}").isProblem(409, stored.get(i));
+            north.get(path).ok();
+            north.post(path + "/outcome", "{'outcome':'rejected'}").ok();
             south.get(path).isProblem(404, "no transfer");
             north.post("/v1/transfers/" + stored.get(i) + "/outcome", "{'outcome':'settled'}")
-                    .ok();
+                    .isProblem(409, "rejected");
         }
     }
 
     @Test
-    @KnownBug("a resend under a UETR leaves no trace, so only the spelling that JSON stored finds the transfer")
-    void anAcknowledgedUetrIsFoundThoughJsonSavedItInCapitals() {
-        sendAsJsonAndThenUnderUetr(uetr(74).toUpperCase(Locale.ROOT), uetr(74));
+    void aUuidThatNeverCameAsAUetrIsInDoubtInAnotherLetterCase() {
+        var stored = uetr(74).toUpperCase(Locale.ROOT);
+        north.submit(transfer(stored)).ok();
+        var path = "/v1/transfers/" + uetr(74);
 
-        assertThat(north.get("/v1/transfers/" + uetr(74)).status()).isEqualTo(200);
+        north.get(path).isProblem(409, stored);
+        north.post(path + "/outcome", "{'outcome':'rejected'}").isProblem(409, stored);
+        north.post(path + "/report", "{'why':'a scam'}").isProblem(409, stored);
+        admin.get("/v1/transfers/north:" + uetr(74) + "/file").isProblem(409, stored);
+    }
+
+    @Test
+    void everyPathOfATransferTakesItsUetrInCapitals() {
+        north.submitXml(Messages.document("M", underUetr(75, "paths", "5")), Reply.XML);
+        var path = "/v1/transfers/north:" + uetr(75).toUpperCase(Locale.ROOT);
+
+        for (var page : List.of("/file", "/trace", "/alerts")) {
+            admin.get(path + page).ok();
+        }
+        admin.post(path + "/actions", "{'action':'note','why':'called the payer'}")
+                .ok();
+        admin.post(path + "/case", "{'kind':'ring','why':'a hunch'}").isProblem(404, "no alert");
     }
 
     private static void sendAsJsonAndThenUnderUetr(String id, String uetr) {

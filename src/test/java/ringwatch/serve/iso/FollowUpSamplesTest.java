@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -48,7 +49,7 @@ class FollowUpSamplesTest {
 
         assertThat(followUp.obstacle()).isEmpty();
         assertThat(sought.ids().contains(id)
-                        && sought.among(saved.subList(0, 1)).equals(new Sought.Choice.One(id)))
+                        && sought.among(saved.subList(0, 1), Map.of()).equals(new Sought.Choice.One(id)))
                 .isEqualTo(matches);
     }
 

@@ -9,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +50,7 @@ class FollowUpTest {
 
         assertThat(read.getFirst()
                         .soughtIn(new IdSpaces(List.of(""), List.of()), Currency.getInstance("EUR"))
-                        .among(List.of(old)))
+                        .among(List.of(old), Map.of()))
                 .isEqualTo(agrees ? new Sought.Choice.One(old.id()) : Sought.Choice.None.hasAnother("end-to-end id"));
     }
 }
