@@ -9,6 +9,7 @@ import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,14 +58,31 @@ public final class NodeIdentity {
         var rest = new LinkedHashSet<>(file);
         var chain = new ArrayList<X509Certificate>();
         for (var next = Optional.of(file.getFirst()); next.isPresent(); ) {
-            var issuer = next.get().getIssuerX500Principal();
             chain.add(next.get());
             rest.remove(next.get());
-            next = rest.stream()
-                    .filter(it -> it.getSubjectX500Principal().equals(issuer))
-                    .findFirst();
+            next = issuerOf(next.get(), rest);
         }
         return List.copyOf(chain);
+    }
+
+    /** A renewed authority has several certificates of one name. The best is valid now, and ends last. */
+    private static Optional<X509Certificate> issuerOf(X509Certificate signed, Collection<X509Certificate> candidates) {
+        var now = Instant.now();
+        return candidates.stream()
+                .filter(it ->
+                        it.getSubjectX500Principal().equals(signed.getIssuerX500Principal()) && hasSigned(it, signed))
+                .max(Comparator.comparing((X509Certificate it) ->
+                                it.getNotBefore().toInstant().isBefore(now))
+                        .thenComparing(NodeIdentity::endOf));
+    }
+
+    private static boolean hasSigned(X509Certificate issuer, X509Certificate signed) {
+        try {
+            signed.verify(issuer.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
     }
 
     static String subjectOf(int node) {
@@ -104,11 +122,7 @@ public final class NodeIdentity {
 
     /** When the first ends of the certificates that vouch for the node. */
     public Instant end() {
-        var issuer = trust.authorities().stream()
-                .filter(it ->
-                        it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
-                .map(NodeIdentity::endOf)
-                .max(Comparator.naturalOrder());
+        var issuer = issuerOf(chain.getLast(), trust.authorities()).map(NodeIdentity::endOf);
         return Stream.concat(chain.stream().map(NodeIdentity::endOf), issuer.stream())
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
@@ -143,8 +157,9 @@ public final class NodeIdentity {
         try {
             contexts().tryHandshake(node.host());
         } catch (SSLException e) {
-            throw unfit("fails a trial handshake: " + firstCause(e) + ". It must have " + node.host()
-                    + " as a subject alternative name, of the kind " + (IPAddress.isValid(node.host()) ? "IP" : "DNS"));
+            throw unfit("fails a trial handshake: " + firstCause(e) + ". Among other things, it must have "
+                    + node.host() + " as a subject alternative name, of the kind "
+                    + (IPAddress.isValid(node.host()) ? "IP" : "DNS"));
         }
     }
 

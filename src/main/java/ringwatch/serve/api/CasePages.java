@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -28,6 +29,7 @@ final class CasePages {
 
     CompletionStage<Reply> page(Call call) {
         var cursor = List.of(Paging.cursor(call).split("\\.", 3));
+        Cursors.refuseUnlessSame("after", Paging.cursor(call), withinBackup(call, cursor));
         long through = alerts.through(call);
         return alerts.<StoredCase, Paging.Part<StoredCase>>read(
                         call,
@@ -41,6 +43,15 @@ final class CasePages {
                 .thenApplyAsync(both -> both.reply(Views::oneCase), call.executor());
     }
 
+    private String withinBackup(Call call, List<String> cursor) {
+        var parts = new ArrayList<>(cursor);
+        parts.set(0, alerts.cursors(call).withinBackup("after", cursor.getFirst()));
+        if (cursor.size() > 1 && wantsOpened(call)) {
+            parts.set(1, positions.withinBackup("after", cursor.get(1)));
+        }
+        return String.join(".", parts);
+    }
+
     /** A reader that takes the cursor for an alert's number gets them only if it asks. */
     private static boolean wantsOpened(Call call) {
         return (!Paging.isPlain(call) && call.query("through") == null) || "true".equals(call.query("opened"));
@@ -49,7 +60,7 @@ final class CasePages {
     private CompletionStage<Paging.Part<StoredCase>> withOpened(
             Call call, List<String> cursor, Paging.Part<StoredCase> raised) {
         boolean begins = cursor.equals(List.of("0"));
-        long after = cursor.size() > 1 ? positions.parse("after", cursor.getFirst() + ".", cursor.get(1)) : 0;
+        long after = cursor.size() > 1 ? positions.parse("after", cursor.get(1)) : 0;
         long knownForgotten = cursor.size() > 2 ? Cursors.number("after", cursor.get(2)) : 0;
         return call.read(
                 results.openedCases(after, Paging.limit(call) - raised.items().size()),

@@ -42,23 +42,30 @@ final class Cursors {
 
     /** Refuses a cursor whose item this cluster does not have. */
     long parse(String field, String text) {
-        return parse(field, "", text);
+        refuseUnlessSame(field, text, withinBackup(field, text));
+        return number(field, text);
     }
 
-    /** @param before what precedes this part of a longer cursor */
-    long parse(String field, String before, String text) {
+    static void refuseUnlessSame(String field, String cursor, String withinBackup) {
+        if (!cursor.equals(withinBackup)) {
+            throw new BadInput(field
+                    + ": this cursor is not known to lie within the backup from which the cluster was restored,"
+                    + " so other items may have taken the place of those. Read again from cursor "
+                    + withinBackup);
+        }
+    }
+
+    /** The cursor itself, or the end of the backup if the cluster that it is from went on beyond that. */
+    String withinBackup(String field, String text) {
         long number = number(field, text);
         var suffix = Objects.requireNonNullElse(match(field, text).group(2), "");
         if (suffix.equals(suffixOf(number))) {
-            return number;
+            return text;
         }
         var earlier = "";
         for (var stretch : stretches) {
             if (earlier.equals(suffix) && number > stretch.after) {
-                throw new BadInput(field
-                        + ": this cursor is not known to lie within the backup from which the cluster was restored,"
-                        + " so other items may have taken the place of those. Read again from cursor "
-                        + before + text(stretch.after));
+                return text(stretch.after);
             }
             earlier = stretch.suffix;
         }

@@ -79,7 +79,7 @@ final class Paging {
         return Cursors.number("after", Objects.requireNonNullElse(call.query("after"), "0"));
     }
 
-    private Cursors cursors(Call call) {
+    Cursors cursors(Call call) {
         return isPlain(call) ? Cursors.PLAIN : marked;
     }
 

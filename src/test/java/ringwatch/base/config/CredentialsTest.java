@@ -83,6 +83,20 @@ class CredentialsTest {
         assertThat(files.reload(node)).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 2000", "true, 1", "true, -1"})
+    void ofTwoIntermediatesOfOneNameTheSignerThatLastsIsShown(boolean hasSameKey, int days) throws Exception {
+        trustTheHubToo();
+        hub.issue(files, 1);
+        var other = hub.otherIssuing(hasSameKey, Duration.ofDays(days));
+        Files.writeString(
+                files.certificate(),
+                Files.readString(files.certificate()).replaceFirst("END CERTIFICATE-----\n", "$0" + other));
+
+        assertThat(files.reload(node)).isTrue();
+        assertThat(files.identity().end()).isAfter(Instant.now().plus(LIFETIME.minusDays(1)));
+    }
+
     @Test
     void whatPeersOrClientsWouldTurnAwayIsRefusedWithItsCause() throws Exception {
         hub.issue(files, 1);

@@ -29,19 +29,27 @@ public final class HubAuthority {
     private static final X500Name ROOT = new X500Name("O=Hub,CN=Root");
     private static final X500Name ISSUING = new X500Name("O=Hub,CN=Issuing");
 
+    private final KeyPair rootKeys = newKeys();
     private final KeyPair issuingKeys = newKeys();
     private final X509CertificateHolder root;
     private final X509CertificateHolder issuing;
     private long serial;
 
     public HubAuthority() throws Exception {
-        var rootKeys = newKeys();
         root = sign(authority(ROOT, rootKeys), rootKeys);
         issuing = sign(authority(ISSUING, issuingKeys), rootKeys);
     }
 
     public String root() throws IOException {
         return pem(root);
+    }
+
+    /** Another certificate of the intermediate's name. */
+    String otherIssuing(boolean hasSameKey, Duration lifetime) throws Exception {
+        return pem(sign(
+                certificate(ROOT, ISSUING, hasSameKey ? issuingKeys : newKeys(), lifetime)
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(true)),
+                rootKeys));
     }
 
     public void issue(Credentials files, int node) throws Exception {

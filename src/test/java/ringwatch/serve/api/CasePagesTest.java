@@ -36,6 +36,12 @@ class CasePagesTest {
     }
 
     @Test
+    void theCursorToGoOnFromKeepsEachPartAsFarAsTheBackupHasIt() {
+        served.admin.get("/v1/cases?after=11.90.3").isProblem(400, "from cursor 10.90.3");
+        served.admin.get("/v1/cases?after=11.102").isProblem(400, "from cursor 10.100");
+    }
+
+    @Test
     void aReaderIsToldOnceOfEachOpenedCaseThatItMissed() {
         forgotten = 3;
         served.admin.get("/v1/cases?after=5").isProblem(410, "cursor 5.00.3");
