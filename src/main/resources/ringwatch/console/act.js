@@ -281,12 +281,21 @@ export const objectionsTo = ({ objections }) =>
   objections.map(({ text }) => el("p", "notice", `Objection to a release: ${text}.`));
 
 /**
+ * @param {ChangedSince[]} reads
+ * @param {string} transfer in words
+ */
+export const changesSince = (reads, transfer) =>
+  [...new Set(reads.flatMap((read) => [...read.flag_changes, ...read.evidence_changes]))].map((text) =>
+    el("p", "notice said", `${text} ${transfer} was made.`),
+  );
+
+/**
  * What every question must show whose answer resolves the transfer.
  * @param {Standing} transfer
  */
 export const briefOn = (transfer) => [
   ...objectionsTo(transfer),
-  ...transfer.flag_changes.map((text) => el("p", "notice said", `${text} the transfer was made.`)),
+  ...changesSince([transfer], "the transfer"),
   alertLinks(transfer),
   remarks([...deedsOn(transfer), ...transfer.case_actions]),
 ];

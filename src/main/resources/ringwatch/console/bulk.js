@@ -1,8 +1,8 @@
 // Releasing or rejecting many transfers: what is at stake beforehand, and what came of it however it ended.
-import { askWhy, causeOf, explain, remarks } from "./act.js";
+import { askWhy, causeOf, changesSince, explain, remarks } from "./act.js";
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, el, toast } from "./dom.js";
-import { count, counting, label, money, sumOf } from "./show.js";
+import { count, counting, label, link, money, short, sumOf } from "./show.js";
 
 const MAX_TIMEOUTS_LISTED = 200;
 const RESOLUTIONS_PER_CALL = 2000;
@@ -37,7 +37,8 @@ export function resolveAllButton(visit, file, action) {
   const spares = action === "release" ? ", but for those with an objection and those in another case too" : "";
   const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also earlier legs and those on other pages${spares}. This cannot be undone.`;
   return bulkButton(visit, action, action === "release" ? "Release all" : "Reject all", about, async () => {
-    const { waiting, actions, readAt } = await preview(file, action);
+    const { pages, waiting, actions, readAt } = await preview(file, action);
+    const others = [...new Set(pages.flatMap((page) => page.other_cases))].map((id) => link("case", id, short(id, 21)));
     return {
       subject: `case ${file.id}: ${stake(waiting, "waiting transfer", visit)}`,
       details: [
@@ -47,6 +48,8 @@ export function resolveAllButton(visit, file, action) {
             spared.length > 0 && el("p", "notice", `Will go on waiting ${cause}: ${stake(spared, "transfer", visit)}.`)
           );
         }),
+        ...changesSince(pages, "one of these transfers"),
+        others.length > 0 && el("p", "notice", "Some are in other cases too:", ...others.flatMap((it) => [" ", it])),
         remarks(actions),
       ],
       readAt,
@@ -144,6 +147,7 @@ async function preview({ id, alerts_through, read_at }, action) {
     after = page.next;
   }
   return {
+    pages,
     waiting: distinct(pages.flatMap((page) => page.items)),
     actions: distinct(pages.flatMap((page) => page.actions)),
     readAt: pages.at(-1)?.read_at ?? read_at,

@@ -77,15 +77,20 @@ interface Transfer extends Deadline {
 type ReadMark = { read_at: number; alerts_through: number };
 
 /** A transfer with all that bears on releasing it. */
-interface Standing extends Transfer, ReadMark {
+interface Standing extends Transfer, ReadMark, ChangedSince {
   cited_by: { case: string; status: string; number: number }[];
   objections: { ground: Ground; text: string }[];
   requests: Approval[];
   case_actions: Action[];
-  flag_changes: string[];
 }
 
-interface Preview {
+interface ChangedSince {
+  flag_changes: string[];
+  evidence_changes: string[];
+}
+
+interface Preview extends ChangedSince {
+  other_cases: string[];
   items: { position: number; amount: string; spared: string | null }[];
   actions: Action[];
   read_at: number;

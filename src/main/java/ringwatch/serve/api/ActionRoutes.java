@@ -67,6 +67,9 @@ final class ActionRoutes {
                     if (isNew) {
                         Actions.refuse(history.unseenChange(action, seen).or(() -> unseenNote(history, action, row)));
                     }
+                    if (isNew && seen == Long.MAX_VALUE) {
+                        refuseIfUndoing(action, history);
+                    }
                     boolean isNewClosing = isNew && action.verb().closesCase();
                     return actions.refuseIfColleagueResolved(call, id, isNewClosing ? readAt : Long.MAX_VALUE)
                             .thenCompose(_ -> actions.act(call, attempt, history));
@@ -156,6 +159,14 @@ final class ActionRoutes {
                         .formatted(undone.thing(), changes.seen()));
             });
             return true;
+        });
+    }
+
+    private static void refuseIfUndoing(Action action, History history) {
+        Actions.refuse(history.clashOf(action));
+        history.undoneIfLate(action).ifPresent(undone -> {
+            throw Actions.refusal("it could be a late one, and %s. If you mean it, send it again with seen %d"
+                    .formatted(undone.asCause(), history.lastPosition()));
         });
     }
 

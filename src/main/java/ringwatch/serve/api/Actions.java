@@ -16,7 +16,6 @@ import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
-import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -159,32 +158,16 @@ final class Actions {
 
     /** A rejection is final, so it does not pass on evidence that was withdrawn after its author had read it, or with no view after the transfer. Gives what keeps that so until it is saved. */
     CompletionStage<Precondition> refuseIfWithdrawn(Call call, List<TransferFile> toReject, long seen) {
-        if (toReject.isEmpty()) {
-            return CompletableFuture.completedFuture(Precondition.NONE);
-        }
-        var view = SenderView.at(
-                seen != Long.MAX_VALUE
-                        ? seen
-                        : toReject.stream()
-                                .mapToLong(TransferFile::position)
-                                .min()
-                                .orElseThrow());
-        return call.read(service.casework().premisesOf(toReject), rows -> rows)
-                .thenCompose(rows -> call.read(service.results().conflicts(rows, view), conflicts -> {
-                    rows.stream()
-                            .flatMap(row -> conflicts.of(row).stream())
-                            .findFirst()
-                            .ifPresent(change -> {
-                                throw refusal(
-                                        "a country, identifier or account in the transfer's alerts has been changed since (position %d)"
-                                                .formatted(change.position()));
-                            });
-                    return new Precondition(
-                            conflicts.readAt(),
-                            rows.stream()
-                                    .<Precondition.Thing>map(Precondition.Thing.Row::new)
-                                    .toList());
-                }));
+        return WithdrawnEvidence.read(service, call, toReject).thenApply(withdrawn -> {
+            for (var change : withdrawn.changes()) {
+                if (seen == Long.MAX_VALUE || change.position() > seen) {
+                    throw refusal(
+                            "a country, identifier or account in the transfer's alerts has been changed since (position %d)"
+                                    .formatted(change.position()));
+                }
+            }
+            return withdrawn.precondition();
+        });
     }
 
     static Problem keepsChanging() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -21,10 +22,36 @@ import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.casework.Viewpoint;
 
-/** Tells what releasing or rejecting all of a case's transfers would do, and all that was said about them. It saves nothing. */
+/** Tells what releasing or rejecting all of a case's transfers would do, and all that a view of them vouches for. It saves nothing. */
 record BulkPreview(Service service, Currency currency) {
     /** With their legs, these come to about one batch of transfers. */
     private static final int ALERTS_PER_PAGE = 125;
+
+    /** What the standings of a page's transfers add up to. */
+    private static final class Page {
+        private final List<Json.Members> items = new ArrayList<>();
+        private final Set<History.Entry> said = new LinkedHashSet<>();
+        private final Set<String> flagChanges = new LinkedHashSet<>();
+        private final Set<String> cases = new LinkedHashSet<>();
+
+        void add(Standing standing, Json.Members item) {
+            items.add(item);
+            said.addAll(standing.file().history().entries());
+            said.addAll(standing.caseActions());
+            flagChanges.addAll(standing.flagChanges());
+            standing.cases().forEach(inCase -> cases.add(inCase.status().id()));
+        }
+
+        Json.Members view(String ownCase) {
+            var others = cases.stream().filter(id -> !id.equals(ownCase)).toList();
+            return json -> {
+                Json.objects(json, "items", items, each -> each);
+                Json.objects(json, "actions", List.copyOf(said), CaseViews::actionWithSubject);
+                Json.strings(json, "flag_changes", List.copyOf(flagChanges), text -> text);
+                Json.strings(json, "other_cases", others, id -> id);
+            };
+        }
+    }
 
     CompletionStage<Reply> ofCase(Call call) {
         var id = call.parameter("id");
@@ -40,19 +67,22 @@ record BulkPreview(Service service, Currency currency) {
                             .filter(TransferFile::isWaiting)
                             .map(each -> each.transfer().id())
                             .distinct();
-                    var items = new ArrayList<Json.Members>();
-                    var said = new LinkedHashSet<History.Entry>();
+                    var sum = new Page();
                     return eachStanding(call, ids.toList(), each -> {
                                 if (each.file().isWaiting()
                                         && positions.contains(each.file().position())) {
-                                    items.add(item(each.file(), sparedFor(id, verb, call, each)));
-                                    said.addAll(each.file().history().entries());
-                                    said.addAll(each.caseActions());
+                                    sum.add(each, item(each.file(), sparedFor(id, verb, call, each)));
                                 }
                             })
-                            .thenApply(_ -> Reply.ok(json -> {
-                                Json.objects(json, "items", items, each -> each);
-                                Json.objects(json, "actions", List.copyOf(said), CaseViews::actionWithSubject);
+                            .thenCompose(_ -> WithdrawnEvidence.read(service, call, files))
+                            .thenApply(withdrawn -> Reply.ok(json -> {
+                                var changes = files.stream().flatMap(each -> withdrawn.inWordsFor(each).stream());
+                                sum.view(id).write(json);
+                                Json.strings(
+                                        json,
+                                        "evidence_changes",
+                                        changes.distinct().toList(),
+                                        text -> text);
                                 json.writeNumberProperty("read_at", file.readAt());
                                 json.writeStringProperty(
                                         "next", file.goesOnBelow(through) ? Long.toString(file.next()) : null);

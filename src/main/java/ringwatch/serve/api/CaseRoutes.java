@@ -101,13 +101,20 @@ final class CaseRoutes {
         int limit = limit(call, USUAL_ROWS, MAX_ROWS);
         return releaseRequests(call)
                 .thenCompose(requests -> call.read(
-                        service.casework().timeouts(checks, Long.MAX_VALUE, limit),
-                        page -> Reply.ok(json -> {
-                            listing(page.rows(), row -> views.timeout(row, requests))
-                                    .write(json);
-                            json.writeNumberProperty("checked_through", page.checkedThrough());
-                            json.writeNumberProperty("read_at", page.readAt());
-                        })));
+                                service.casework().timeouts(checks, Long.MAX_VALUE, limit), page -> page)
+                        .thenCompose(page -> timeouts(call, page, requests)));
+    }
+
+    private CompletionStage<Reply> timeouts(
+            Call call, TimeoutQueue.Page page, Map<Long, List<Approvals.Entry>> requests) {
+        var files = page.rows().items().stream().map(row -> row.standing().file());
+        return WithdrawnEvidence.read(service, call, files.toList())
+                .thenApply(withdrawn -> Reply.ok(json -> {
+                    listing(page.rows(), row -> views.timeout(row, requests, withdrawn))
+                            .write(json);
+                    json.writeNumberProperty("checked_through", page.checkedThrough());
+                    json.writeNumberProperty("read_at", page.readAt());
+                }));
     }
 
     private CompletionStage<Reply> caseFile(Call call, Function<CaseFile, Reply> reply) {
@@ -129,11 +136,13 @@ final class CaseRoutes {
     private CompletionStage<Reply> transferFile(Call call, Name id) {
         return releaseRequests(call)
                 .thenCompose(requests -> call.read(service.casework().standings(List.of(id)), found -> {
-                    if (found.isEmpty()) {
-                        throw missing("transfer", id.toString());
-                    }
-                    return Reply.ok(views.standing(found.getFirst(), requests));
-                }));
+                            if (found.isEmpty()) {
+                                throw missing("transfer", id.toString());
+                            }
+                            return found.getFirst();
+                        })
+                        .thenCompose(standing -> WithdrawnEvidence.read(service, call, List.of(standing.file()))
+                                .thenApply(withdrawn -> Reply.ok(views.standing(standing, requests, withdrawn)))));
     }
 
     private CompletionStage<Map<Long, List<Approvals.Entry>>> releaseRequests(Call call) {

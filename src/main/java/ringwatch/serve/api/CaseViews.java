@@ -146,7 +146,8 @@ record CaseViews(Service service, Currency currency) {
     }
 
     /** A transfer, with all that someone should see before releasing or rejecting it. */
-    Json.Members standing(Standing standing, Map<Long, List<Approvals.Entry>> releaseRequests) {
+    Json.Members standing(
+            Standing standing, Map<Long, List<Approvals.Entry>> releaseRequests, WithdrawnEvidence withdrawn) {
         return json -> {
             transfer(standing.file()).write(json);
             json.writeNumberProperty("read_at", standing.read().position());
@@ -164,6 +165,7 @@ record CaseViews(Service service, Currency currency) {
             });
             Json.objects(json, "case_actions", standing.caseActions(), CaseViews::actionWithSubject);
             Json.strings(json, "flag_changes", standing.flagChanges(), text -> text);
+            Json.strings(json, "evidence_changes", withdrawn.inWordsFor(standing.file()), text -> text);
             Json.objects(
                     json,
                     "requests",
@@ -172,9 +174,10 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    Json.Members timeout(TimeoutQueue.Row row, Map<Long, List<Approvals.Entry>> releaseRequests) {
+    Json.Members timeout(
+            TimeoutQueue.Row row, Map<Long, List<Approvals.Entry>> releaseRequests, WithdrawnEvidence withdrawn) {
         return json -> {
-            standing(row.standing(), releaseRequests).write(json);
+            standing(row.standing(), releaseRequests, withdrawn).write(json);
             json.writeStringProperty("late_check", row.check().label());
         };
     }

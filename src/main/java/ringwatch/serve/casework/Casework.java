@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Action;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
@@ -159,7 +158,7 @@ public final class Casework {
         }));
     }
 
-    public CompletableFuture<Read<List<Event>>> premisesOf(List<TransferFile> files) {
+    public CompletableFuture<Read<List<Premises.Premise>>> premisesOf(List<TransferFile> files) {
         return inquiries.ofShards((_, reads, done) -> Premises.read(readers.archive, reads, files, found(done)));
     }
 

@@ -98,6 +98,36 @@ public record History(List<Entry> entries) {
                 .filter(entry -> entry.position > seen);
     }
 
+    /**
+     * What an action on a case would undo if it had been held up on its way, which one with no view may have been. A reopening
+     * cannot be older than the first closing, nor a putting back than the first taking.
+     */
+    public Optional<Entry> undoneIfLate(Action next) {
+        long sentAfter = entries.stream()
+                .filter(entry -> entry.counts && presupposes(next.verb(), entry.action.verb()))
+                .mapToLong(Entry::position)
+                .findFirst()
+                .orElse(0);
+        return last(action -> undoes(next.verb(), action.verb())).filter(entry -> entry.position > sentAfter);
+    }
+
+    private static boolean presupposes(Action.Verb next, Action.Verb earlier) {
+        return next == Action.Verb.REOPEN
+                ? earlier.closesCase()
+                : next == Action.Verb.PUT_BACK && earlier == Action.Verb.TAKE;
+    }
+
+    private static boolean undoes(Action.Verb next, Action.Verb earlier) {
+        return switch (next) {
+            case TAKE -> earlier == Action.Verb.PUT_BACK;
+            case PUT_BACK -> earlier == Action.Verb.TAKE;
+            case REOPEN -> earlier.closesCase() || earlier == Action.Verb.TAKE;
+            case CONFIRM -> earlier == Action.Verb.REOPEN || earlier == Action.Verb.FALSE_ALARM;
+            case FALSE_ALARM -> earlier == Action.Verb.REOPEN;
+            default -> false;
+        };
+    }
+
     /** Whether the flag at this position was set or cleared by one of these actions, which then lies just below it. */
     public boolean explainsFlagAt(long position) {
         return entries.stream()

@@ -116,6 +116,7 @@ public record Standing(
     boolean isUndisputed() {
         return file.strongFindings().isEmpty()
                 && objections.isEmpty()
+                && flags.stream().noneMatch(each -> !each.exempt.set() && each.exempt.since() > file.position())
                 && !file.history().hasOpenNote()
                 && cases.stream()
                         .noneMatch(inCase -> inCase.status.isOpen()

@@ -210,12 +210,13 @@ class CaseworkIT extends CaseworkStory {
         muleCase("UM", "u2", "7");
         ana.post(path + "/actions", "{'action':'false_alarm','why':'small'}").ok();
 
-        ana.post(path + "/actions", "{'action':'reopen','why':'a second look'}").ok();
+        ana.overwrite(path + "/actions", "{'action':'reopen','why':'a second look'}")
+                .ok();
         assertThat(ana.get(path + "/file").ok().get("open_alert_count").asInt()).isOne();
         assertThat(ids(ana.get("/v1/queue?view=newest"))).contains(id);
         assertThat(ids(ana.get("/v1/queue?min_amount=777777"))).doesNotContain(id);
 
-        ana.post(path + "/actions", "{'action':'reopen','why':'at both'}").ok();
+        ana.overwrite(path + "/actions", "{'action':'reopen','why':'at both'}").ok();
         assertThat(ana.get(path + "/file").ok().get("open_alert_count").asInt()).isEqualTo(2);
     }
 
@@ -223,9 +224,10 @@ class CaseworkIT extends CaseworkStory {
     void reopeningOpensACaseThatWasClosedTwiceForTheSameAlerts() throws Exception {
         var path = "/v1/cases/" + muleCase("WM", "w1", "10");
         ana.post(path + "/actions", "{'action':'false_alarm','why':'a gift'}").ok();
-        confirm(ana, path);
+        ana.overwrite(path + "/actions", "{'action':'confirm','why':'fraud'}").ok();
 
-        ana.post(path + "/actions", "{'action':'reopen','why':'a second look'}").ok();
+        ana.overwrite(path + "/actions", "{'action':'reopen','why':'a second look'}")
+                .ok();
 
         assertThat(ana.get(path + "/file").ok().get("status").asString()).isEqualTo("open");
     }

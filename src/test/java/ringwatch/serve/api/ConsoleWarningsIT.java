@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,53 @@ class ConsoleWarningsIT extends ConsoleStory {
         picture("releasingAllOverANote");
         browser.answer("Release all", "ben agrees now");
         browser.sees("Released: 2. Still waiting as their payer is flagged: 1.");
+    }
+
+    @Test
+    void releasingAllShowsAFlagOnTheMiddleOfARing() throws Exception {
+        admin.submitLines(
+                        CaseworkStory.timed("m1", "MA", "MB", "9000", "10:00"),
+                        CaseworkStory.timed("m2", "MB", "MC", "8100", "11:00"),
+                        CaseworkStory.timed("m3", "MC", "MA", "7400", "13:00"),
+                        CaseworkStory.timed("m4", "MC", "MA", "7300", "14:00"))
+                .lines();
+        var id = caseOf("m3");
+        assertThat(caseOf("m4")).isEqualTo(id);
+        admin.post("/v1/flags", "{'subject':'MB','flag':'mule'}").ok();
+        openCase(id);
+
+        browser.press("Release all");
+
+        browser.seesInDialog("MB has been flagged as a mule since one of these transfers was made");
+    }
+
+    @Test
+    void aRejectionShowsTheEvidenceThatWasWithdrawn() throws Exception {
+        for (var account : List.of("WM", "WN")) {
+            admin.post("/v1/accounts", "{'account':'" + account + "','customer':'W'}")
+                    .ok();
+        }
+        admin.post("/v1/flags", "{'subject':'WM','flag':'mule'}").ok();
+        admin.submit(Caller.transfer("w1", "WP", "WN", "10")).ok();
+        admin.submit(Caller.transfer("w2", "WP", "WN", "20")).ok();
+        var id = caseOf("w1");
+        assertThat(caseOf("w2")).isEqualTo(id);
+        admin.overwrite("/v1/accounts", "{'account':'WN','customer':'another'}");
+        cleo.get("/v1/approvals")
+                .ok()
+                .get("items")
+                .valueStream()
+                .filter(request -> request.get("kind").asString().equals("account"))
+                .forEach(request -> cleo.post(
+                                "/v1/approvals/" + request.get("id").asString(), "{'approve':true}")
+                        .ok());
+        openCase(id);
+
+        for (var button : List.of("Reject", "Reject all")) {
+            browser.press(button);
+            browser.seesInDialog("The row of WN has been changed since");
+            browser.press("Cancel");
+        }
     }
 
     @Test

@@ -23,8 +23,10 @@ class StaleViewsIT extends CaseworkStory {
         var anaElsewhere = ben.with(ana.token());
         var path = "/v1/cases/" + muleCase("TWICE", "twice", "10");
         for (int round = 1; round <= 10; round++) {
-            confirm(ana, path);
-            var reopen = "{'action':'reopen','why':'a second look'}";
+            var confirmed = ana.overwrite(path + "/actions", "{'action':'confirm','why':'fraud'}")
+                    .ok();
+            var reopen =
+                    round == 1 ? "{'action':'reopen','why':'no view'}" : action("reopen", confirmed.get("position"));
             var twin = CompletableFuture.supplyAsync(() -> anaElsewhere.post(path + "/actions", reopen));
 
             assertThat(ana.post(path + "/actions", reopen).ok())
@@ -56,6 +58,40 @@ class StaleViewsIT extends CaseworkStory {
 
         ana.post(path + "/actions", copy).isProblem(409, "ana chose " + later);
         assertThat(ana.get(path + "/file").ok().get("actions")).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false_alarm reopen confirm, reopen",
+        "false_alarm reopen, false_alarm",
+        "false_alarm, confirm",
+        "take put_back, take"
+    })
+    void anActionWithNoViewUndoesNothingThatItsAuthorMayHaveDoneLater(String done, String late) throws Exception {
+        var id = done.replace(" ", "") + "-" + late;
+        var path = "/v1/cases/" + muleCase("BLIND" + id, id, "10") + "/actions";
+        Object seen = 0;
+        for (var verb : done.split(" ", -1)) {
+            seen = ana.post(path, action(verb, seen)).ok().get("seen");
+        }
+
+        ana.post(path, "{'action':'" + late + "','why':'held up'}").isProblem(409, "again with seen " + seen);
+        ana.post(path, action(late, seen)).ok();
+    }
+
+    @Test
+    void rejectingAllWithNoViewPassesAChangeFromBeforeTheTransferThatRestsOnIt() throws Exception {
+        var path = "/v1/cases/" + muleCase("EARLY", "early1", "10") + "/transfers";
+        admin.post("/v1/accounts", "{'account':'EARLY','customer':'E'}").ok();
+        admin.post("/v1/accounts", "{'account':'SIBLING','customer':'mistaken'}")
+                .ok();
+        admin.overwrite("/v1/accounts", "{'account':'SIBLING','customer':'E'}").ok();
+        admin.submit(Caller.transfer("early2", "SOMEONE", "SIBLING", "10")).ok();
+        caseOf(cluster, ana, "early2");
+
+        var all = ana.post(path, "{'action':'reject','why':'fraud'}").ok();
+
+        assertThat(all.get("resolved").asInt()).isEqualTo(2);
     }
 
     @Test

@@ -170,6 +170,16 @@ class ResolutionRulesTest {
     }
 
     @Test
+    void aTimeoutWhosePayeeHasLostItsExemptionIsNotCleanToAnyView() {
+        office.flag("SHOP", Flag.EXEMPT_ACCOUNT, false);
+        var id = office.timeout("leg", "PAYER", "SHOP");
+        office.flag("SHOP", Flag.EXEMPT_ACCOUNT, true);
+
+        assertThat(ResolutionRules.forCleanTimeout(wish(id, Verb.RELEASE), page(), standing(id)))
+                .isEqualTo(new Ruling.Spared(Cause.CHANGED_SINCE));
+    }
+
+    @Test
     void rejectingAllOfACaseLeavesALegWhoseOwnAlertIsInAnother() {
         var leg = office.timeout("leg");
         office.alert(leg, Reason.MULE, "MULE", 1);
