@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.uplink.Outbox;
@@ -12,24 +13,28 @@ import ringwatch.serve.query.Read;
 final class Keyring {
     private final Ledger ledger;
     private final Outbox outbox;
-    private volatile String adminTokenHash;
+    private volatile FolderSecrets secrets;
 
     Keyring(Ledger ledger, Outbox outbox, String adminTokenHash) {
         this.ledger = ledger;
         this.outbox = outbox;
-        this.adminTokenHash = adminTokenHash;
+        secrets = new FolderSecrets(adminTokenHash, 0, null);
     }
 
     String adminTokenHash() {
-        return adminTokenHash;
+        return secrets.adminTokenHash();
     }
 
-    void setAdminTokenHash(String hash) {
-        adminTokenHash = hash;
+    FolderSecrets secrets() {
+        return secrets;
+    }
+
+    void setSecrets(FolderSecrets read) {
+        secrets = read;
     }
 
     Read<Grant> grant(String tokenHash) {
-        if (tokenHash.equals(adminTokenHash)) {
+        if (tokenHash.equals(adminTokenHash())) {
             return new Read.Found<>(new Grant(tokenHash, "admin", Grant.Role.ADMIN));
         }
         return outbox.isInTouch() ? Read.of(ledger.grant(tokenHash)) : new Read.Unavailable<>(Readiness.OUT_OF_TOUCH);

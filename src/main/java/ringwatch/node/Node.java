@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
@@ -59,8 +60,13 @@ public final class Node implements Service {
     }
 
     /** From any thread. Replaces the admin token that the cluster's settings named. */
-    public void setAdminTokenHash(String hash) {
-        parts.keyring.setAdminTokenHash(hash);
+    public void setFolderSecrets(FolderSecrets secrets) {
+        parts.keyring.setSecrets(secrets);
+    }
+
+    @Override
+    public FolderSecrets folderSecrets() {
+        return parts.keyring.secrets();
     }
 
     /** Before the start. The listener hears of each format in force before the node stores anything in it, but for its log. */

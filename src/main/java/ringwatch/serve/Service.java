@@ -3,6 +3,7 @@ package ringwatch.serve;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.SignIns;
@@ -36,6 +37,13 @@ public interface Service {
     Backtests backtests();
 
     Controls controls();
+
+    /** The format in force. Does not wait. */
+    default int format() {
+        return casework().format();
+    }
+
+    FolderSecrets folderSecrets();
 
     NodeStatus status();
 

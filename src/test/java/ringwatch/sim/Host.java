@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -241,7 +242,7 @@ final class Host {
     }
 
     void rotateAdminToken(String hash) {
-        Objects.requireNonNull(service).setAdminTokenHash(hash);
+        Objects.requireNonNull(service).setFolderSecrets(new FolderSecrets(hash, wallMicros(), null));
     }
 
     Optional<NodeStatus> status() {

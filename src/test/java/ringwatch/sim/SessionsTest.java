@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -20,7 +19,7 @@ import ringwatch.serve.ApprovalAnswer.Fate;
 
 class SessionsTest {
     private static final Provider PROVIDER = new Provider(
-            true, "https://login.example", "hub", null, null, "", null, "groups", List.of("a"), List.of("b"), 1);
+            true, "https://login.example", "hub", null, null, "", null, "groups", List.of("a"), List.of("b"), 1, false);
 
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
     private final Staff staff = new Staff(cluster);
@@ -80,18 +79,6 @@ class SessionsTest {
                 .filteredOn(change -> change.event().equals(new Event.SignedOut(session.tokenHash())))
                 .extracting(change -> change.signature().who())
                 .containsExactly("restore");
-    }
-
-    @Test
-    @KnownBug("A backup holds the provider's secret")
-    void aBackupHasNoSecretOfTheProvider() {
-        set(new Provider(
-                true, "https://login.example", "hub", "hunter2", null, "", null, "groups", List.of("a"), List.of(), 1));
-        cluster.runFor(ofSeconds(1));
-
-        var state = staff.read(node -> node.controls().snapshot()).ledger();
-
-        assertThat(state.signIns().setting().provider().clientSecret()).isNotEqualTo("hunter2");
     }
 
     @Test

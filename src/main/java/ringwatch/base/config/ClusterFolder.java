@@ -19,8 +19,11 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -107,7 +110,7 @@ public final class ClusterFolder {
 
     /** Comes last, so that a crash leaves either a whole cluster or none. */
     public void complete(ClusterConfig config, boolean tls) {
-        write(new ConfigFile.Settings(tls, config));
+        write(new ConfigFile.Settings(tls, config, null, Tokens.random()));
     }
 
     private void write(ConfigFile.Settings next) {
@@ -263,8 +266,28 @@ public final class ClusterFolder {
         var old = settings();
         var token = Tokens.create();
         writeToken(token);
-        write(new ConfigFile.Settings(old.tls(), old.cluster().withAdminTokenHash(Tokens.hash(token))));
+        long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        write(new ConfigFile.Settings(
+                old.tls(), old.cluster().withAdminTokenHash(Tokens.hash(token)), nowMicros, old.sealingKey()));
         settings = null;
+    }
+
+    /** False if the folder has one already. */
+    public boolean addSealingKey() {
+        var old = settings();
+        if (old.sealingKey() == null) {
+            write(new ConfigFile.Settings(old.tls(), old.cluster(), old.rotatedMicros(), Tokens.random()));
+            settings = null;
+        }
+        return old.sealingKey() == null;
+    }
+
+    public FolderSecrets secrets() {
+        var now = settings();
+        return new FolderSecrets(
+                now.cluster().adminTokenHash(),
+                Objects.requireNonNullElse(now.rotatedMicros(), 0L),
+                now.sealingKey() == null ? null : new SealingKey(now.sealingKey()));
     }
 
     private void writeToken(String token) throws IOException {

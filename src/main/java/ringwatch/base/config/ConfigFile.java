@@ -31,8 +31,12 @@ final class ConfigFile {
         return (file.toPrettyString() + "\n").getBytes(UTF_8);
     }
 
-    /** What the file holds. */
-    record Settings(boolean tls, ClusterConfig cluster) {}
+    /** What the file holds. Releases before format 5 lack the last two, which are {@link FolderSecrets}, and pass over them. */
+    record Settings(
+            boolean tls,
+            ClusterConfig cluster,
+            @Nullable Long rotatedMicros,
+            @Nullable String sealingKey) {}
 
     /** The members, when they are no longer those of the settings. Earlier releases named no cluster. */
     record Roster(@Nullable UUID cluster, List<Member> members) {}

@@ -27,7 +27,7 @@ public final class Tokens {
         return token.matches("rws_[\\w-]{43}");
     }
 
-    private static String random() {
+    static String random() {
         var bytes = new byte[RANDOM_BYTES];
         RANDOM.nextBytes(bytes);
         return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);

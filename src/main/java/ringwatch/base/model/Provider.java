@@ -23,20 +23,30 @@ public record Provider(
         String groupsClaim,
         List<String> analystGroups,
         List<String> adminGroups,
-        long sessionMicros) {
+        long sessionMicros,
+        @Since(5) boolean isSecretSealed) {
     public Provider withEnabled(boolean value) {
+        return with(value, clientSecret, isSecretSealed);
+    }
+
+    public Provider withSecret(String secret, boolean isSealed) {
+        return with(enabled, secret, isSealed);
+    }
+
+    private Provider with(boolean isEnabled, @Nullable String secret, boolean isSealed) {
         return new Provider(
-                value,
+                isEnabled,
                 issuer,
                 clientId,
-                clientSecret,
+                secret,
                 authority,
                 scope,
                 nameClaim,
                 groupsClaim,
                 analystGroups,
                 adminGroups,
-                sessionMicros);
+                sessionMicros,
+                isSealed);
     }
 
     public Optional<Grant.Role> roleOf(Collection<String> groups) {

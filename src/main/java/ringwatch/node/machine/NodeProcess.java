@@ -254,7 +254,7 @@ public final class NodeProcess {
         try {
             var now = new ClusterFolder(folder.dir());
             if (now.config().id().equals(config.id())) {
-                node.setAdminTokenHash(now.config().adminTokenHash());
+                node.setFolderSecrets(now.secrets());
                 var listed = now.added();
                 if (!listed.equals(added)) {
                     added = listed;

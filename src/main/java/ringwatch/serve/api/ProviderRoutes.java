@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.SealingKey;
 import ringwatch.base.config.Trust;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.RuleValues;
@@ -23,6 +25,9 @@ import ringwatch.serve.signin.RelyingParty;
 
 /** Shows and sets the provider through which people sign in. */
 final class ProviderRoutes {
+    static final String UNREADABLE_SECRET = "this node's cluster.json lacks the key to the provider's secret."
+            + " After a restore, give the secret again with `provider set`. Otherwise copy that file to this host";
+
     private static final List<String> FIELDS = List.of(
             "enabled",
             "issuer",
@@ -104,13 +109,42 @@ final class ProviderRoutes {
         var wanted = enabled != null && FIELDS.stream().skip(1).noneMatch(row::has)
                 ? current(call).thenApply(provider -> provider.withEnabled(enabled))
                 : CompletableFuture.completedFuture(parse(row));
-        return wanted.thenCompose(this::probed)
+        return wanted.thenApply(this::sealed)
+                .thenCompose(this::probed)
                 .thenComposeAsync(
                         provider -> changes.save(
                                 call,
                                 new Event.ProviderChanged(provider),
                                 _ -> Reply.ok(view(provider)).now()),
                         call.executor());
+    }
+
+    /** Nodes of format 4 need the secret as it is. Switching off must always work. */
+    private Provider sealed(Provider provider) {
+        var key = service.folderSecrets().sealingKey();
+        var secret = provider.clientSecret();
+        if (provider.enabled() && opened(provider, key).isEmpty()) {
+            throw new Problem(409, "client_secret: " + UNREADABLE_SECRET);
+        } else if (secret == null || provider.isSecretSealed() || service.format() < 5) {
+            return provider;
+        } else if (key != null) {
+            return provider.withSecret(key.seal(secret), true);
+        } else if (service.provider()
+                .filter(now -> secret.equals(now.provider().clientSecret()))
+                .isPresent()) {
+            return provider;
+        }
+        throw Problem.refused(
+                "This node has no key to seal the secret. Run `upgrade --finish`, and copy cluster.json to each host");
+    }
+
+    /** With its secret in plain text, if this key can open that. */
+    static Optional<Provider> opened(Provider provider, @Nullable SealingKey key) {
+        return provider.isSecretSealed()
+                ? Optional.ofNullable(key)
+                        .flatMap(own -> own.open(requireNonNull(provider.clientSecret())))
+                        .map(secret -> provider.withSecret(secret, false))
+                : Optional.of(provider);
     }
 
     /** A change ends every session, so a misspelt issuer would lock out the admin who made it. */
@@ -133,7 +167,8 @@ final class ProviderRoutes {
                 requireNonNullElse(text(row, "groups_claim"), "groups"),
                 groups(row, "analyst_groups"),
                 groups(row, "admin_groups"),
-                RuleValues.durationMicros("session", requireNonNullElse(text(row, "session"), "PT8H")));
+                RuleValues.durationMicros("session", requireNonNullElse(text(row, "session"), "PT8H")),
+                false);
         if (provider.analystGroups().isEmpty() && provider.adminGroups().isEmpty()) {
             throw new BadInput("analyst_groups, admin_groups: got neither, expected a group in one or both");
         } else if (provider.sessionMicros() > LONGEST_SESSION_MICROS) {

@@ -14,6 +14,7 @@ import ringwatch.base.config.Tokens;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Provider;
 import ringwatch.cluster.ledger.SignIns;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
@@ -68,7 +69,7 @@ final class SignInRoutes {
     }
 
     private CompletionStage<Reply> begin(Call call) {
-        var provider = required().provider();
+        var provider = opened(required());
         var attempt = new Attempt(Tokens.createForSession(), redirect(call));
         return orProblem(party.loginPage(provider, attempt, "login".equals(call.query("prompt")), call.executor()))
                 .thenApply(page -> Reply.ok(json -> {
@@ -106,7 +107,7 @@ final class SignInRoutes {
         var hash = Tokens.hash(attempt.token());
         var author = new Author(Author.NODE, call.arrivedNanos(), call.sender()::isWaiting);
         var from = String.valueOf(call.request().remoteAddress().hostAddress());
-        return orProblem(party.finish(setting.provider(), attempt, code, from))
+        return orProblem(party.finish(opened(setting), attempt, code, from))
                 .thenCompose(visitor ->
                         service.intake().save(new Amendment(List.of(signIn(visitor, hash, setting)), author)))
                 .thenApplyAsync(OutcomeViews::firstPosition, call.executor())
@@ -126,6 +127,11 @@ final class SignInRoutes {
     private SignIns.Setting required() {
         return inForce()
                 .orElseThrow(() -> new Problem(404, "No provider is enabled. An admin sets one at /v1/provider"));
+    }
+
+    private Provider opened(SignIns.Setting setting) {
+        return ProviderRoutes.opened(setting.provider(), service.folderSecrets().sealingKey())
+                .orElseThrow(() -> Problem.unavailable(ProviderRoutes.UNREADABLE_SECRET));
     }
 
     /** The provider holds it to the addresses that are registered there. */

@@ -41,6 +41,10 @@ final class UpgradeCommand extends Printing implements Runnable {
                 throw new Failure("No node reads format %d yet. Restart them with %s, one at a time"
                         .formatted(Formats.NEWEST, Release.VERSION));
             }
+            if (finish && dir.folder().addSealingKey()) {
+                out().println(
+                                "cluster.json now has a key for the sign-in provider's secret. Before you set one, copy that file to each node's host.");
+            }
         }
     }
 

@@ -13,6 +13,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.FolderSecrets;
+import ringwatch.base.config.SealingKey;
 import ringwatch.base.config.Tokens;
 import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Alert;
@@ -29,6 +31,7 @@ import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.SignIns;
 import ringwatch.cluster.mesh.HardChecks;
@@ -58,6 +61,7 @@ import ringwatch.tools.audit.Totals;
 
 /** A node that keeps what it is sent and approves it, unless a test sets another outcome. */
 class FakeService implements Service, Intake, Results, Imports {
+    volatile FolderSecrets secrets = new FolderSecrets("", 0, new SealingKey("of this cluster"));
     final List<Event> saved = new ArrayList<>();
     final Map<String, Grant> knownHere = new ConcurrentHashMap<>();
     final List<Grant> inForce = new CopyOnWriteArrayList<>();
@@ -167,6 +171,16 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public Backtests backtests() {
         return (_, _, _) -> CompletableFuture.completedFuture(new Read.Missing<>());
+    }
+
+    @Override
+    public int format() {
+        return Formats.NEWEST;
+    }
+
+    @Override
+    public FolderSecrets folderSecrets() {
+        return secrets;
     }
 
     @Override

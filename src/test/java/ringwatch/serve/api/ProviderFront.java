@@ -26,6 +26,7 @@ final class ProviderFront implements AutoCloseable {
     volatile String failingPath = "";
     volatile String idToken = "";
     volatile boolean refusesBasic;
+    volatile String lastAuthorization = "";
 
     private final LocalProvider provider;
     private final Caller admin;
@@ -89,6 +90,7 @@ final class ProviderFront implements AutoCloseable {
 
     private void redeem(HttpExchange exchange) throws IOException {
         var authorization = exchange.getRequestHeaders().getFirst("Authorization");
+        lastAuthorization = String.valueOf(authorization);
         if (refusesBasic && authorization != null) {
             send(exchange, 401, "{'error':'invalid_client'}");
         } else if (!idToken.isEmpty()) {

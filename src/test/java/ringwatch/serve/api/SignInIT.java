@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.LocalProvider.claims;
 
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,6 +32,7 @@ class SignInIT extends ConsoleStory {
                         "--issuer",
                         provider.issuer(),
                         "--client-id=hub",
+                        "--client-secret-file=" + Files.writeString(scratch.resolve("secret"), "hunter2"),
                         "--analysts=fraud",
                         "--admins=ops")
                 .succeeded();
@@ -98,6 +101,23 @@ class SignInIT extends ConsoleStory {
         cy.delete("/v1/session").ok();
         assertThat(at(3).with(cy.token()).get("/v1/me").status()).isEqualTo(401);
         ana.delete("/v1/session").isProblem(409, "no session");
+    }
+
+    @Test
+    @Order(3)
+    void aBackupHasTheProviderButNotItsSecret(@TempDir Path scratch) throws Exception {
+        cluster.run("backup", scratch.resolve("backup").toString()).succeeded();
+
+        var bytes = new StringBuilder();
+        try (var files = Files.walk(scratch)) {
+            for (var file : files.filter(Files::isRegularFile).toList()) {
+                bytes.append(Files.readString(file, ISO_8859_1));
+            }
+        }
+        // The last character of a stored text is marked, and so matches nothing.
+        assertThat(List.of("http://localhost", "hunter"))
+                .map(text -> bytes.indexOf(text) >= 0)
+                .containsExactly(true, false);
     }
 
     @Test

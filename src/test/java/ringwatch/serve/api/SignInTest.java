@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.LocalProvider.beginAt;
 import static ringwatch.serve.api.LocalProvider.claims;
@@ -8,6 +9,7 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -21,7 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.config.FolderSecrets;
+import ringwatch.base.config.SealingKey;
 import ringwatch.base.model.Event;
+import ringwatch.base.wire.Codec;
 
 class SignInTest {
     private static final String ANA = claims("ana", "fraud");
@@ -216,6 +221,41 @@ class SignInTest {
         admin.post("/v1/provider", provider.settings(",'authority':'none'")).isProblem(400, "authority");
         admin.post("/v1/provider", provider.settings(",'secret':'x'")).isProblem(400, "unknown field");
         assertThat(served.node.saved).hasSize(1);
+    }
+
+    @Test
+    void theSecretIsSavedSealedAndReachesTheProviderPlain() throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            front.begin().finishAt(admin).ok();
+
+            assertThat(ClientSecretBasic.parse(front.lastAuthorization)
+                            .getClientSecret()
+                            .getValue())
+                    .isEqualTo("hunter2");
+            assertThat(served.node.saved)
+                    .map(event -> new String(Codec.of(Event.class).encode(event), UTF_8))
+                    .anyMatch(bytes -> bytes.contains("127.0.0.1"))
+                    .noneMatch(bytes -> bytes.contains("hunter"));
+        }
+    }
+
+    @Test
+    void aRestoredClusterAsksForTheSecretAgain() {
+        served.node.secrets = new FolderSecrets("", 0, new SealingKey("of the restored cluster"));
+
+        admin.post("/v1/sign-in" + LocalProvider.REDIRECT, "").isProblem(503, "provider set");
+        admin.post("/v1/provider", "{'enabled':false}").ok();
+        admin.post("/v1/provider", "{'enabled':true}").isProblem(409, "provider set");
+        admin.post("/v1/provider", provider.settings(",'client_secret':'hunter2'"))
+                .ok();
+        beginAt(admin, "s1", ANA).finishAt(admin).ok();
+    }
+
+    @Test
+    void aNodeWithNoKeySavesNoNewSecret() {
+        served.node.secrets = new FolderSecrets("", 0, null);
+
+        admin.post("/v1/provider", provider.settings(",'client_secret':'new'")).isProblem(429, "cluster.json");
     }
 
     private Stream<Event> signIns() {
