@@ -11,6 +11,6 @@ A call from `token rotate` was considered and dropped: the command must work whi
 
 **Cost.** About 17 bytes for each batch of changes. While nodes differ in the token, they end each other's requests of it.
 
-**Not covered.** A rotation before `upgrade --finish`.
+**Later.** [An event for the rotation](the-feed-lacked-operations.md) replaced the empty change, and covers a rotation before `upgrade --finish`.
 
 **Test.** `SecondApprovalsTest.aRotationEndsTheRequestsOfTheOldFolderTokenAndNoOthers`.

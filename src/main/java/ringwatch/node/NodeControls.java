@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Operation;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Placement;
@@ -44,6 +45,7 @@ final class NodeControls implements Controls {
     private final Presence presence;
     private final PlacementController placementController;
     private final Proposer proposer;
+    private final OperationReporter operations;
     private final Supplier<Map<Integer, Long>> clockOffsets;
     private final ArchiveDesk archiveDesk;
     private final Holds holds;
@@ -57,6 +59,7 @@ final class NodeControls implements Controls {
             Presence presence,
             PlacementController placementController,
             Proposer proposer,
+            OperationReporter operations,
             ArchiveDesk archiveDesk,
             Holds holds,
             Packer packer,
@@ -65,6 +68,7 @@ final class NodeControls implements Controls {
         this.holds = holds;
         this.packer = packer;
         this.proposer = proposer;
+        this.operations = operations;
         this.clockOffsets = clockOffsets;
         this.log = log;
         this.presence = presence;
@@ -153,10 +157,14 @@ final class NodeControls implements Controls {
     }
 
     @Override
-    public CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros) {
+    public CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros, String tokenHash) {
         return inquiries
-                .ofLedger(_ -> {
-                    proposer.propose(new Proposal.ResetStamps(lastStampMicros));
+                .ofLedger(ledger -> {
+                    if (ledger.format() >= 5) {
+                        order(new Event.Operated(new Operation.ClockReset(lastStampMicros)), null, tokenHash);
+                    } else {
+                        proposer.propose(new Proposal.ResetStamps(lastStampMicros));
+                    }
                     return lastStampMicros;
                 })
                 .thenCompose(_ -> clocks());
@@ -208,8 +216,16 @@ final class NodeControls implements Controls {
                 .thenCompose(_ -> inquiries.ofLedger(ledger -> ledger.hasBegunBackup(id)));
     }
 
+    @Override
+    public void noteLoss(Operation.Loss loss, String tokenHash) {
+        operations.report(loss, asLogged(tokenHash));
+    }
+
     private void order(Event event, @Nullable Placement placement, String tokenHash) {
-        proposer.propose(
-                new Proposal.Ordered(event, placement, tokenHash.equals(keyring.adminTokenHash()) ? null : tokenHash));
+        proposer.propose(new Proposal.Ordered(event, placement, asLogged(tokenHash)));
+    }
+
+    private @Nullable String asLogged(String tokenHash) {
+        return tokenHash.equals(keyring.adminTokenHash()) ? null : tokenHash;
     }
 }

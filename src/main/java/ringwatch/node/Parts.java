@@ -140,6 +140,7 @@ final class Parts {
     final Traffic traffic;
     final Gauges gauges;
     final Intake intake;
+    final OperationReporter operations;
     final Controls controls;
     final RoomMaker roomMaker;
     final Readiness readiness;
@@ -350,6 +351,7 @@ final class Parts {
         var archiveDesk = new ArchiveDesk(new ArchiveDesk.Node(
                 config.id().toString(), front, keepLoop, ledger, machine.log(), machine.disk(), inquiries, proposer));
         roomMaker = new RoomMaker(id, ledger, presence, checkpointer.eraser(), proposer);
+        operations = new OperationReporter(front, ledger, keyring, proposer);
         controls = new NodeControls(
                 config,
                 keyring,
@@ -358,6 +360,7 @@ final class Parts {
                 presence,
                 placementController,
                 proposer,
+                operations,
                 archiveDesk,
                 holds,
                 parcels.packer(),

@@ -153,6 +153,7 @@ final class Relay implements Follower.Listener {
     private void tick() {
         if (parts.outbox.isInTouch()) {
             parts.parcels.tick();
+            parts.operations.tick();
         }
         boolean wasReady = parts.presence.isUp(parts.id);
         parts.updateStatus();

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import ringwatch.base.model.Operation;
 import ringwatch.base.model.Retention;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.Stamps;
@@ -26,7 +27,7 @@ public interface Controls {
     CompletableFuture<Read<Clocks>> clocks();
 
     /** Tries once to let stamps go on from the agreed time, if this is the last and stands ahead. Trying again is harmless. */
-    CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros);
+    CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros, String tokenHash);
 
     CompletableFuture<Read<Releases>> releases();
 
@@ -35,6 +36,9 @@ public interface Controls {
 
     /** Tries once to enter a backup in the feed of changes, and tells whether it is there. Trying again is harmless. */
     CompletableFuture<Read<Boolean>> noteBackup(String id, String tokenHash);
+
+    /** Enters a declaration in the feed of changes, as soon as the log takes it. */
+    void noteLoss(Operation.Loss loss, String tokenHash);
 
     /** The start of a backup. It has all that was acknowledged before the call. */
     CompletableFuture<Read<Snapshot>> snapshot();

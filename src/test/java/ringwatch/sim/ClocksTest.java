@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Operation;
 import ringwatch.base.model.Retention;
+import ringwatch.base.model.SignedChange;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Stamps.Refusal;
 import ringwatch.pipeline.ingest.Outcome;
@@ -224,10 +227,12 @@ class ClocksTest {
     @Test
     void anOperatorResetsStampsThatStandAYearAheadAndThatOutlastsARestart() {
         long ahead = stampWhileAllClocksAreAheadBy(365 * 24 * HOUR_MICROS);
-        cluster.ask(node -> node.controls().resetStamps(ahead - 1));
+        cluster.ask(node ->
+                node.controls().resetStamps(ahead - 1, node.folderSecrets().adminTokenHash()));
         assertRefused(Refusal.AHEAD);
 
-        cluster.ask(node -> node.controls().resetStamps(ahead));
+        cluster.ask(
+                node -> node.controls().resetStamps(ahead, node.folderSecrets().adminTokenHash()));
 
         assertNextStampIsTrue();
         cluster.awaitTrim();
@@ -235,6 +240,9 @@ class ClocksTest {
         faults.healAll();
         cluster.runUntilCalm();
         assertNextStampIsTrue();
+        assertThat(new Staff(cluster).changes())
+                .map(SignedChange::event)
+                .containsExactly(new Event.Operated(new Operation.ClockReset(ahead)));
     }
 
     @Test

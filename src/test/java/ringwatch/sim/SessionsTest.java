@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -13,6 +14,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Provider;
 import ringwatch.base.model.Rules;
+import ringwatch.base.model.SignedChange;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ApprovalAnswer.Fate;
@@ -79,6 +81,24 @@ class SessionsTest {
                 .filteredOn(change -> change.event().equals(new Event.SignedOut(session.tokenHash())))
                 .extracting(change -> change.signature().who())
                 .containsExactly("restore");
+    }
+
+    @Test
+    @KnownBug("Restoring a backup of format 4 ends its sessions with no item in the feed")
+    void soItHasIfTheBackupIsOfTheLastRelease() {
+        var old = SimulatedCluster.inFormat(4, 1);
+        var oldStaff = new Staff(old);
+        var admin = oldStaff.hire("ada", Grant.Role.ADMIN);
+        var setting = (Receipt.Stored) oldStaff.save(admin, new Event.ProviderChanged(PROVIDER));
+        var session = new Grant("hers", "ana", Grant.Role.ANALYST, false, Long.MAX_VALUE, true);
+        var _ = (Receipt.Stored) oldStaff.save(admin, new Event.SignedIn(session, "s1", setting.firstPosition()));
+        var backup = new SimulatedBackup(old);
+        backup.start();
+        old.runUntil("it is taken", backup::isDone);
+
+        assertThat(new Staff(SimulatedCluster.restoredFrom(backup, 2)).changes())
+                .map(SignedChange::event)
+                .contains(new Event.SignedOut("hers"));
     }
 
     @Test

@@ -134,6 +134,9 @@ public sealed interface Event {
     @Since(4)
     record SignedOut(String tokenHash) implements Event {}
 
+    @Since(5)
+    record Operated(Operation operation) implements Event {}
+
     default boolean isReferenceData() {
         return this instanceof Account
                 || this instanceof Identifier

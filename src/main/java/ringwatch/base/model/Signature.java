@@ -32,6 +32,11 @@ public record Signature(
         return tokenId == null && who.equals(FOLDER);
     }
 
+    /** Whether a rotation at that time has replaced the token that signed. */
+    public boolean isOfFolderBefore(long rotatedMicros) {
+        return isOfFolder() && atMicros < rotatedMicros;
+    }
+
     /** Letter case makes no second person, and nor does a second account under the same name. */
     public boolean isBy(String name) {
         return withoutNumber(who).equalsIgnoreCase(withoutNumber(name));

@@ -14,6 +14,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Guarded;
+import ringwatch.base.model.Operation;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
@@ -183,6 +184,12 @@ public final class Approvals {
                 endAll(request -> isFor(request, action.transferPosition()), Status.OVERTAKEN, action.by(), position);
             case Event.TokenRevoked(var hash) ->
                 endAll(request -> Grant.idOf(hash).equals(request.signature().tokenId()), Status.REVOKED, "", position);
+            case Event.Operated(Operation.Rotation rotation) ->
+                endAll(
+                        request -> request.signature().isOfFolderBefore(rotation.atMicros()),
+                        Status.REVOKED,
+                        "",
+                        position);
             default -> {}
         }
     }
@@ -213,11 +220,6 @@ public final class Approvals {
                 end(entry.request, Status.REVOKED, "", position);
             }
         }
-    }
-
-    /** Whether a request waits that another token of the cluster's folder than this may have made. */
-    public boolean outlivesRotationTo(String folderTokenHash) {
-        return ofFolder().anyMatch(entry -> !entry.folderTokenId.equals(Grant.idOf(folderTokenHash)));
     }
 
     private Stream<Entry> ofFolder() {

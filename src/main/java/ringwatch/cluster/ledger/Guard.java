@@ -63,6 +63,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Precon
                     Event.ImportEnded _,
                     Event.FileImported _,
                     Event.BackupBegan _,
+                    Event.Operated _,
                     Event.MemberChanged _ -> Optional.empty();
         };
     }

@@ -15,6 +15,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.ImportTrail;
 import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Operation;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Saved;
@@ -43,6 +44,7 @@ public final class Ledger {
     private LedgerAmendments amendments;
     private List<String> backups;
     private Archives archives;
+    private Operations operations;
     private volatile Grants grants;
     private volatile Placement placement;
     private volatile long appliedThrough;
@@ -74,6 +76,7 @@ public final class Ledger {
         amendments = new LedgerAmendments(this, grants, preconditions, repeats);
         backups = state.backups();
         archives = new Archives(state.archives());
+        operations = new Operations(state.operations());
         placement = state.placement();
     }
 
@@ -99,7 +102,8 @@ public final class Ledger {
                 grants.signIns.state(),
                 backups,
                 parcels.state(announcements.waiting().handles()),
-                archives.state());
+                archives.state(),
+                operations.state());
     }
 
     public List<Change> apply(Envelope.Opened entry) {
@@ -268,6 +272,10 @@ public final class Ledger {
         return archives;
     }
 
+    public Operations operations() {
+        return operations;
+    }
+
     public boolean hasBegunBackup(String id) {
         return backups.contains(id);
     }
@@ -391,7 +399,12 @@ public final class Ledger {
         }
         boolean counts = order.placement() != null
                 ? place(order.placement(), changes)
-                : order.event() instanceof Event.BackupBegan(var id) && !hasBegunBackup(id);
+                : switch (order.event()) {
+                    case Event.BackupBegan(var id) -> !hasBegunBackup(id);
+                    case Event.Operated(Operation.ClockReset(long seenMicros)) -> stamps.reset(seenMicros);
+                    case Event.Operated(var operation) -> !operations.has(operation);
+                    default -> false;
+                };
         if (counts) {
             saveOwn(order.event(), grants.sign(order.tokenHash(), wallMicros), changes);
         }
@@ -485,6 +498,7 @@ public final class Ledger {
             }
             case Event.Flagged flagged when flagged.flag() == Flag.MULE -> parcels.onFlagged(saved.position());
             case Event.TokenRevoked(var hash) when format >= 5 -> approvals.onRevoked(hash, saved.position());
+            case Event.Operated(var operation) -> operations.add(operation);
             case Event.RetentionChanged(var retention) -> aging.set(retention);
             case Event.ImportBegan(var digest, long position, var dialect) ->
                 repeats.begin(digest, Math.min(position, saved.position()), dialect);

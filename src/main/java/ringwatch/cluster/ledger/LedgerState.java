@@ -9,6 +9,7 @@ import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.ImportTrail;
+import ringwatch.base.model.Operation;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
@@ -51,7 +52,8 @@ public record LedgerState(
         @Since(4) SignIns.@Nullable State signIns,
         @Since(4) List<String> backups,
         @Since(4) Parcels.@Nullable State parcels,
-        @Since(4) Archives.@Nullable State archives) {
+        @Since(4) Archives.@Nullable State archives,
+        @Since(5) List<Operation> operations) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
@@ -117,7 +119,8 @@ public record LedgerState(
                 null,
                 List.of(),
                 null,
-                null);
+                null,
+                List.of());
     }
 
     public List<Saved> unannounced() {
@@ -177,7 +180,8 @@ public record LedgerState(
                 signIns,
                 backups,
                 parcels,
-                archives);
+                archives,
+                operations);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh, and whose tokens are disabled. */
@@ -215,6 +219,7 @@ public record LedgerState(
                 signIns == null ? null : signIns.restored(sessions),
                 backups,
                 parcels == null ? null : parcels.restoredOnto(Placement.first(config)),
-                null);
+                null,
+                List.of());
     }
 }

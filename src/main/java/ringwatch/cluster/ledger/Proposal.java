@@ -82,7 +82,7 @@ public sealed interface Proposal {
     /** Written only in format 3. It takes a batch's place in its sender's order, and saves nothing. */
     record Turn(BatchId id, long ticket, Wishes wishes) implements Proposal {}
 
-    /** An operator lets stamps that stand ahead go on from the agreed time. It counts only while this is the last stamp. */
+    /** Written only in format 4. An operator lets stamps that stand ahead go on from the agreed time. It counts only while this is the last stamp. */
     @Since(4)
     record ResetStamps(long lastStampMicros) implements Proposal {}
 
@@ -93,7 +93,7 @@ public sealed interface Proposal {
     /**
      * An operator's change of the members, or the start of a backup. Neither may be refused for lack of room, as a batch is.
      *
-     * @param placement with one it counts only as a {@link Place} does, and without one only once for its backup
+     * @param placement with one it counts only as a {@link Place} does, and without one only once for its backup or operation
      * @param tokenHash null for the token of the cluster's folder
      */
     @Since(4)

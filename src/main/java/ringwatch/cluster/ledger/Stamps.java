@@ -71,10 +71,12 @@ public final class Stamps {
     }
 
     /** Lets stamps go on from the agreed time, if they stand ahead of it and the last is still the one that the operator saw. */
-    void reset(long seenMicros) {
-        if (refusal == Refusal.AHEAD && lastMicros == seenMicros) {
+    boolean reset(long seenMicros) {
+        boolean counts = refusal == Refusal.AHEAD && lastMicros == seenMicros;
+        if (counts) {
             lastMicros = entryMicros;
             refusal = null;
         }
+        return counts;
     }
 }

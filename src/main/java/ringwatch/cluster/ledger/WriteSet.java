@@ -225,6 +225,7 @@ final class WriteSet {
                     Event.Answered _,
                     Event.FileImported _,
                     Event.BackupBegan _,
+                    Event.Operated _,
                     Event.MemberChanged _,
                     Event.Forgot _,
                     Event.Condition _,

@@ -103,6 +103,7 @@ public final class LogTail {
                     Event.Answered _,
                     Event.FileImported _,
                     Event.BackupBegan _,
+                    Event.Operated _,
                     Event.MemberChanged _,
                     Event.OutcomeTold _,
                     Event.Acted _,

@@ -57,7 +57,6 @@ public final class Amendments {
     private final Supplier<String> folderTokenHash;
     private final Set<Pending> open = new LinkedHashSet<>();
     private final Waking waking;
-    private String toldFolderTokenHash = "";
 
     /** The token of the cluster's folder is the one that the ledger does not know. */
     public Amendments(
@@ -110,18 +109,6 @@ public final class Amendments {
                 .filter(pending -> now - pending.dueNanos >= 0)
                 .toList()
                 .forEach(pending -> pending.fail(pending.isOffered ? new Receipt.Unknown() : UNREACHABLE));
-        tellOfRotation(now);
-    }
-
-    /** Any later batch would end the old token's requests too. An empty one takes them off the list at once. */
-    private void tellOfRotation(long now) {
-        var hash = folderTokenHash.get();
-        if (!hash.equals(toldFolderTokenHash) && ledger.format() >= 5 && outbox.isInTouch()) {
-            toldFolderTokenHash = hash;
-            if (ledger.approvals().outlivesRotationTo(hash)) {
-                save(new Amendment(List.of(), new Author(Author.NODE, now, () -> true)), _ -> {});
-            }
-        }
     }
 
     private static Receipt receiptFor(List<Saved> saved) {

@@ -13,6 +13,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Operation;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.SignedChange;
@@ -136,6 +137,7 @@ record ChangeViews(Currency currency) {
             case Event.MemberChanged(var member, var verb) -> new What("member", member(member, verb));
             case Event.FileImported(var digest, var name) ->
                 new What("import", texts("file", name.isEmpty() ? null : name, "digest", digest));
+            case Event.Operated(var operation) -> operated(operation);
             case Event.BackupBegan(var id) -> new What("backup", texts("id", id));
             case Event.Requested(var request) ->
                 new What(
@@ -177,6 +179,21 @@ record ChangeViews(Currency currency) {
                 outcome.amountMinor() == 0 ? null : Amounts.format(outcome.amountMinor(), currency),
                 "reason",
                 outcome.reason().isEmpty() ? null : outcome.reason());
+    }
+
+    private static What operated(Operation operation) {
+        return switch (operation) {
+            case Operation.Rotation(var id, long atMicros) ->
+                new What("token", texts("action", "rotate", "id", id, "rotated_at", Times.format(atMicros)));
+            case Operation.Loss(int node, long atMicros) ->
+                new What(
+                        "member",
+                        both(
+                                texts("action", "lose", "declared_at", Times.format(atMicros)),
+                                json -> json.writeNumberProperty("node", node)));
+            case Operation.ClockReset(long lastMicros) ->
+                new What("clock", texts("action", "reset", "last_stamp", Times.format(lastMicros)));
+        };
     }
 
     private static Json.Members member(Member member, Event.MemberChanged.Step verb) {

@@ -30,18 +30,21 @@ final class ClockRoutes {
 
     private CompletionStage<Reply> reset(Call call) {
         long seenMicros = lastStamp(Objects.requireNonNullElse(call.query("last_stamp"), ""));
-        return call.read(service.controls().resetStamps(seenMicros), clocks -> {
-            var refusal = clocks.stamps().refusal();
-            if (refusal == null) {
-                return view(clocks);
-            } else if (refusal != Stamps.Refusal.AHEAD) {
-                throw new Problem(409, refusal.cause() + ". Set the clocks right first");
-            } else if (clocks.stamps().lastStampMicros() != seenMicros) {
-                throw new Problem(
-                        409, "last_stamp: it is " + Times.format(clocks.stamps().lastStampMicros()));
-            }
-            throw Problem.unknown();
-        });
+        return call.read(
+                service.controls().resetStamps(seenMicros, call.caller().tokenHash()), clocks -> {
+                    var refusal = clocks.stamps().refusal();
+                    if (refusal == null) {
+                        return view(clocks);
+                    } else if (refusal != Stamps.Refusal.AHEAD) {
+                        throw new Problem(409, refusal.cause() + ". Set the clocks right first");
+                    } else if (clocks.stamps().lastStampMicros() != seenMicros) {
+                        throw new Problem(
+                                409,
+                                "last_stamp: it is "
+                                        + Times.format(clocks.stamps().lastStampMicros()));
+                    }
+                    throw Problem.unknown();
+                });
     }
 
     private static long lastStamp(String text) {

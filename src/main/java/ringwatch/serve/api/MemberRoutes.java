@@ -6,6 +6,7 @@ import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.Sites;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Member;
+import ringwatch.base.model.Operation;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.placement.Resize;
 import ringwatch.serve.Service;
@@ -40,6 +41,10 @@ final class MemberRoutes {
         if (!service.controls().declareLost(node)) {
             throw new Problem(409, "id: node " + node + " still answers");
         }
+        service.controls()
+                .noteLoss(
+                        new Operation.Loss(node, service.nowMicros()),
+                        call.caller().tokenHash());
         var all = service.controls().declaredLost().stream()
                 .mapToInt(Integer::intValue)
                 .sorted()

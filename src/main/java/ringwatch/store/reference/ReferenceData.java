@@ -85,6 +85,7 @@ public final class ReferenceData {
                     Event.Answered _,
                     Event.FileImported _,
                     Event.BackupBegan _,
+                    Event.Operated _,
                     Event.MemberChanged _,
                     Event.OutcomeTold _,
                     Event.Acted _,

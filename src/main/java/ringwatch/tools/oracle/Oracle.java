@@ -68,6 +68,7 @@ public final class Oracle {
                     Event.Answered _,
                     Event.FileImported _,
                     Event.BackupBegan _,
+                    Event.Operated _,
                     Event.MemberChanged _,
                     Event.RulesChanged _,
                     Event.TokenGranted _,

@@ -446,7 +446,8 @@ class RespellingTest {
                 null,
                 List.of(),
                 null,
-                null);
+                null,
+                List.of());
     }
 
     /** Counts the calls that change something. The store in memory refuses a key's second value, which RocksDB takes. */

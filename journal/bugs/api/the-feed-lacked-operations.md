@@ -1,0 +1,21 @@
+# The feed of changes lacked rotations, lost nodes and resets of the clock
+
+**Found by** a reader (a model) of the documents, which promise every change and then excepted these.
+
+**How it showed.** None of the three left an item. And before `upgrade --finish`, a request of a rotated `admin.token` could still be approved.
+
+**Cause.** They were no events. Two of them must work while the log is down.
+
+**Fix.** Format 5 has the event `Operated`. A reset is saved together with its effect. Each node that hears of a rotation or a loss offers it until the ledger has it, and the ledger takes the first copy.
+`token rotate` writes its time into `cluster.json`. So no restart forgets a rotation, and in format 4 a node refuses to approve what the folder's token asked for before that time.
+Letting the ledger notice a new token by itself was considered and dropped: it knows no first token, since hosts may differ in it.
+
+**Cost.** That time is the operator's clock. If it runs ahead, the new token's first requests must be made again.
+
+**Still open.**
+
+- A declaration of loss waits for the log in memory only.
+- In format 4, a reset is not listed. What the old token asks for between the rotation and the new file's arrival can be approved.
+- Restoring a backup of format 4 ends its sessions with no item. Its ledger must be the one that 0.2.0 makes of it, which has forgotten them. `SessionsTest.soItHasIfTheBackupIsOfTheLastRelease` shows that.
+
+**Tests.** `OperationsTest`, and the end of `ClocksTest.anOperatorResetsStampsThatStandAYearAheadAndThatOutlastsARestart`.

@@ -1,0 +1,71 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
+import ringwatch.base.model.Operation;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Signature;
+import ringwatch.base.model.SignedChange;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.ApprovalAnswer.Fate;
+
+/** What an operator does beside the log reaches the feed of changes, once. */
+class OperationsTest {
+    @Test
+    void aRotationAndALossAreListedOnceTheLogIsBack() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        var ada = staff.hire("ada", Grant.Role.ADMIN);
+        cluster.hosts.subList(2, 5).forEach(cluster.faults::kill);
+        for (var host : cluster.hosts.subList(0, 2)) {
+            cluster.runFor(ofSeconds(3));
+            host.rotateAdminToken("rotated");
+            host.call(
+                    node -> {
+                        node.controls().noteLoss(new Operation.Loss(4, node.nowMicros()), ada.tokenHash());
+                        return completedFuture(true);
+                    },
+                    _ -> {});
+        }
+        cluster.runFor(ofSeconds(3));
+
+        cluster.faults.healAll();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(operationsIn(staff))
+                .map(change -> change.signature().who())
+                .containsExactlyInAnyOrder("admin", "ada");
+    }
+
+    @Test
+    void aRotationBeforeTheUpgradeIsFinishedStopsTheOldTokensRequestsAndIsListedAfterIt() {
+        var cluster = SimulatedCluster.inFormat(4, 1);
+        var staff = new Staff(cluster);
+        var ada = staff.hire("ada", Grant.Role.ADMIN);
+        staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+        var folder = new Grant(cluster.config.adminTokenHash(), Signature.FOLDER, Grant.Role.ADMIN);
+        var asked = staff.save(folder, new Event.TokenGranted(new Grant("1", "cy", Grant.Role.ANALYST)));
+        var request = ((Receipt.Requested) asked).requests().getFirst();
+        cluster.runFor(ofSeconds(1));
+
+        cluster.hosts.forEach(host -> host.rotateAdminToken("rotated"));
+
+        assertThat(staff.answer(ada, request, true)).isInstanceOf(Fate.Refused.class);
+        cluster.ask(node -> node.controls().raiseFormat());
+        cluster.runFor(ofSeconds(3));
+        assertThat(staff.waiting()).isEmpty();
+        assertThat(operationsIn(staff)).hasSize(1);
+    }
+
+    private static List<SignedChange> operationsIn(Staff staff) {
+        return staff.changes().stream()
+                .filter(change -> change.event() instanceof Event.Operated)
+                .toList();
+    }
+}
