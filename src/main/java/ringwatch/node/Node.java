@@ -65,6 +65,12 @@ public final class Node implements Service {
     }
 
     @Override
+    public boolean isSupervised(String adminTokenHash) {
+        return parts.ledger.policy().rules().hasSecondApprovals()
+                && !adminTokenHash.equals(parts.keyring.adminTokenHash());
+    }
+
+    @Override
     public FolderSecrets folderSecrets() {
         return parts.keyring.secrets();
     }

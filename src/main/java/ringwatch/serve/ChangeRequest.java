@@ -121,6 +121,26 @@ public final class ChangeRequest {
         }
         var premise =
                 Precondition.allOf(List.of(preconditionAt(through), new Precondition(through, guarded.unlinked())));
+        var rows = rowsAt(free);
+        if (!service.isSupervised(author.tokenHash()) || rows.stream().noneMatch(Event.Identifier.class::isInstance)) {
+            return offerOn(premise, from, to, triesLeft);
+        }
+        return service.casework()
+                .oversight()
+                .holdersAfter(rows, through)
+                .thenComposeAsync(
+                        found -> found instanceof Read.Found<List<Precondition.Thing>>(var holders)
+                                ? offerOn(
+                                        Precondition.allOf(List.of(premise, new Precondition(through, holders))),
+                                        from,
+                                        to,
+                                        triesLeft)
+                                : fail(from, to, new Receipt.Refused("The identifiers' holders cannot be read")),
+                        executor);
+    }
+
+    private CompletableFuture<Result> offerOn(Precondition premise, int from, int to, int triesLeft) {
+        var free = freeAmong(from, to);
         return service.intake()
                 .save(new Amendment(rowsAt(free), author, premise, true))
                 .thenComposeAsync(

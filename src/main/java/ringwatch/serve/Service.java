@@ -45,6 +45,9 @@ public interface Service {
 
     FolderSecrets folderSecrets();
 
+    /** Whether second approvals keep an admin with this token from adding what can make a finding weak. Does not wait. */
+    boolean isSupervised(String adminTokenHash);
+
     NodeStatus status();
 
     /**

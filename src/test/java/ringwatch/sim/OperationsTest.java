@@ -49,7 +49,8 @@ class OperationsTest {
         var staff = new Staff(cluster);
         var ada = staff.hire("ada", Grant.Role.ADMIN);
         staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
-        var folder = new Grant(cluster.config.adminTokenHash(), Signature.FOLDER, Grant.Role.ADMIN);
+        cluster.hosts.forEach(host -> host.rotateAdminToken("leaked"));
+        var folder = new Grant("leaked", Signature.FOLDER, Grant.Role.ADMIN);
         var asked = staff.save(folder, new Event.TokenGranted(new Grant("1", "cy", Grant.Role.ANALYST)));
         var request = ((Receipt.Requested) asked).requests().getFirst();
         cluster.runFor(ofSeconds(1));
@@ -60,7 +61,7 @@ class OperationsTest {
         cluster.ask(node -> node.controls().raiseFormat());
         cluster.runFor(ofSeconds(3));
         assertThat(staff.waiting()).isEmpty();
-        assertThat(operationsIn(staff)).hasSize(1);
+        assertThat(operationsIn(staff)).hasSize(2);
     }
 
     private static List<SignedChange> operationsIn(Staff staff) {

@@ -56,6 +56,14 @@ public record Precondition(long readAt, List<Thing> reads) {
         /** A row of reference data. Only another value for its thing changes it. */
         @Since(5)
         record Row(Event row) implements Thing {}
+
+        /**
+         * How many hold an identifier. Only a batch that has counted them too changes it.
+         *
+         * @param becomeMany the batch gives it more holders than a strong path may pass
+         */
+        @Since(5)
+        record Holders(Name identifier, boolean becomeMany) implements Thing {}
     }
 
     public static Precondition at(long readAt, Thing... reads) {
@@ -71,7 +79,7 @@ public record Precondition(long readAt, List<Thing> reads) {
 
     /** As much of it as a log of format 4 can judge. */
     public Precondition inFormat4() {
-        return without(Thing.Alerts.class).without(Thing.Row.class);
+        return without(Thing.Alerts.class).without(Thing.Row.class).without(Thing.Holders.class);
     }
 
     public Precondition without(Class<? extends Thing> kind) {

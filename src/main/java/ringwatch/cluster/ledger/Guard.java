@@ -1,6 +1,7 @@
 package ringwatch.cluster.ledger;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
@@ -12,7 +13,7 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
 
 /** Which events of a batch need a second name, as a format has it. */
-record Guard(int format, Rules rules, Retention retention, Grants grants, Precondition precondition) {
+record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Precondition.Thing> reads) {
     /** The change that has to wait, if the event is one. */
     Optional<Guarded> of(Event event, Signature sender) {
         return rules.hasSecondApprovals()
@@ -40,16 +41,17 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Precon
                         told.outcome().undoes() && !sender.isOfFolder() && !grants.isOfBank(sender),
                         new Guarded.Data(told));
             case Event.Account row ->
+                when(reads.contains(new Precondition.Thing.Unlinked(row.account())), new Guarded.Data(row));
+            case Event.Identifier link ->
                 when(
-                        precondition.reads().contains(new Precondition.Thing.Unlinked(row.account())),
-                        new Guarded.Data(row));
-            case Event.Identifier link -> when(link.remove(), new Guarded.Data(link));
+                        link.remove() || reads.contains(new Precondition.Thing.Holders(link.identifier(), true)),
+                        new Guarded.Data(link));
             case Event.HighRisk country -> when(country.remove(), new Guarded.Data(country));
             case Event.Numbered numbered ->
                 when(numbered.verb() != Event.Numbered.Verb.CLAIM, new Guarded.Data(numbered));
             case Event.RetentionChanged change ->
                 when(change.retention().isShorterThan(retention), new Guarded.Data(change));
-            // These add legs.
+            // These cannot wait. Nodes take them only from banks and from the folder's token.
             case Event.Live _, Event.History _ -> Optional.empty();
             // These take rights away, or rest on the provider, which is guarded.
             case Event.TokenRevoked _, Event.SignedOut _, Event.SignedIn _ -> Optional.empty();

@@ -1,7 +1,9 @@
 package ringwatch.cluster.ledger;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
@@ -38,8 +40,9 @@ public final class LedgerAmendments {
     }
 
     /** Whoever sends it. That includes what format 4 refuses, since it cannot hold it back. */
-    public boolean needsSecondName(Event event, Precondition precondition) {
-        return guard(5, precondition).of(event, grants.sign(null, 0)).isPresent();
+    public Predicate<Event> needsSecondName(Precondition precondition) {
+        var guard = guard(5, precondition);
+        return event -> guard.of(event, grants.sign(null, 0)).isPresent();
     }
 
     private Optional<String> objectionInLog(
@@ -77,7 +80,12 @@ public final class LedgerAmendments {
     }
 
     private Guard guard(int ofFormat, Precondition precondition) {
-        return new Guard(ofFormat, ledger.policy().rules(), ledger.aging().retention(), grants, precondition);
+        return new Guard(
+                ofFormat,
+                ledger.policy().rules(),
+                ledger.aging().retention(),
+                grants,
+                new HashSet<>(precondition.reads()));
     }
 
     private boolean holds(Permit permit) {

@@ -48,7 +48,8 @@ final class WriteSet {
         ANY_CONFIRMATION,
         NUMBERING,
         OUTCOMES,
-        PROVIDER
+        PROVIDER,
+        HOLDERS
     }
 
     /** Of accounts, identifiers and outcomes, which come by the million. */
@@ -92,6 +93,8 @@ final class WriteSet {
             for (var read : precondition.reads()) {
                 if (resolves && read instanceof Thing.CaseState(var id)) {
                     writes.put(new Thing.CaseWork(id));
+                } else if (read instanceof Thing.Holders) {
+                    writes.put(read);
                 }
             }
         }
@@ -279,6 +282,8 @@ final class WriteSet {
             case Thing.Actions(var target, var subject) ->
                 LongStream.of(
                         thing(Kind.ACTIONS, subject).putInt(target.ordinal()).getAsLong());
+            case Thing.Holders holders ->
+                LongStream.of(thing(Kind.HOLDERS, holders.identifier()).getAsLong());
             case Thing.AnyCase _ -> LongStream.of(thing(Kind.ANY_CASE).getAsLong());
             case Thing.AnyConfirmation _ ->
                 LongStream.of(thing(Kind.ANY_CONFIRMATION).getAsLong());
@@ -288,7 +293,8 @@ final class WriteSet {
             case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _, Thing.Alerts _, Thing.Row _ ->
                 LongStream.empty(); // None has a hash of its own.
         };
-        hashes.forEach(hashed -> put(thing instanceof Thing.Outcomes ? rows : others, hashed, TOUCHED));
+        var lane = thing instanceof Thing.Outcomes || thing instanceof Thing.Holders ? rows : others;
+        hashes.forEach(hashed -> put(lane, hashed, TOUCHED));
     }
 
     private void put(long thing, long value) {

@@ -144,6 +144,7 @@ final class ImportRoutes {
     }
 
     private CompletionStage<Reply> load(Call call) {
+        TransferRoutes.refuseIfSupervised(service, call);
         // Every node's ledger keeps a bit for each number up to a file's highest, for ever.
         var chunk = new Chunk(
                 digest(call),

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
@@ -70,7 +71,18 @@ final class TransferRoutes {
         }
     }
 
+    /** Six made-up transfers make an account busy, and they cannot wait for a second name. */
+    static void refuseIfSupervised(Service service, Call call) {
+        if (call.caller().role() == Grant.Role.ADMIN
+                && service.isSupervised(call.caller().tokenHash())) {
+            throw new Problem(
+                    403,
+                    "Authorization: under second approvals, transfers need a bank's token or DIR/admin.token, and imports the latter");
+        }
+    }
+
     private CompletionStage<Reply> submit(Call call) {
+        refuseIfSupervised(service, call);
         // A large body may wait its turn instead.
         var cause = call.body().isSmall()
                 ? service.intake().refusal(call.caller().name(), call.body().fingerprint())

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SignedChange;
 import ringwatch.base.wire.WireId;
@@ -164,6 +165,12 @@ public final class Oversight {
             }
             return found;
         });
+    }
+
+    /** What tells the ledger which new holders of identifiers to hold back, as of a position. */
+    public CompletableFuture<Read<List<Precondition.Thing>>> holdersAfter(List<Event> rows, long position) {
+        return inquiries.ofShards((_, reads, done) ->
+                NewHolders.count(keys, reads, rows, position, found -> done.accept(new Read.Found<>(found))));
     }
 
     /** One that waits, or has lately ended. */

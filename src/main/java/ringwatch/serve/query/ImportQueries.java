@@ -136,10 +136,13 @@ public final class ImportQueries implements Imports {
 
     @Override
     public CompletableFuture<Read<List<Integer>>> guardedAmong(List<Event> rows, Precondition precondition) {
-        return inquiries.ofLedger(ledger -> IntStream.range(0, rows.size())
-                .filter(i -> ledger.amendments().needsSecondName(rows.get(i), precondition))
-                .boxed()
-                .toList());
+        return inquiries.ofLedger(ledger -> {
+            var waits = ledger.amendments().needsSecondName(precondition);
+            return IntStream.range(0, rows.size())
+                    .filter(i -> waits.test(rows.get(i)))
+                    .boxed()
+                    .toList();
+        });
     }
 
     private <T> CompletableFuture<Read<T>> ofFile(String digest, List<Event> events, OfFile<T> query) {

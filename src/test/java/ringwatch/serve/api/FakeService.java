@@ -179,6 +179,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public boolean isSupervised(String adminTokenHash) {
+        return false;
+    }
+
+    @Override
     public FolderSecrets folderSecrets() {
         return secrets;
     }

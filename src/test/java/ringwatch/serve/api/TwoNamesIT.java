@@ -2,6 +2,9 @@ package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +43,30 @@ class TwoNamesIT extends CaseworkStory {
     }
 
     @Test
+    void oneAdminPadsNoAccount() {
+        eve.submit(Caller.transfer("padding", "P", "Q", "50")).isProblem(403, "a bank's token");
+        eve.send("PUT", "/v1/imports/" + "0".repeat(64) + "/0", new byte[0], request -> request)
+                .isProblem(403, "DIR/admin.token");
+    }
+
+    @Test
+    void oneAdminGivesNoIdentifierAnEleventhHolderEvenAllAtOnce() {
+        IntFunction<Caller.Got> add = customer ->
+                eve.post("/v1/identifiers", "{'customer':'c%d','kind':'device','value':'d9917'}".formatted(customer));
+        IntStream.range(0, 8).forEach(customer -> add.apply(customer).ok());
+
+        var racing = IntStream.range(8, 14)
+                .mapToObj(customer ->
+                        CompletableFuture.supplyAsync(() -> add.apply(customer), Thread::startVirtualThread))
+                .toList();
+
+        assertThat(racing).map(each -> each.join().status()).containsExactlyInAnyOrder(200, 200, 202, 202, 202, 202);
+        assertThat(add.apply(0).status()).isEqualTo(200);
+        approve(add.apply(14)).ok();
+        assertThat(add.apply(15).status()).isEqualTo(200);
+    }
+
+    @Test
     void aTokenThatIsRevokedWhileItWaitsNeverWorks() {
         var asked = eve.post("/v1/tokens", "{'name':'leaked','role':'admin'}");
 
@@ -52,7 +79,7 @@ class TwoNamesIT extends CaseworkStory {
 
     @Test
     void oneAdminUndoesNoLeg() throws InterruptedException {
-        save(eve, "leg");
+        save(admin, "leg");
 
         var asked = tell(eve, "leg", "rejected");
 
@@ -67,7 +94,7 @@ class TwoNamesIT extends CaseworkStory {
 
     @Test
     void anApprovalUndoesNoLegThatHasBeenSettledSince() throws InterruptedException {
-        save(eve, "paid");
+        save(admin, "paid");
         var asked = tell(eve, "paid", "rejected");
 
         tell(eve, "paid", "settled").ok();
@@ -77,7 +104,7 @@ class TwoNamesIT extends CaseworkStory {
 
     @Test
     void aRejectionThatOnlyWaitsBarsNoLaterLineOfItsRequest() throws InterruptedException {
-        save(eve, "both");
+        save(admin, "both");
 
         var answers = eve.post(
                 "/v1/outcomes",
