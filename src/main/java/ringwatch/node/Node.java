@@ -212,6 +212,11 @@ public final class Node implements Service {
     }
 
     @Override
+    public Optional<Grant> lastKnownGrant(String tokenHash) {
+        return parts.ledger.grant(tokenHash);
+    }
+
+    @Override
     public Read<Grant> grant(String tokenHash) {
         return parts.keyring.grant(tokenHash);
     }

@@ -102,7 +102,7 @@ public record ApprovalAnswer(
             case Event.RulesChanged _, Event.ProviderChanged _, Guarded.Data _ ->
                 judgeChange(request, List.of(request.change().event()), List.of(), then);
             case Event.TokenGranted(var grant)
-            when grant.expiresMicros() != 0 && grant.expiresMicros() <= service.nowMicros() ->
+            when grant.hasExpiredAt(service.nowMicros()) ->
                 completedFuture(new Fate.Refused("the token that it asks for has expired"));
             case Event.TokenGranted _, Event.TokenEnabled _ -> then.on(Precondition.NONE);
         };

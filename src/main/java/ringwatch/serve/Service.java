@@ -90,6 +90,9 @@ public interface Service {
     /** The token with this hash, as of a moment ago, or unavailable if this node may be further behind. Does not wait. */
     Read<Grant> grant(String tokenHash);
 
+    /** The same as far as this node has followed the log, however long ago that was. Does not wait. */
+    Optional<Grant> lastKnownGrant(String tokenHash);
+
     /** As far as this node has followed the log. Does not wait. */
     Optional<SignIns.Setting> provider();
 }

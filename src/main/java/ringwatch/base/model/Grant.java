@@ -35,6 +35,10 @@ public record Grant(
         return new Grant(tokenHash, name, role, disabled, micros, isSession);
     }
 
+    public boolean hasExpiredAt(long micros) {
+        return expiresMicros != 0 && expiresMicros <= micros;
+    }
+
     public Grant named(String other) {
         return new Grant(tokenHash, other, role, disabled, expiresMicros, isSession);
     }

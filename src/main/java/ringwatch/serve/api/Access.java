@@ -9,15 +9,15 @@ enum Access {
     ANY_TOKEN,
     BANK,
     ANALYST,
-    /** Likewise, but a node that cannot tell whether the token is in force lets the call through with no caller. */
-    ANALYST_OR_UNKNOWN,
+    /** Likewise, but a node that is out of touch lets the call through with no caller, if the token was good when it last knew. */
+    ANALYST_AS_LAST_KNOWN,
     ADMIN;
 
     boolean admits(Role role) {
         return switch (this) {
             case ANYONE, ANY_TOKEN -> true;
             case BANK -> role != Role.ANALYST;
-            case ANALYST, ANALYST_OR_UNKNOWN -> role != Role.BANK;
+            case ANALYST, ANALYST_AS_LAST_KNOWN -> role != Role.BANK;
             case ADMIN -> role == Role.ADMIN;
         };
     }

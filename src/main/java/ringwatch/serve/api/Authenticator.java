@@ -47,6 +47,14 @@ final class Authenticator {
         return service.grant(tokenHash);
     }
 
+    /** No log ends an expired token then, so the node's own time does. */
+    boolean admitsOutOfTouch(String tokenHash, Access access) {
+        return access == Access.ANALYST_AS_LAST_KNOWN
+                && service.lastKnownGrant(tokenHash)
+                        .filter(grant -> access.admits(grant.role()) && !grant.hasExpiredAt(service.nowMicros()))
+                        .isPresent();
+    }
+
     /** Asks the cluster, for a token that may be newer than this node knows. Any flood of these runs one query at a time. */
     CompletableFuture<Read<Grant>> lookUp(String tokenHash) {
         var status = service.status();

@@ -62,7 +62,7 @@ final class ConsoleRoutes {
             return file(name).now();
         });
         routes.add("GET", "/v1/me", Access.ANY_TOKEN, this::me);
-        routes.add("GET", "/v1/overview", Access.ANALYST_OR_UNKNOWN, this::overview);
+        routes.add("GET", "/v1/overview", Access.ANALYST_AS_LAST_KNOWN, this::overview);
     }
 
     private Reply file(String name) {

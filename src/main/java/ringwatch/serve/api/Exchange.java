@@ -104,7 +104,8 @@ final class Exchange {
     private void identify(Routes.Route route, @Nullable String authorization) {
         var tokenHash = listener.tokenHashes.of(authorization);
         var known = shared.authenticator().known(tokenHash);
-        if (known instanceof Read.Unavailable<Grant> && route.access() == Access.ANALYST_OR_UNKNOWN) {
+        if (known instanceof Read.Unavailable<Grant>
+                && shared.authenticator().admitsOutOfTouch(tokenHash, route.access())) {
             handleForAnyone(route);
             return;
         } else if (known instanceof Read.Found<Grant>(Grant grant)) {

@@ -21,6 +21,7 @@ class ConsoleFaultsIT extends ConsoleStory {
     @Test
     @Order(1)
     void withThreeNodesDownTheOverviewNamesThem() throws Exception {
+        var bank = admin.as("bank", "north");
         try {
             for (int node = 2; node < 5; node++) {
                 cluster.freeze(node);
@@ -30,6 +31,8 @@ class ConsoleFaultsIT extends ConsoleStory {
 
             browser.sees("Node 2: not heard from", "Node 4: not heard from", "not known here");
             assertThat(ana.get("/v1/overview").body()).doesNotContain("address", "approve");
+            assertThat(ana.with("made up").get("/v1/overview").status()).isEqualTo(503);
+            assertThat(bank.get("/v1/overview").status()).isEqualTo(503);
         } finally {
             for (int node = 2; node < 5; node++) {
                 cluster.thaw(node);

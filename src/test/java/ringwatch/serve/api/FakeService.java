@@ -257,6 +257,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public Optional<Grant> lastKnownGrant(String tokenHash) {
+        return Optional.ofNullable(knownHere.get(tokenHash));
+    }
+
+    @Override
     public Read<Grant> grant(String tokenHash) {
         return inTouch
                 ? Read.of(Optional.ofNullable(knownHere.get(tokenHash)))
