@@ -18,19 +18,16 @@ import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
-import com.nimbusds.oauth2.sdk.token.AccessToken;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.Prompt;
-import com.nimbusds.openid.connect.sdk.UserInfoRequest;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Provider;
@@ -68,16 +65,16 @@ record CodeFlow(Provider provider, OIDCProviderMetadata metadata) {
         var tokens = redeem(attempt, code, link);
         var claims = new HashMap<>(
                 new IdTokenCheck(metadata.getIssuer(), client(), keys).claimsOf(tokens.getIDToken(), attempt.nonce()));
-        if (Visitor.lacksDetails(claims, provider) && metadata.getUserInfoEndpointURI() != null) {
-            details(tokens.getAccessToken(), String.valueOf(claims.get("sub")), link)
-                    .forEach(claims::putIfAbsent);
+        var userInfo = metadata.getUserInfoEndpointURI();
+        if (userInfo != null) {
+            new FurtherClaims(provider, userInfo, keys, tokens.getAccessToken(), link).addTo(claims);
         }
         return Visitor.of(claims, provider);
     }
 
-    private JWKSet keys(ProviderLink link) throws IOException {
+    private ProviderKeys keys(ProviderLink link) throws IOException {
         try {
-            return JWKSet.parse(link.get(metadata.getJWKSetURI()));
+            return new ProviderKeys(JWKSet.parse(link.get(metadata.getJWKSetURI())));
         } catch (java.text.ParseException e) {
             throw new IOException("its keys cannot be read", e);
         }
@@ -117,21 +114,6 @@ record CodeFlow(Provider provider, OIDCProviderMetadata metadata) {
             return List.of(post);
         }
         return methods.contains(CLIENT_SECRET_POST) ? List.of(basic, post) : List.of(basic);
-    }
-
-    private Map<String, Object> details(AccessToken token, String subject, ProviderLink link) {
-        try {
-            var answer = link.send(new UserInfoRequest(metadata.getUserInfoEndpointURI(), token).toHTTPRequest());
-            answer.ensureStatusCode(200);
-            var claims = answer.getBodyAsJSONObject();
-            if (!subject.equals(claims.get("sub"))) {
-                throw new SignInFailed(UNPROVEN, "the provider's details are of another subject than its ID token");
-            }
-            return claims;
-        } catch (IOException | ParseException e) {
-            throw new SignInFailed(
-                    UNPROVEN, "sign in again, since the provider's UserInfo cannot be read: " + e.getMessage());
-        }
     }
 
     private ClientID client() {

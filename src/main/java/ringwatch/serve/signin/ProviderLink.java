@@ -25,7 +25,7 @@ import ringwatch.base.config.Trust;
  */
 public final class ProviderLink implements AutoCloseable {
     private static final int PATIENCE_SECONDS = 8;
-    private static final int MAX_ANSWER_BYTES = 256 << 10;
+    private static final int MAX_ANSWER_BYTES = 512 << 10;
     private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]");
 
     private final long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);

@@ -38,6 +38,13 @@ public record Visitor(String subject, String name, Grant.Role role) {
                 || nameClaims(provider).stream().limit(2).allMatch(claim -> at(claims, claim) == null);
     }
 
+    /** The address to which the claims refer in place of the groups, or empty. OpenID Connect Core, section 5.6.2. */
+    static String sourceOfGroups(Map<String, Object> claims, Provider provider) {
+        return text(at(claims, "_claim_names." + provider.groupsClaim()))
+                .flatMap(source -> text(at(claims, "_claim_sources." + source + ".endpoint")))
+                .orElse("");
+    }
+
     private static List<String> nameClaims(Provider provider) {
         return provider.nameClaim() == null ? USUAL_NAME_CLAIMS : List.of(provider.nameClaim());
     }
@@ -68,7 +75,6 @@ public record Visitor(String subject, String name, Grant.Role role) {
         };
     }
 
-    /** Entra ID refers to another service in place of more than 200 groups. */
     private static String whyNoGroups(Map<String, Object> claims, String claim) {
         return at(claims, "_claim_names." + claim) == null
                 ? "the provider lists no groups of yours in the claim " + claim

@@ -6,8 +6,12 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
@@ -17,14 +21,21 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
 import java.text.ParseException;
 import java.time.Instant;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 
 /** An issuer in front of a {@link LocalProvider}, with faults and habits that the latter lacks. It sets itself as the provider. */
 final class ProviderFront implements AutoCloseable {
     volatile JWKSet keys;
     volatile String failingPath = "";
     volatile String idToken = "";
+    volatile String userInfo = "{'sub':'s1'}";
     volatile boolean refusesBasic;
     volatile String lastAuthorization = "";
 
@@ -52,14 +63,42 @@ final class ProviderFront implements AutoCloseable {
 
     /** Answers with an ID token of its own, since the provider behind it overwrites {@code azp}. */
     void issue(LocalProvider.Answered answered, JWTClaimsSet.Builder claims) throws JOSEException {
-        claims.issuer(issuer).subject("s1").claim("groups", "ops").claim("nonce", answered.nonce());
-        claims.claim("iat", Instant.now().getEpochSecond())
-                .claim("exp", Instant.now().getEpochSecond() + 3600);
+        idToken = signed(claims.claim("groups", "ops").claim("nonce", answered.nonce()));
+    }
+
+    /** With a new key, which it publishes. */
+    String signed(JWTClaimsSet.Builder claims) throws JOSEException {
         var key = new RSAKeyGenerator(2048).generate();
-        var token = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims.build());
+        var token = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), dated(claims));
         token.sign(new RSASSASigner(key));
-        keys = new JWKSet(key);
-        idToken = token.serialize();
+        publish(key);
+        return token.serialize();
+    }
+
+    String signedOn(Curve curve, JWTClaimsSet.Builder claims) throws GeneralSecurityException {
+        var pair = KeyPairGenerator.getInstance(curve.getName()).generateKeyPair();
+        var point = SubjectPublicKeyInfo.getInstance(pair.getPublic().getEncoded())
+                .getPublicKeyData()
+                .getBytes();
+        publish(new OctetKeyPair.Builder(curve, Base64URL.encode(point)).build());
+        var input = new SignedJWT(new JWSHeader(JWSAlgorithm.EdDSA), dated(claims)).getSigningInput();
+        var signature = Signature.getInstance("EdDSA");
+        signature.initSign(pair.getPrivate());
+        signature.update(input);
+        return new String(input, UTF_8) + "." + Base64URL.encode(signature.sign());
+    }
+
+    private JWTClaimsSet dated(JWTClaimsSet.Builder claims) {
+        long now = Instant.now().getEpochSecond();
+        return claims.issuer(issuer)
+                .subject("s1")
+                .claim("iat", now)
+                .claim("exp", now + 3600)
+                .build();
+    }
+
+    private void publish(JWK key) {
+        keys = new JWKSet(Stream.concat(keys.getKeys().stream(), Stream.of(key)).toList());
     }
 
     @Override
@@ -75,7 +114,12 @@ final class ProviderFront implements AutoCloseable {
         }
         switch (path) {
             case "/keys" -> send(exchange, 200, keys.toString());
-            case "/userinfo" -> send(exchange, 200, "{'sub':'s1'}");
+            case "/userinfo" -> send(exchange, 200, userInfo);
+            case "/v1.0/me/getMemberObjects" ->
+                send(
+                        exchange,
+                        exchange.getRequestHeaders().containsKey("Authorization") ? 200 : 401,
+                        "{'value':[" + ("'" + new UUID(1, 1) + "',").repeat(10_999) + "'ops']}");
             case "/token" -> redeem(exchange);
             default -> send(exchange, 200, description());
         }
@@ -108,7 +152,8 @@ final class ProviderFront implements AutoCloseable {
     private static void send(HttpExchange exchange, int status, String json) throws IOException {
         var body = Caller.quoted(json).getBytes(UTF_8);
         try (exchange) {
-            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.getResponseHeaders()
+                    .set("Content-Type", json.startsWith("{") ? "application/json" : "application/jwt");
             exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
         }

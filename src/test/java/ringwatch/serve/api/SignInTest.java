@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.LocalProvider.beginAt;
 import static ringwatch.serve.api.LocalProvider.claims;
 
+import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
@@ -14,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,9 +176,59 @@ class SignInTest {
     @Test
     void anAlgorithmThatCannotBeCheckedIsNamed() throws Exception {
         try (var front = new ProviderFront(provider, admin)) {
-            front.idToken = Base64URL.encode("{\"alg\":\"EdDSA\"}") + ".e30.c2ln";
+            front.idToken = Base64URL.encode("{\"alg\":\"HS256\"}") + ".e30.c2ln";
 
-            front.begin().finishAt(admin).isProblem(401, "signs with EdDSA");
+            front.begin().finishAt(admin).isProblem(401, "signs with HS256");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Ed25519", "Ed448"})
+    void anIdTokenMayBeSignedWithEdDsa(String curve) throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            var answered = front.begin();
+            var claims = new JWTClaimsSet.Builder().audience("ringwatch").claim("nonce", answered.nonce());
+            var sound = front.signedOn(Curve.parse(curve), claims.claim("groups", "fraud"));
+            var other = front.signedOn(Curve.parse(curve), claims.claim("groups", "ops"));
+
+            front.idToken = other.substring(0, other.lastIndexOf('.')) + sound.substring(sound.lastIndexOf('.'));
+            answered.finishAt(admin).isProblem(401, "Invalid signature");
+            front.idToken = sound;
+            assertThat(answered.finishAt(admin).body()).contains("analyst");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ringwatch, true, signed-ana", "other, true, another client", "ringwatch, false, Invalid signature"})
+    void theUserInfoMayBeSigned(String audience, boolean isKeyPublished, String words) throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            var before = front.keys;
+            front.userInfo = front.signed(
+                    new JWTClaimsSet.Builder().audience(audience).claim("preferred_username", "signed-ana"));
+            if (!isKeyPublished) {
+                front.keys = before;
+            }
+
+            assertThat(front.begin().finishAt(admin).body()).contains(words);
+        }
+    }
+
+    @Test
+    void tooManyGroupsAreFetchedFromTheUserInfosHostAndNotFromTheOneInTheClaim() throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            var answered = front.begin();
+            front.idToken = front.signed(new JWTClaimsSet.Builder()
+                    .audience("ringwatch")
+                    .claim("nonce", answered.nonce())
+                    .claim("_claim_names", Map.of("groups", "src1"))
+                    .claim(
+                            "_claim_sources",
+                            Map.of("src1", Map.of("endpoint", provider.issuer() + "/getMemberObjects"))));
+
+            front.failingPath = "/v1.0/me/getMemberObjects";
+            answered.finishAt(admin).isProblem(401, "groups cannot be read");
+            front.failingPath = "";
+            assertThat(answered.finishAt(admin).ok().get("role").asString()).isEqualTo("admin");
         }
     }
 
