@@ -94,4 +94,4 @@ The others there cover hang-ups during the move, silence after the handshake, an
 
 **Cost.** Up to four more threads, and one move for each connection. A flood still takes their cores, and a new connection waits behind it: nothing in a hello tells a bank from a stranger.
 
-**Not covered.** Closing a connection that has sent some bytes, or any without TLS, and reading a request that is then cancelled, take unpaced time too. A caller that holds a good token can fill the limit on connections.
+**Not covered.** Closing a connection that has sent some bytes, or any without TLS, and reading a request that is then cancelled, take unpaced time too, and so does a malformed request. `HandshakesTest.malformedRequestsTakeNoTurnOfTheThreadThatServesABank` shows that, marked as a known bug. A token shows only once HTTP is parsed, and Vert.x cannot move a connection to another thread after that. A caller that holds a good token can fill the limit on connections.

@@ -20,6 +20,10 @@ import ringwatch.base.model.Provider;
 public final class RelyingParty {
     private static final int MAX_UNDER_WAY = 16;
     private static final int MAX_FROM_ONE_ADDRESS = 8;
+
+    /** An address with no try under way is let in up to here, so a few that flood cannot keep it out. */
+    private static final int MAX_WITH_FIRST_TRIES = 128;
+
     private static final long DISCOVERY_KEPT_NANOS = Nanos.seconds(2);
     private static final Executor OWN_THREAD =
             work -> Thread.ofPlatform().name("sign-in").daemon().start(work);
@@ -69,8 +73,9 @@ public final class RelyingParty {
     }
 
     private synchronized boolean tryEnter(String address) {
-        return addressesUnderWay.size() < MAX_UNDER_WAY
-                && Collections.frequency(addressesUnderWay, address) < MAX_FROM_ONE_ADDRESS
+        int own = Collections.frequency(addressesUnderWay, address);
+        return addressesUnderWay.size() < (own == 0 ? MAX_WITH_FIRST_TRIES : MAX_UNDER_WAY)
+                && own < MAX_FROM_ONE_ADDRESS
                 && addressesUnderWay.add(address);
     }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
+import ringwatch.KnownBug;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
@@ -157,6 +158,31 @@ class HandshakesTest {
             return "HTTP/1.1 200 OK".equals(Served.replies(socket).readLine());
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    /** Of 16 connections, some land on the held thread however many threads there are. */
+    @Test
+    @KnownBug("A stranger's malformed or abandoned request is read, unpaced, on a thread that serves banks")
+    void malformedRequestsTakeNoTurnOfTheThreadThatServesABank() throws IOException {
+        var node = new HeldThread();
+        try (var served = new Served(node, folder.credentials(0), Limits.DEFAULT);
+                var bank = connect(served)) {
+            var body = transfer("T");
+            send(served, bank, "POST /v1/transfers", "Content-Length: " + body.length() + "\r\n\r\n" + body);
+            node.holder.join();
+            try {
+                for (int stranger = 0; stranger < 16; stranger++) {
+                    try (var socket = connect(served)) {
+                        socket.getOutputStream().write("GET / HTTP/1.1\r\nContent-Length: x\r\n\r\n".getBytes(UTF_8));
+                        socket.setSoTimeout(2000);
+                        assertThatNoException()
+                                .isThrownBy(() -> Served.replies(socket).readLine());
+                    }
+                }
+            } finally {
+                node.released.complete(null);
+            }
         }
     }
 
