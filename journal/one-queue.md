@@ -97,4 +97,3 @@ That story does not show the lasting refusals, so it is weak evidence for the cu
 - A flood of full requests times out a calm bank's transfers as it begins, and so does a flood of costly mule checks on shared cores.
 - Near capacity, refusals outlast a stall of 2 s by more than 2 s.
 - Catching up and rebuilding do not pass this queue. A node that returns gets its share gradually from the client, and not from admission.
-- An admin's token is charged for no searches, since those count against the id's space. Only the quota holds it.

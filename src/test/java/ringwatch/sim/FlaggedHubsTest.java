@@ -286,6 +286,16 @@ class FlaggedHubsTest {
     }
 
     @Test
+    void anAdminsTokenPaysForTheCostlyChecksThatItSendsInABanksName() {
+        cluster.faults.shareCores(2);
+
+        var cheap = bankBesideAFloodOfCostlyChecks("admin");
+
+        assertThat(cheap.all().refused()).isZero();
+        assertThat(cheap.between(3, 9).timeouts()).isZero();
+    }
+
+    @Test
     void aFloodOfCostlyMuleChecksLeavesOthersTheCoresThatTheyNeed() {
         cluster.faults.shareCores(2);
 
@@ -306,6 +316,10 @@ class FlaggedHubsTest {
 
     /** The flood begins after two of its nine seconds. */
     private Banks bankBesideAFloodOfCostlyChecks() {
+        return bankBesideAFloodOfCostlyChecks("costly");
+    }
+
+    private Banks bankBesideAFloodOfCostlyChecks(String token) {
         flagHubBesideAHostel();
         cluster.hosts.forEach(host -> host.answerNanos = Nanos.micros(50));
         var cheap = new Banks(cluster);
@@ -314,7 +328,7 @@ class FlaggedHubsTest {
 
         for (int i = 0; i < 700; i++) {
             var costly = IntStream.range(0, 20).mapToObj(line -> transfer("costly:", "S" + transfers, "LODGER" + line));
-            cluster.clients.submitOnce("costly", cluster.scheduler.pick(cluster.hosts), costly.toList(), 0, _ -> {});
+            cluster.clients.submitOnce(token, cluster.scheduler.pick(cluster.hosts), costly.toList(), 0, _ -> {});
             cluster.runFor(ofMillis(10));
         }
         return cheap;

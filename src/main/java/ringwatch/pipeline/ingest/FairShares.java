@@ -79,6 +79,21 @@ final class FairShares {
 
     void hear(List<Load.Demand> demands) {
         demands.forEach(demand -> sender(demand.sender()).add(demand));
+        demands.stream()
+                .filter(demand -> demand.searched() > 0)
+                .forEach(demand -> charge(demand.sender(), demand.searched()));
+    }
+
+    /** A search knows only its id's space, and an admin's token sends in any. So each token pays for its part of that space. */
+    private void charge(String space, int work) {
+        var payers = senders.values().stream()
+                .filter(sender -> sender.sentIn(space) > 0)
+                .toList();
+        double all = payers.stream()
+                .mapToDouble(sender -> sender.sentIn(space))
+                .sorted()
+                .sum();
+        payers.forEach(sender -> sender.charge(work * (sender.sentIn(space) / all)));
     }
 
     void endPeriod(long elapsedNanos) {

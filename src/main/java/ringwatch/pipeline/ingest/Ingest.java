@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -95,6 +96,9 @@ public final class Ingest implements Intake {
             return CompletableFuture.completedFuture(List.of());
         }
         var submission = new Submission(admission.sender(name), transfers, arrivedNanos);
+        submission.sender.sampledId = transfers
+                .get(Math.floorMod(HashCommon.mix(arrivedNanos), transfers.size()))
+                .id();
         var cause = headroom.refusalOf(name, transfers);
         if (cause == null && !submission.isPaced() && !admission.admits(submission)) {
             cause = WaitingRoom.OVERLOADED;

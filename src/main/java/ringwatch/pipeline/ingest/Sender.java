@@ -1,6 +1,11 @@
 package ringwatch.pipeline.ingest;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Subject;
 
 /** One token's traffic. Any thread may use the atomic counters and read the volatile fields. The rest belongs to the front loop. */
 final class Sender {
@@ -21,6 +26,14 @@ final class Sender {
 
     /** Stands for the size of a request that is refused unread. */
     volatile int lastRequestSize = 1;
+
+    /** That of one line of its last request here, until the period ends. */
+    volatile @Nullable Name sampledId;
+
+    /** How many of those lay in each space of ids, as sums that fade. A bank has only its own. */
+    private final Map<String, Double> spaces = new TreeMap<>();
+
+    private double samples;
 
     // In the whole cluster, as sums that fade.
     volatile double recentlyOffered;
@@ -85,13 +98,33 @@ final class Sender {
         recentlyOffered += demand.offered();
         recentlyDistinct += demand.distinct();
         recentlyGiven += demand.given();
-        recentlySearched += demand.searched();
         longGiven += demand.given();
-        longSearched += demand.searched();
+    }
+
+    void charge(double work) {
+        recentlySearched += work;
+        longSearched += work;
+    }
+
+    /** About how many of its transfers lay in a space. */
+    double sentIn(String space) {
+        return (longGiven + 1) * (samples > 0 ? spaces.getOrDefault(space, 0.0) / samples : space.equals(name) ? 1 : 0);
+    }
+
+    private void takeSample(double kept) {
+        var id = sampledId;
+        if (id != null) {
+            sampledId = null;
+            spaces.replaceAll((_, count) -> count * kept);
+            spaces.values().removeIf(count -> count < 0.1);
+            spaces.merge(Subject.senderOf(id), 1.0, Double::sum);
+            samples = samples * kept + 1;
+        }
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front loop writes.
     void fade(double kept, double keptForLong) {
+        takeSample(keptForLong);
         recentlyOffered *= kept;
         recentlyDistinct *= kept;
         recentlyGiven *= kept;
