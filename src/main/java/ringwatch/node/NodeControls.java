@@ -151,6 +151,11 @@ final class NodeControls implements Controls {
     }
 
     @Override
+    public boolean logMayWaitFor(int node) {
+        return log.mayWaitFor(node);
+    }
+
+    @Override
     public CompletableFuture<Read<Clocks>> clocks() {
         return inquiries.ofLedger(ledger ->
                 new Clocks(ledger.stamps().standing(), ledger.placement().seats(), clockOffsets.get()));

@@ -49,13 +49,16 @@ public interface Controls {
     CompletableFuture<Answer> archive(Request request);
 
     /**
-     * An operator's word that a node's disk is gone for good. It needs no log, and so holds only on this node and until
-     * it stops. False if that node still answers.
+     * An operator's word that a node's disk is gone for good. It needs no log, and so holds only on this node.
+     * False if that node still answers.
      */
     boolean declareLost(int node);
 
     /** Those that have been silent since. */
     Set<Integer> declaredLost();
+
+    /** Whether the log may yet wait for a node. A declaration from before this start need not end that. */
+    boolean logMayWaitFor(int node);
 
     CompletableFuture<Read<Placement>> placement();
 

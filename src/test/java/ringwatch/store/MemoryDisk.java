@@ -1,6 +1,8 @@
 package ringwatch.store;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -86,6 +88,9 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public synchronized void replace(String name, byte[] bytes) {
+        if (freeBytes == 0) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+        }
         finished.put(name, bytes.clone());
     }
 

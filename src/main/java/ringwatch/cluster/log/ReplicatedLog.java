@@ -123,4 +123,9 @@ public interface ReplicatedLog {
 
     /** An operator's word that a member's disk is gone for good, so that the guard stops waiting for it. */
     void declareLost(int node);
+
+    /** Whether the guard still holds this member back, and lacks that word on the node. */
+    default boolean mayWaitFor(int node) {
+        return state().waitingFor().contains(node);
+    }
 }

@@ -112,4 +112,9 @@ public final class RestoredLog implements ReplicatedLog {
     public void declareLost(int node) {
         beneath.declareLost(node);
     }
+
+    @Override
+    public boolean mayWaitFor(int node) {
+        return beneath.mayWaitFor(node);
+    }
 }

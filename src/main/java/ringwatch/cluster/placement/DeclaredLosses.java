@@ -1,9 +1,12 @@
 package ringwatch.cluster.placement;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import ringwatch.base.wire.Sealed;
 import ringwatch.store.Disk;
 
@@ -12,6 +15,7 @@ import ringwatch.store.Disk;
  * That only moves copies and seats until the node is heard again, and the log's guard never reads it. Any thread may call.
  */
 public final class DeclaredLosses {
+    private static final Logger LOG = LoggerFactory.getLogger(DeclaredLosses.class);
     private static final String FILE = "declared-lost";
     private static final Sealed<Stored> SEALED = new Sealed<>(Stored.class, 1);
 
@@ -45,7 +49,16 @@ public final class DeclaredLosses {
 
     private void storeIf(boolean hasChanged) {
         if (hasChanged) {
-            diskLoop.execute(() -> disk.replace(FILE, SEALED.seal(new Stored(List.copyOf(nodes)))));
+            diskLoop.execute(this::store);
+        }
+    }
+
+    /** A dead node pins the log, so the disk may be full just when it is declared lost. Nothing saved rests on this file. */
+    private void store() {
+        try {
+            disk.replace(FILE, SEALED.seal(new Stored(List.copyOf(nodes))));
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot store which nodes are lost, so that holds only until this node stops: {}", e.toString());
         }
     }
 }

@@ -47,6 +47,7 @@ final class MemberRoutes {
                         call.caller().tokenHash());
         var all = service.controls().declaredLost().stream()
                 .mapToInt(Integer::intValue)
+                .filter(each -> !service.controls().logMayWaitFor(each))
                 .sorted()
                 .toArray();
         return Reply.ok(json -> {

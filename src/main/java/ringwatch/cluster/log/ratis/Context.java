@@ -28,6 +28,7 @@ record Context(
         Founding founding,
         Witness witness,
         Incarnations incarnations,
+        Losses losses,
         EntryReader reader,
         IntSupplier format,
         Hazards hazards,

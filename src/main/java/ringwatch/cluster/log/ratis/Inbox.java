@@ -108,6 +108,7 @@ final class Inbox {
         for (var entry : entries) {
             if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
                 context.incarnations().onSeatsMoving();
+                context.losses().onSeatsMoving();
             }
         }
         var request = request(from, append, entries);
@@ -354,7 +355,8 @@ final class Inbox {
                         context.incarnations().acquaintance(info.getCurrentTerm(), last),
                         founder,
                         counts,
-                        info.isLeader());
+                        info.isLeader(),
+                        context.losses().kept());
             }
         }
     }

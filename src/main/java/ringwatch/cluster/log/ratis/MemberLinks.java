@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.exceptions.RaftException;
 
 /** A {@link Link} to each member that this one has called. */
 final class MemberLinks {
@@ -53,7 +54,8 @@ final class MemberLinks {
     }
 
     /** On the loop, before a node's question is answered. */
-    void onAsked(int node, Message.Ask ask) {
+    void onAsked(int node, Message.Ask ask) throws RaftException {
+        context.losses().onAsked(node);
         context.incarnations().onAsked(node, ask.incarnation());
         Seat.find(context.knownNodes(), node).ifPresent(this::callTheRoll);
     }
@@ -64,6 +66,7 @@ final class MemberLinks {
         var _ = link(seat).call(new Message.RollCall()).thenAccept(answer -> {
             if (answer instanceof Message.Present(long incarnation)) {
                 heard.accept(incarnation);
+                context.losses().onHeard(seat.node());
             }
         });
     }

@@ -76,6 +76,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 founding,
                 witness,
                 new Incarnations(folder.farewell()),
+                new Losses(folder.losses()),
                 new EntryReader(),
                 format,
                 hazards,
@@ -279,6 +280,15 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void declareLost(int node) {
         guard.declareLost(node);
+    }
+
+    @Override
+    public boolean mayWaitFor(int node) {
+        var state = state();
+        // The guard names nobody before its first round, and the spares only after the members.
+        boolean isHeldBack =
+                (state.seated() && !gate.isOpen()) || !state.waitingFor().isEmpty();
+        return isHeldBack && !state.counts() && !guard.holdsForLost(node);
     }
 
     /** Whether this member would confirm a planned stop of the other. */

@@ -58,6 +58,7 @@ final class ReplicaKeeper {
 
     void step(List<Seat> named) throws IOException, InterruptedException {
         context.witness().store();
+        context.losses().store();
         var running = replica;
         if (running == null) {
             startIfNeeded(named);
@@ -139,6 +140,7 @@ final class ReplicaKeeper {
             if (isMending && frame.message() instanceof Message.Fetch wanted) {
                 return SegmentFetch.answer(context.folder(), wanted);
             } else if (!isMending && frame.message() instanceof Message.Ask ask) {
+                context.losses().onAsked(from);
                 context.incarnations().onAsked(from, ask.incarnation());
                 return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
             }

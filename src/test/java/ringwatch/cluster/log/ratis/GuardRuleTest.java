@@ -99,7 +99,8 @@ class GuardRuleTest {
                 Acquaintance.UNKNOWN,
                 false,
                 false,
-                false);
+                false,
+                List.of());
 
         assertThat(rule(GuardRule.NO_FENCE, started(1, OLD), started(2, OLD), started(3, OLD), healed))
                 .isEqualTo(new GuardRule.Outdated(List.of(4), List.of(5)));
@@ -121,15 +122,17 @@ class GuardRuleTest {
 
     private static GuardReport started(int node, Place last) {
         return new GuardReport(
-                node, last.term(), last, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, false, false);
+                node, last.term(), last, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, false, false, List.of());
     }
 
     private static GuardReport follower(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, false);
+        return new GuardReport(
+                node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, false, List.of());
     }
 
     private static GuardReport leader(int node, long term) {
-        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, true);
+        return new GuardReport(
+                node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, true, List.of());
     }
 
     private static List<Seat> seats(int... nodes) {

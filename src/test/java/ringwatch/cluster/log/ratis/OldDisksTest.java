@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.cluster.log.ratis.Members.FIVE;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -150,6 +152,102 @@ class OldDisksTest extends OnMembers {
 
         rest.forEach(node -> members.log(node).declareLost(a));
         assertLogHolds(rest, "first");
+    }
+
+    @Test
+    void aLaterStartWaitsOnlyForThoseThatWereNotDeclaredLost() {
+        declareLost(a, List.of(b, c, d, e));
+        members.stop(List.of(b, c, d, e));
+        var rest = List.of(c, d, e);
+        members.start(rest);
+        members.await(
+                "all wait for b alone",
+                () -> rest.stream()
+                        .allMatch(node -> members.log(node).state().waitingFor().equals(List.of(b))));
+        assertThat(List.of(a, b)).filteredOn(members.log(c)::mayWaitFor).containsExactly(b);
+        tell(b, rest);
+        assertLogHolds(rest, "first");
+
+        members.stop(rest);
+        members.start(rest);
+
+        members.commit("saved", rest);
+    }
+
+    @Test
+    void underFormat4ALaterStartSaysThatItMustBeToldAgain() {
+        members.useFormat(4);
+        var rest = List.of(b, c, d, e);
+        members.stop(a);
+        rest.forEach(node -> members.log(node).declareLost(a));
+        assertThat(members.log(b).mayWaitFor(a)).isFalse();
+        members.commit("saved", rest);
+        members.stop(rest);
+        members.start(rest);
+
+        assertThat(members.log(b).mayWaitFor(a))
+                .as("before it has asked anyone")
+                .isTrue();
+        members.await("b waits", () -> members.log(b).state().waitingFor().equals(List.of(a)));
+        assertThat(members.log(b).mayWaitFor(a)).isTrue();
+    }
+
+    /** Only d has a sound disk and has heard of the return. */
+    @Test
+    void oldDisksBringBackNoDeclarationThatHasEnded() throws IOException {
+        var rest = List.of(b, c, d, e);
+        declareLost(a, rest);
+        members.photograph(b);
+        members.photograph(c);
+        members.stop(e);
+        members.wipe(a);
+        members.drop(List.of(d), List.of(a));
+        members.start(a);
+        members.await("a has passed the guard", () -> members.log(a).state().term() > 0);
+        members.stop(d);
+        members.commit("saved", List.of(a, b, c));
+        members.stop(List.of(a, b, c));
+        members.rollBack(b);
+        members.rollBack(c);
+        members.heal();
+        members.start(rest);
+
+        members.assertNoLeader(rest);
+        members.start(a);
+        assertLogHolds(FIVE, "first", "saved");
+    }
+
+    @Test
+    void aDeclarationThatCannotBeStoredHoldsForThisStart() throws IOException {
+        members.stop(FIVE);
+        var rest = List.of(b, c, d, e);
+        members.start(rest);
+        Files.createFile(lossesOf(b));
+
+        rest.forEach(node -> members.log(node).declareLost(a));
+
+        assertLogHolds(rest, "first");
+        members.wipe(a);
+        members.start(a);
+        assertLogHolds(FIVE, "first");
+    }
+
+    private void declareLost(int lost, List<Integer> rest) {
+        members.stop(lost);
+        tell(lost, rest);
+    }
+
+    private void tell(int lost, List<Integer> rest) {
+        for (int node : rest) {
+            members.await("node " + node + " has stored it", () -> {
+                members.log(node).declareLost(lost);
+                return Files.exists(lossesOf(node).resolve(Integer.toString(lost)));
+            });
+        }
+    }
+
+    private Path lossesOf(int node) {
+        return members.folder(node).resolve(members.config.id() + ".lost");
     }
 
     /** To the four, this is the same as two old disks and a late holder of an entry, where they must wait. */
