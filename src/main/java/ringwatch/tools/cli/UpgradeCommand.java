@@ -1,11 +1,17 @@
 package ringwatch.tools.cli;
 
+import java.net.HttpURLConnection;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.Release;
 import ringwatch.client.Call;
+import ringwatch.client.Reply;
+import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
@@ -26,11 +32,7 @@ final class UpgradeCommand extends Printing implements Runnable {
     @Override
     public void run() {
         try (var client = dir.connect()) {
-            var reply = (finish
-                            ? client.call(Call.post("/v1/upgrade/finish", Call.JSON, new byte[0])
-                                    .asRepeatable())
-                            : client.get("/v1/upgrade"))
-                    .join();
+            var reply = finish ? finish(client) : client.get("/v1/upgrade").join();
             if (reply.status() == 404) {
                 throw new Failure(
                         "The nodes run a release before 0.2.0. Stop all of them, and start them with this one");
@@ -46,6 +48,31 @@ final class UpgradeCommand extends Printing implements Runnable {
                                 "cluster.json now has a key for the sign-in provider's secret. Before you set one, copy that file to each node's host.");
             }
         }
+    }
+
+    /**
+     * The entry that raises the format may lie on too few disks, and be committed when others return. A node refuses only after a
+     * later entry is committed, which settles that.
+     */
+    static Reply finish(RingwatchClient client) {
+        Reply reply;
+        try {
+            reply = client.call(Call.post("/v1/upgrade/finish", Call.JSON, new byte[0])
+                            .asRepeatable())
+                    .join();
+        } catch (CompletionException e) {
+            throw unsettled(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
+        if (reply.status() >= HttpURLConnection.HTTP_INTERNAL_ERROR) {
+            throw unsettled(reply.problem());
+        }
+        return reply;
+    }
+
+    private static Failure unsettled(@Nullable String cause) {
+        return new Failure(
+                "The cluster has not settled this, so the format may yet rise. Take no node back to the last release:"
+                        + " start all with this one, and `upgrade` shows the format. " + cause);
     }
 
     private void print(JsonNode shown) {
