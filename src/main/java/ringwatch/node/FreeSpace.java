@@ -107,10 +107,10 @@ final class FreeSpace {
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
             long margin = Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / marginDivisor);
             long usedBytes = (i == 0 ? edges.runBytes() : 0) + factBytes[i];
-            growth = Math.min(growth, ratio(room - margin, usedBytes));
-            tight = tight
-                    || room <= mostRoomBytes[i] / MARGIN_DIVISOR
-                    || (room < margin && !isWorthATrim(room, margin));
+            long leastMargin = mostRoomBytes[i] / MARGIN_DIVISOR;
+            boolean mayUseMargin = room < margin && isWorthATrim(room, margin);
+            growth = Math.min(growth, ratio(room - (mayUseMargin ? leastMargin : margin), usedBytes));
+            tight = tight || room <= leastMargin || (room < margin && !mayUseMargin);
         }
         if (stoppedAFetch) {
             stoppedAFetch = false;

@@ -103,7 +103,9 @@ final class Readiness {
     private String find() {
         var seat = machine.log().state();
         boolean hasSeat = seat.counts() && ledger.placement().seats().contains(id);
-        boolean seatStandsStill = seatWatch.standsStill(hasSeat, outbox.isInTouch(), clock.getAsLong());
+        // A hung disk soon holds up the writer too, and then only the others can tell.
+        boolean logGoesOn = outbox.isInTouch() || presence.anyCanCheck();
+        boolean seatStandsStill = seatWatch.standsStill(hasSeat, logGoesOn, clock.getAsLong());
         if (stopping) {
             return "This node is stopping";
         } else if (seatStandsStill) {

@@ -166,16 +166,26 @@ final class Faults {
 
     /** The loop that writes checkpoints stands still, as it does in a write that never returns. */
     Runnable hangUpkeep(Host host) {
-        var upkeep = host.machine().loops().stream()
-                .filter(loop -> loop.name.equals("upkeep"))
-                .findFirst()
-                .orElseThrow();
+        var upkeep = loopOf(host, "upkeep");
         upkeep.setHung(true);
         host.drive.hangs = true;
         return curable("hang disk " + host.id, () -> {
             host.drive.hangs = false;
             upkeep.setHung(false);
         });
+    }
+
+    Runnable hangWriter(Host host) {
+        var write = loopOf(host, "write");
+        write.setHung(true);
+        return curable("hang writer " + host.id, () -> write.setHung(false));
+    }
+
+    private static SimulatedLoop loopOf(Host host, String name) {
+        return host.machine().loops().stream()
+                .filter(loop -> loop.name.equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     Runnable hangLog(Host host) {

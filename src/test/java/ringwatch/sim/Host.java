@@ -55,6 +55,7 @@ final class Host {
     int rushRate = Integer.MAX_VALUE;
 
     long edgeMemoryBytes = Long.MAX_VALUE;
+    long backlogBytes = Long.MAX_VALUE;
     ShardPages.Size pageSize = ShardPages.Size.USUAL;
     CacheLimits cacheLimits = CacheLimits.DEFAULT;
 

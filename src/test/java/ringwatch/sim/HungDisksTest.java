@@ -61,6 +61,24 @@ class HungDisksTest {
         cluster.healAndCheck();
     }
 
+    @Test
+    void soDoesOneThatHasAlsoFallenBehindTheLog() {
+        var cluster = SimulatedCluster.withSeed(1, new Shape(6, 0, 8, ofSeconds(30), ofSeconds(15)));
+        var hung = cluster.followers().getFirst();
+        hung.backlogBytes = 100_000;
+        cluster.faults.kill(hung).run();
+        cluster.runUntil("it is ready", hung::isReady);
+
+        cluster.faults.hangLog(hung);
+        cluster.faults.hangWriter(hung);
+        cluster.flood(200, ofSeconds(20));
+        cluster.runFor(ofSeconds(45));
+        assertThat(hung.status().orElseThrow().problem()).contains("behind the log");
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(hung.status().orElseThrow().problem()).contains("part of the log");
+    }
+
     /** Three of the others' checkpoints take under 90 s, and the usual patience is ten minutes. */
     @Test
     void aHungNodeIsGivenUpSoonerIfItsLogWouldFillTheOtherDisks() {

@@ -235,6 +235,13 @@ class RoomForCopiesTest {
         cluster.hosts.forEach(host -> host.logMember.storedBytes = LITTLE_BYTES - Volume.RESERVE_BYTES);
 
         cluster.runUntil(
+                "each has room",
+                () -> cluster.hosts.subList(0, 4).stream()
+                        .allMatch(host -> host.status().orElseThrow().takesCopies()));
+        assertThat(cluster.hosts.subList(0, 4))
+                .as("room for more than one at a time")
+                .allMatch(host -> host.status().orElseThrow().spareShards() > 1);
+        cluster.runUntil(
                 "they are rebuilt",
                 () -> cluster.witness.placement().shardsOf(4).isEmpty());
     }

@@ -76,6 +76,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public long maxBacklogBytes() {
+        return Math.min(host.backlogBytes, Machine.super.maxBacklogBytes());
+    }
+
+    @Override
     public long edgeMemoryBytes() {
         return host.edgeMemoryBytes;
     }
