@@ -57,6 +57,7 @@ public final class PlacementController {
     private final DeclaredLosses declaredLost;
     private final Standstills standstills;
     private final SeatOffers offers = new SeatOffers();
+    private final CallOffs callOffs = new CallOffs();
     private final Heard nodes = new Heard();
     private long logBytes;
     private long logBytesAtLastRound;
@@ -146,7 +147,7 @@ public final class PlacementController {
         if (trimPoint > ledger.trimmedThrough() && !isPending) {
             propose.accept(new Proposal.Trim(trimPoint));
         }
-        new Rebalance(placement, nodes, presence.seated(), offers)
+        new Rebalance(placement, nodes, presence.seated(), offers, callOffs)
                 .next()
                 .or(() -> isPending ? Optional.of(placement.renewed()) : Optional.empty())
                 .ifPresent(next -> {

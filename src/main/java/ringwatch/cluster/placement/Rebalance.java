@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
@@ -80,14 +81,15 @@ final class Rebalance {
     private final int usualCopies;
     private final Reseating reseating;
     private final SiteRoom room;
+    private final CallOffs callOffs;
     private final List<List<Integer>> copies = new ArrayList<>();
 
     /** For each node, how many shards are to stay on it. */
     private final Map<Integer, Integer> load = new TreeMap<>();
 
     /** {@code seated} are those who sit in the log now. */
-    Rebalance(Placement current, Nodes state, Set<Integer> seated, SeatOffers offers) {
-
+    Rebalance(Placement current, Nodes state, Set<Integer> seated, SeatOffers offers, CallOffs callOffs) {
+        this.callOffs = callOffs;
         this.current = current;
         this.state = state;
         this.isGone = node -> state.isGone(node) || current.retired().contains(node);
@@ -104,7 +106,7 @@ final class Rebalance {
         // Waiting for all who are on their way keeps a shard from moving twice.
         boolean allAreHere = current.holders().stream().allMatch(node -> isUp.test(node) || isGone.test(node));
         var stranded = room.stranded();
-        for (int shard = 0; shard < copies.size(); shard++) {
+        for (int shard : shardsInTurn()) {
             finishMove(shard);
             callOffWithoutRoom(shard);
             replaceGoneAndLent(shard, stranded);
@@ -124,6 +126,13 @@ final class Rebalance {
             return Optional.empty();
         }
         return Optional.of(new Placement(current.version() + 1, members, seats, copies, current.retired()));
+    }
+
+    private List<Integer> shardsInTurn() {
+        return IntStream.range(0, copies.size())
+                .boxed()
+                .sorted(callOffs.shardsInTurn())
+                .toList();
     }
 
     /** A lent copy answers no check, so it does not count as a graph node's replacement. */
@@ -148,7 +157,9 @@ final class Rebalance {
         if (staying.stream().allMatch(node -> isUp.test(node) && state.hasOnDisk(node, shard))
                 && !endsInOneSite(nodes)) {
             boolean isLent = staying.stream().anyMatch(this::isLogOnly);
-            nodes.removeIf(node -> !staying.contains(node) && (isLogOnly(node) || !isLent));
+            if (nodes.removeIf(node -> !staying.contains(node) && (isLogOnly(node) || !isLent))) {
+                callOffs.onMoved(shard);
+            }
         }
     }
 
@@ -167,6 +178,7 @@ final class Rebalance {
             if (otherGraphNodes >= COPIES && hasNoRoomFor(node, shard) && canDoWithout(node, shard)) {
                 staying(nodes).forEach(other -> count(other, -1));
                 nodes.removeAll(List.of(node));
+                callOffs.note(shard, node);
                 while (endsInOneSite(nodes)) {
                     Collections.rotate(nodes, 1);
                 }
@@ -215,6 +227,7 @@ final class Rebalance {
                 .filter(other -> isUp.test(other) && !staying.contains(other) && sites.allowsMove(staying, from, other))
                 .filter(other -> hasRoom(other, from) || (nodes.contains(other) && state.hasOnDisk(other, shard)))
                 .sorted(Comparator.<Integer, Boolean>comparing(this::isFull)
+                        .thenComparing(callOffs.nodesInTurn(shard))
                         .thenComparing(other -> sites.crowds(staying, from, other, usualCopies))
                         .thenComparing(other -> !nodes.contains(other))
                         .thenComparingInt(this::loadOf)
@@ -286,12 +299,14 @@ final class Rebalance {
     }
 
     private boolean moveOne(List<Integer> givers, Collection<Integer> takers) {
+        var inTurn = shardsInTurn();
         for (int to : takers) {
             for (int from : givers) {
                 if (loadOf(from) - loadOf(to) <= 1) {
                     break;
                 }
-                var movable = copies.stream()
+                var movable = inTurn.stream()
+                        .map(copies::get)
                         .filter(nodes -> stays(nodes, from) && !stays(nodes, to))
                         .filter(nodes -> !sites.crowds(staying(nodes), from, to, usualCopies))
                         .min(Comparator.comparingInt(List::size));

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
@@ -31,8 +32,13 @@ final class PaperCluster implements Rebalance.Nodes {
     /** Nodes that are down are still waited for. */
     boolean isPatient;
 
+    /** By node and shard. A node that is given one which does not fit takes no copy in the next round. */
+    BiPredicate<Integer, Integer> fits = (_, _) -> true;
+
+    private final Set<Integer> pausing = new TreeSet<>();
     private final Map<Integer, BitSet> disks = new HashMap<>();
     private final SeatOffers offers = new SeatOffers();
+    private final CallOffs callOffs = new CallOffs();
     private long nowNanos;
 
     /** Each letter is a node's site, and a capital marks one that only keeps the log. */
@@ -77,16 +83,21 @@ final class PaperCluster implements Rebalance.Nodes {
     void round() {
         nowNanos += Nanos.seconds(10);
         offers.note(placement.seats(), seated, 0, nowNanos);
-        placement = new Rebalance(placement, this, Set.copyOf(seated), offers)
+        placement = new Rebalance(placement, this, Set.copyOf(seated), offers, callOffs)
                 .next()
                 .orElse(placement);
         for (var member : placement.members()) {
             var given = placement.shardsOf(member.id());
             disk(member.id()).and(given);
+            pausing.remove(member.id());
             given.stream()
+                    .filter(shard -> fits.test(member.id(), shard))
                     .filter(shard -> isUp(member.id()) && takesCopies(member.id()) && random.nextBoolean())
                     .filter(shard -> onDisk(shard).stream().anyMatch(this::isUp))
                     .forEach(disk(member.id())::set);
+            if (given.stream().anyMatch(shard -> !fits.test(member.id(), shard) && !hasOnDisk(member.id(), shard))) {
+                pausing.add(member.id());
+            }
         }
         if (random.nextInt(4) > 0) {
             moveASeat();
@@ -165,7 +176,7 @@ final class PaperCluster implements Rebalance.Nodes {
 
     @Override
     public boolean takesCopies(int node) {
-        return disk(node).cardinality() < capacity(node);
+        return disk(node).cardinality() < capacity(node) && !pausing.contains(node);
     }
 
     @Override
