@@ -11,7 +11,7 @@ Its next start is one with an old disk.
 
 **The same elsewhere.** RocksDB only appends to its `MANIFEST`, and the scrub does not read that. Each flush now compares its end with what RocksDB has written, and with what the last flush saw.
 
-**Left.** Any other replaced file of the graph, or a replaced closed segment, counts as rot: a read, the scrub or a start finds it.
+**Left.** A replaced closed segment counts as rot: a read, the scrub or a start finds it. [The graph's other files](a-file-of-the-graph-was-missed-late.md) came later.
 
 **Tests.** `BadDisksTest.aMemberStopsWhenOneOfItsSegmentsIsReplaced` and `RocksFactStoreTest.theNextFlushFindsThatTheManifestWasReplaced`.
 

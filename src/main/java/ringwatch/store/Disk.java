@@ -52,6 +52,9 @@ public interface Disk {
         return load(name).read(offset, length);
     }
 
+    /** Throws {@link Damaged} if a file that was loaded or opened has been deleted since, or replaced by one of another size. */
+    default void requireInPlace(String name) {}
+
     /** Replaces a small file in one durable step. */
     void replace(String name, byte[] bytes);
 

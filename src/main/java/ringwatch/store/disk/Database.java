@@ -102,6 +102,7 @@ final class Database implements AutoCloseable {
             db.flush(options, families);
         }
         manifest.look(db, folder);
+        new TableFiles(db).requireInPlace();
         mark.raise(sequence);
     }
 

@@ -161,6 +161,17 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
+    public void requireInPlace(String name) {
+        step(() -> {
+            try (var file = stored(name)) {
+                if (file.size() != loadedBytes.getOrDefault(name, file.size())) {
+                    throw new Damaged("The file " + folder.resolve(name) + " was replaced while this node ran");
+                }
+            }
+        });
+    }
+
+    @Override
     public synchronized void replace(String name, byte[] bytes) {
         var draft = name + DRAFT_SUFFIX;
         delete(draft);

@@ -1,10 +1,14 @@
 package ringwatch.store.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
@@ -19,6 +23,8 @@ import ringwatch.store.Damaged;
  */
 final class ManifestWatch {
     private static final int TAIL_BYTES = 64;
+    private static final Comparator<String> BY_NUMBER =
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
     /** How far RocksDB has written. */
     private record End(Path file, long bytes) {
@@ -48,8 +54,23 @@ final class ManifestWatch {
         if ((tail.isEmpty() || hasChanged) && endOf(db, folder).file.equals(end.file)) {
             throw new Damaged(end.file + " was deleted, overwritten or damaged while this node ran");
         }
+        requireNamed(end.file, folder.resolve("CURRENT"));
         seen = end;
         seenTail = tail;
+    }
+
+    /** A start opens the manifest that this file names. RocksDB may just have begun a later one, whose number is higher. */
+    private static void requireNamed(Path manifest, Path current) {
+        var own = manifest.getFileName().toString();
+        try {
+            var named =
+                    Files.notExists(current) ? "" : new String(StoredFile.readAllOrNone(current), ISO_8859_1).strip();
+            if (!named.matches("MANIFEST-[0-9]+") || BY_NUMBER.compare(named, own) < 0) {
+                throw new Damaged(current + " was deleted, overwritten or damaged while this node ran");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static End endOf(RocksDB db, Path folder) throws RocksDBException {

@@ -79,6 +79,8 @@ final class RunKeeper {
             }
         }
         latest = new Manifest(work.position(), work.shards().size(), files.nextNumber(), entries);
+        // Runs are read from memory or through open files, so nothing else misses one before the scrub.
+        latest.files().forEach(disk::requireInPlace);
         promised.addAll(latest.files());
         frozen.set(null);
         return latest;

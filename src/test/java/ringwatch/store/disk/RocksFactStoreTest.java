@@ -20,8 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.DiskWaits;
@@ -120,11 +120,16 @@ class RocksFactStoreTest {
         }
     }
 
-    @Test
-    @KnownBug("A running node notices that other single files of its graph are gone only in a read, a scrub or a start")
-    void theNextFlushFindsThatATableFileIsGone() throws IOException {
+    @ParameterizedTest
+    @CsvSource({".sst,false", ".sst,true", "CURRENT,false", "CURRENT,true"})
+    void theNextFlushFindsThatAFileIsGone(String kind, boolean isReplaced) throws IOException {
+        var earlier = Files.readAllBytes(files("CURRENT").getFirst());
         try (var facts = open()) {
-            Files.delete(files(".sst").getFirst());
+            var file = files(kind).getFirst();
+            Files.delete(file);
+            if (isReplaced) {
+                Files.write(file, earlier);
+            }
 
             assertThatThrownBy(facts::flush).isInstanceOf(Damaged.class);
         }

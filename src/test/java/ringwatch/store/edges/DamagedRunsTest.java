@@ -3,6 +3,7 @@ package ringwatch.store.edges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.model.Keys;
 import ringwatch.store.Damaged;
 import ringwatch.store.Direction;
@@ -75,6 +78,22 @@ class DamagedRunsTest {
         assertOpeningFails(manifest);
         disk.delete(name);
         assertOpeningFails(manifest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextCheckpointFindsThatARunIsGone(boolean isReplaced, @TempDir Path folder) throws IOException {
+        var real = new FolderDisk(folder);
+        addRun(real, 20);
+        var store = readAll(real);
+        var file = folder.resolve(real.list().getFirst());
+
+        Files.delete(file);
+        if (isReplaced) {
+            Files.write(file, new byte[10]);
+        }
+
+        assertThatThrownBy(store.freeze()::get).isInstanceOf(Damaged.class);
     }
 
     @Test
