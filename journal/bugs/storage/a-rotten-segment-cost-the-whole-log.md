@@ -9,7 +9,7 @@
 **Fix.** A read that fails is put off, and the scrub takes its segment next. A start fetches before Ratis opens the files, and meanwhile answers others that do the same.
 It takes the term from the segment's first or last entry, or from the entry after it. An entry of the same index and term is the same entry.
 
-**Left.** The log is still moved aside if a segment is missing, if none of those three entries proves the term, if the others have trimmed it, and under format 4, whose nodes know no such request.
+**Left.** The log is still moved aside if the others have trimmed the segment, and under format 4, whose nodes know no such request. [Three more cases](a-missing-segment-cost-the-whole-log.md) were mended later.
 
 **Tests.** In the log's `BadDisksTest`: `membersThatAllStartWithARottenSegmentMendEachOther`, `theLastSegmentOfATermIsMendedThoughItsFirstEntryIsLost` and `aSegmentThatAReaderFailsOnIsMendedWhileOnlyThreeMembersRun`.
 

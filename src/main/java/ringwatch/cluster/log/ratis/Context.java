@@ -32,6 +32,7 @@ record Context(
         EntryReader reader,
         IntSupplier format,
         Hazards hazards,
+        Timers timers,
         FailureDetector detector,
         Logger logger,
         Runnable changed,

@@ -23,6 +23,7 @@ final class FailureDetector {
     /** Time for the one who is backed to ask for votes. Backing one at a time keeps the vote from splitting. */
     private static final long PLEDGE_NANOS = Nanos.millis(30 * Settings.NODES_PER_CORE);
 
+    private final Timers timers;
     private long heardNanos;
     private long noiseNanos;
     private long term;
@@ -31,7 +32,8 @@ final class FailureDetector {
     private int backed = ReplicatedLog.NOBODY;
     private long backedNanos;
 
-    FailureDetector(long nowNanos) {
+    FailureDetector(Timers timers, long nowNanos) {
+        this.timers = timers;
         heardNanos = nowNanos;
         backedNanos = nowNanos - PLEDGE_NANOS;
     }
@@ -66,7 +68,7 @@ final class FailureDetector {
     }
 
     synchronized boolean suspects(long nowNanos) {
-        return gone || nowNanos - heardNanos >= Math.max(LEAST_PATIENCE_NANOS, 2 * noiseNanos);
+        return gone || nowNanos - heardNanos >= Math.max(LEAST_PATIENCE_NANOS * timers.stretch(), 2 * noiseNanos);
     }
 
     /** Past a second, Ratis's own timers have long been at work. */

@@ -112,12 +112,13 @@ final class Guard {
         if (gate.isOpen()) {
             return sinceLeader.passed(LEADERLESS) && sinceRound.passed(LEADERLESS);
         }
-        // By then, every election in which this member voted before it started has ended.
+        // By then, every election in which this member voted before it started has ended, unless it was stretched.
         return sinceStart.passed(Settings.ELECTION_MAX) && sinceRound.passed(RETRY);
     }
 
     private void round(Replica replica, List<Seat> named, boolean isNamed) throws IOException, InterruptedException {
         var inbox = replica.rpc().inbox();
+        boolean mayHaveAVoteOut = !sinceStart.passed(Timers.LONGEST_ELECTION);
         var survey = survey(inbox.report(), named, GuardRule.NO_FENCE);
         var ruling = survey.rule(seating);
         lostToAll = survey.lostToAll();
@@ -130,12 +131,15 @@ final class Guard {
             fenceWanted = null;
         } else if (fenceWanted == null) {
             fenceWanted = new Stopwatch();
-        } else if (fenceWanted.passed(LEADERLESS)) {
+        } else if (fenceWanted.passed(context.timers().stretched(LEADERLESS))) {
             fenceWanted = null;
             survey = survey(inbox.report(), named, term);
             ruling = survey.rule(seating);
         }
+        // A silent candidate may still count that vote, in a term that nobody has reported.
+        boolean isTooEarly = mayHaveAVoteOut && survey.mayMissACandidate(seating);
         switch (ruling) {
+            case GuardRule.Floor _ when isTooEarly -> {}
             case GuardRule.Floor floor -> {
                 inbox.moveToTerm(floor.term());
                 context.incarnations().onPassed(survey.others(), survey.resumed(seating));

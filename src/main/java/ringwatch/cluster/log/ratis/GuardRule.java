@@ -126,6 +126,11 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
         return isProven ? starting.stream().map(GuardReport::node).toList() : List.of();
     }
 
+    /** Whether a member that was not heard may hold a vote which this one has forgotten. */
+    boolean mayMissACandidate(Seating seating) {
+        return !unheard(seating.everyone()).isEmpty() && resumed(seating).isEmpty();
+    }
+
     private static boolean allConfirm(List<GuardReport> heard, GuardReport member) {
         return heard.stream()
                 .filter(other -> other.node() != member.node())

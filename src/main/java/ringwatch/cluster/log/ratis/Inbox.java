@@ -22,6 +22,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class Inbox {
     private final MemberLinks peers;
     private final TrimPoint trimPoint;
     private final RaftServer server;
+    private final Rivals rivals;
     private final Object order = new Object();
 
     /** Guarded by {@link #order}. */
@@ -65,6 +67,7 @@ final class Inbox {
         this.gate = gate;
         this.trimPoint = trimPoint;
         this.server = server;
+        rivals = new Rivals(context.timers());
     }
 
     /** On the loop. */
@@ -76,7 +79,7 @@ final class Inbox {
             return append(from, append, frame.entries());
         }
         if (frame.message() instanceof Message.Fetch wanted) {
-            return SegmentFetch.answer(context.folder(), wanted);
+            return new SoundEntries(context.folder()).answer(wanted);
         }
         if (frame.message() instanceof Message.PassOn(var request)) {
             return detour().passOn(RequestVoteRequestProto.parseFrom(request));
@@ -219,6 +222,11 @@ final class Inbox {
 
     private Message vote(RequestVoteRequestProto request) throws IOException {
         gate.admitVote(request);
+        int candidate = Seat.node(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
+        if (request.getPreVote()
+                && hasBetterClaim(candidate, Place.of(TermIndex.valueOf(request.getCandidateLastEntry())))) {
+            rivals.onBetterClaim();
+        }
         var granted = PreVote.grant(request, division());
         return new Message.Vote((granted.isPresent() ? granted.get() : voteInOrder(request)).toByteArray());
     }
@@ -318,13 +326,20 @@ final class Inbox {
         return outOfTurn;
     }
 
-    /** Of two with the same log, only the lower id is backed. */
+    boolean givesWay() {
+        return rivals.givesWay();
+    }
+
+    /** Of two with the same log, the lower id has it. */
+    private boolean hasBetterClaim(int other, Place itsLast) throws IOException {
+        var last = Replica.last(division());
+        return last.isBelow(itsLast) || (last.equals(itsLast) && other < context.node());
+    }
+
     private boolean backs(int bidder, Place bid) throws IOException {
-        var division = division();
-        var last = Replica.last(division);
         return gate.counts()
-                && division.getInfo().getCurrentTerm() == bid.term()
-                && (last.isBelow(bid) || (last.equals(bid) && bidder < context.node()))
+                && division().getInfo().getCurrentTerm() == bid.term()
+                && hasBetterClaim(bidder, bid)
                 && context.detector().back(bidder, System.nanoTime());
     }
 

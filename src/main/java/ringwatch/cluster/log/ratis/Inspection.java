@@ -75,13 +75,17 @@ final class Inspection {
     /** Returns where the log ends. */
     private Place checkSegments(List<Segment> segments, Place trimmed) throws IOException {
         var end = trimmed;
+        boolean endsOpen = false;
         for (var segment : segments) {
-            if (segment.first() > end.index() + 1 || (!end.equals(trimmed) && segment.first() <= end.index())) {
+            if (segment.first() > end.index() + 1 && !endsOpen) {
+                throw new Segment.Rot(segment.sibling(end.index() + 1, segment.first() - 1), "is missing");
+            } else if (segment.first() > end.index() + 1 || (!end.equals(trimmed) && segment.first() <= end.index())) {
                 throw new Damage(segment.file(), "does not follow entry " + end.index());
             }
             var last = segment.last() <= trimmed.index() ? trimmed : check(segment);
             if (last.index() > end.index()) {
                 end = last;
+                endsOpen = segment.last() == Segment.OPEN;
             } else {
                 spent.add(segment);
             }

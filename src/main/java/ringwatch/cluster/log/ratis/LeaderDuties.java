@@ -48,8 +48,7 @@ final class LeaderDuties {
         var appenders = replica.rpc().appenders();
         var heir = appenders.followers().stream()
                 .filter(follower -> wanted == ReplicatedLog.NOBODY || wanted == Seat.node(follower.getId()))
-                .filter(follower ->
-                        follower.getLastRpcResponseTime().elapsedTimeMs() < Settings.ELECTION_MAX.toMillis())
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < replica.longestSilenceMillis())
                 .filter(follower ->
                         !Appender.isFarBehind(follower, replica.log().getLastCommittedIndex()))
                 .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))

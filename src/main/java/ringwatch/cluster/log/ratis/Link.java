@@ -83,9 +83,9 @@ final class Link {
     }
 
     /** Silence is counted in ticks, so a pause of this process is not held against the other. */
-    void tick() {
+    void tick(Duration stall) {
         if (connection != null && !connection.owed.isEmpty()) {
-            var patience = connection.hasAnswered ? STALL : Settings.CALL_TIMEOUT;
+            var patience = connection.hasAnswered ? stall : Settings.CALL_TIMEOUT;
             if (++connection.silentTicks > patience.dividedBy(LogLoop.TICK)) {
                 connection.drop(new IOException("The connection has stalled"));
             }

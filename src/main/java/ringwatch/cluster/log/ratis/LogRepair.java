@@ -1,11 +1,14 @@
 package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Unreadable;
 
 /**
- * Makes a member's files fit for Ratis to open. A rotten segment is fetched from the others, since the rest of this log may hold the
+ * Makes a member's files fit for Ratis to open. A rotten or missing segment is fetched from the others, since the rest of this log may hold the
  * last copy of some entries. Only if that fails is the log set aside. Owned by the keeper's thread.
  */
 final class LogRepair {
@@ -47,10 +50,28 @@ final class LogRepair {
         return fetch == null;
     }
 
+    /**
+     * Another member's entry is the lost one if its log agrees with this one at a later entry. It also is if it has the term of a later
+     * entry here, or of one in the same segment, since one leader made both (Raft, section 5.3).
+     *
+     * <p>A gap may instead follow stale entries, from before a trim point that was lost. So there the logs must agree at both ends.
+     */
     private @Nullable SegmentFetch fetchOf(Segment.Rot rot) throws IOException {
-        var terms = rot.segment.provenTerms(context.folder());
-        return SegmentFetch.isPossible(context) && !terms.isEmpty()
-                ? new SegmentFetch(context, peers, rot, place -> terms.contains(place.term()))
+        var segment = rot.segment;
+        var around = new ArrayList<Place>();
+        new SoundEntries(context.folder()).firstAfter(segment.last()).ifPresent(around::add);
+        var terms = new HashSet<Long>();
+        if (Files.exists(segment.file())) {
+            segment.salvage().values().forEach(entry -> terms.add(entry.getTerm()));
+            around.forEach(later -> terms.add(later.term()));
+        } else if (!around.isEmpty()
+                && segment.first()
+                        > new TrimPoint(context.folder().trimPoints()).newest().index() + 1) {
+            var before = Segment.holding(context.folder(), segment.first() - 1).getFirst();
+            around.add(SoundEntries.placeOf(before.salvage().lastEntry().getValue()));
+        }
+        return SegmentFetch.isPossible(context) && !(terms.isEmpty() && around.isEmpty())
+                ? new SegmentFetch(context, peers, rot, around, place -> terms.contains(place.term()))
                 : null;
     }
 }

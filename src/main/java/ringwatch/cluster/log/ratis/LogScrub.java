@@ -3,6 +3,7 @@ package ringwatch.cluster.log.ratis;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,7 @@ final class LogScrub {
                         context,
                         peers,
                         rot,
+                        List.of(),
                         place -> place.equals(Place.of(running.log().getTermIndex(place.index()))));
             } else {
                 context.logger()

@@ -19,13 +19,7 @@ final class LoopAsPool extends AbstractExecutorService {
 
     /** Before the server starts. Ratis offers no way in, and its own pool has no thread yet. */
     static void install(RaftServer.Division division, LogLoop loop) {
-        try {
-            var field = division.getClass().getDeclaredField("serverExecutor");
-            field.setAccessible(true);
-            field.set(division, new LoopAsPool(loop));
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("This version of Ratis keeps its pool elsewhere", e);
-        }
+        Fields.set(division, "serverExecutor", new LoopAsPool(loop));
     }
 
     /** At once if called on the loop, since Ratis waits for some of these. */

@@ -2,10 +2,12 @@ package ringwatch.cluster.log.ratis;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.exceptions.RaftException;
 
 /** A {@link Link} to each member that this one has called. */
@@ -14,6 +16,8 @@ final class MemberLinks {
 
     /** Owned by the loop. */
     private final Map<Integer, Link> links = new HashMap<>();
+
+    private final Map<Integer, RoundTrip> roundTrips = new HashMap<>();
 
     MemberLinks(Context context) {
         this.context = context;
@@ -32,14 +36,25 @@ final class MemberLinks {
 
     /** On the loop. */
     void tick() {
-        links.values().forEach(Link::tick);
+        var stall = context.timers().stretched(Link.STALL);
+        links.values().forEach(link -> link.tick(stall));
+    }
+
+    /** On the loop. The guard of a release before format 5 allows for no longer election. */
+    void fitTimersTo(List<Seat> others) {
+        if (context.format().getAsInt() >= 5) {
+            context.timers()
+                    .onRoundTrips(others.stream()
+                            .flatMap(seat -> Stream.ofNullable(roundTrips.get(seat.node())))
+                            .flatMap(trip -> trip.lately().stream()));
+        }
     }
 
     /** From any thread. The answer is a refusal if none comes in time. */
     CompletableFuture<Message> call(Seat seat, Message message, Duration patience) {
         var answer = new CompletableFuture<Message>();
         context.loop().execute(() -> {
-            var _ = link(seat).call(message).thenAccept(answer::complete);
+            var _ = timedCall(seat, message).thenAccept(answer::complete);
         });
         return answer.completeOnTimeout(
                 new Message.Refused("No answer in time"), patience.toNanos(), TimeUnit.NANOSECONDS);
@@ -63,11 +78,23 @@ final class MemberLinks {
     /** On the loop. */
     void callTheRoll(Seat seat) {
         var heard = context.incarnations().onCalling(seat.node());
-        var _ = link(seat).call(new Message.RollCall()).thenAccept(answer -> {
+        var _ = timedCall(seat, new Message.RollCall()).thenAccept(answer -> {
             if (answer instanceof Message.Present(long incarnation)) {
                 heard.accept(incarnation);
                 context.losses().onHeard(seat.node());
             }
+        });
+    }
+
+    private CompletableFuture<Message> timedCall(Seat seat, Message message) {
+        long sentNanos = System.nanoTime();
+        return link(seat).call(message).thenApply(answer -> {
+            if (answer instanceof Message.Present || answer instanceof Message.Vote) {
+                roundTrips
+                        .computeIfAbsent(seat.node(), _ -> new RoundTrip())
+                        .onAnswer(Duration.ofNanos(System.nanoTime() - sentNanos));
+            }
+            return answer;
         });
     }
 }

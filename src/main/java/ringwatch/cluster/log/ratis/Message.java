@@ -83,11 +83,11 @@ sealed interface Message {
     @Since(4)
     record PassOn(byte[] bytes) implements Message {}
 
-    /** Asks for some entries from an index on, to mend a segment with. */
+    /** Asks for some entries from an index on, to mend a segment with. The caller's log has the entries {@code around} them. */
     @Since(5)
-    record Fetch(long firstIndex) implements Message {}
+    record Fetch(long firstIndex, List<Place> around) implements Message {}
 
-    /** None if the member has no sound copy of the first. They need not be committed. */
+    /** None if the member has no sound copy of the first. They need not be committed. It {@code agrees} if it has those around them too. */
     @Since(5)
-    record Fetched(List<byte[]> entries) implements Message {}
+    record Fetched(List<byte[]> entries, boolean agrees) implements Message {}
 }

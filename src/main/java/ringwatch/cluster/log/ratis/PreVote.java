@@ -45,6 +45,7 @@ final class PreVote {
         }
         long silentMillis =
                 info.getRoleInfoProto().getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
-        return info.getLeaderId() == null || silentMillis >= Settings.ELECTION_MIN.toMillis();
+        return info.getLeaderId() == null
+                || silentMillis >= division.properties().minRpcTimeoutMs();
     }
 }

@@ -67,6 +67,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             throws IOException {
         this.fatal = fatal;
         var witness = new Witness(folder.landmark());
+        var timers = new Timers();
         context = new Context(
                 config,
                 node,
@@ -80,7 +81,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new EntryReader(),
                 format,
                 hazards,
-                new FailureDetector(System.nanoTime()),
+                timers,
+                new FailureDetector(timers, System.nanoTime()),
                 logger,
                 this::show,
                 this::passTheLead,

@@ -70,6 +70,7 @@ final class Replica implements AutoCloseable {
             var division = server.getDivision(context.group());
             threads.runWhile(division.getInfo()::isAlive);
             LoopAsPool.install(division, context.loop());
+            context.timers().install(division);
             server.start();
             return new Replica(context, server, peers);
         } catch (IOException | RuntimeException e) {
@@ -205,12 +206,12 @@ final class Replica implements AutoCloseable {
 
     CompletableFuture<RaftClientReply> handOverTo(RaftPeerId successor) throws IOException {
         return server.transferLeadershipAsync(new TransferLeadershipRequest(
-                client,
-                division.getId(),
-                context.group(),
-                calls.incrementAndGet(),
-                successor,
-                Settings.ELECTION_MAX.toMillis()));
+                client, division.getId(), context.group(), calls.incrementAndGet(), successor, longestSilenceMillis()));
+    }
+
+    /** For how long a leader counts on a follower that has answered. */
+    long longestSilenceMillis() {
+        return context.timers().stretched(Settings.ELECTION_MAX).toMillis();
     }
 
     CompletableFuture<RaftClientReply> reseat(List<Seat> seats) throws IOException {

@@ -138,7 +138,7 @@ final class ReplicaKeeper {
     private CompletableFuture<Message> answerAsSpare(int from, Frame frame) throws IOException {
         if (context.hazards().hears(from)) {
             if (isMending && frame.message() instanceof Message.Fetch wanted) {
-                return SegmentFetch.answer(context.folder(), wanted);
+                return new SoundEntries(context.folder()).answer(wanted);
             } else if (!isMending && frame.message() instanceof Message.Ask ask) {
                 context.losses().onAsked(from);
                 context.incarnations().onAsked(from, ask.incarnation());

@@ -37,6 +37,7 @@ final class Rpc implements RaftServerRpc {
      */
     private static final Duration OUT_OF_TURN_PATIENCE = Settings.ELECTION_MIN.minusMillis(20);
 
+    private final Timers timers;
     private final Gate gate;
     private final MemberLinks peers;
     private final Inbox inbox;
@@ -83,6 +84,7 @@ final class Rpc implements RaftServerRpc {
     }
 
     private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox) {
+        timers = context.timers();
         this.gate = gate;
         this.peers = peers;
         this.inbox = inbox;
@@ -106,11 +108,13 @@ final class Rpc implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         gate.admitVote(request);
-        var patience = inbox.isOutOfTurn(request) ? OUT_OF_TURN_PATIENCE : Settings.CALL_TIMEOUT;
+        var patience = inbox.isOutOfTurn(request) ? timers.stretched(OUT_OF_TURN_PATIENCE) : Settings.CALL_TIMEOUT;
         var call = inbox.detour().ask(addressee(request.getServerRequest()), request, patience);
         var answer = Ballot.await(call, inbox::isCandidate);
         if (!(answer instanceof Message.Vote(var reply))) {
             throw new IOException(answer.toString());
+        } else if (request.getPreVote() && inbox.givesWay()) {
+            throw new IOException("This member gives way to another");
         }
         // Ratis would close a member that is told it has no seat. The guard finds that out, and keeps it ready for one.
         return RequestVoteReplyProto.parseFrom(reply).toBuilder()

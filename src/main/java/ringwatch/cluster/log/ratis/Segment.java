@@ -1,19 +1,17 @@
 package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.StoredFile;
 import ringwatch.base.files.Uncached;
@@ -24,7 +22,7 @@ record Segment(Path file, long first, long last) {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     static final long OPEN = Long.MAX_VALUE;
 
-    /** Damage within one closed segment. */
+    /** Damage within one closed segment, or the lack of some, which then count as one. */
     static final class Rot extends Inspection.Damage {
         final transient Segment segment;
 
@@ -32,6 +30,11 @@ record Segment(Path file, long first, long last) {
             super(segment.file, what);
             this.segment = segment;
         }
+    }
+
+    /** A closed one in the same folder. */
+    Segment sibling(long from, long through) {
+        return new Segment(file.resolveSibling("log_" + from + "-" + through), from, through);
     }
 
     static List<Segment> allIn(LogFolder folder) throws IOException {
@@ -50,9 +53,7 @@ record Segment(Path file, long first, long last) {
     }
 
     static List<Segment> holding(LogFolder folder, long index) throws IOException {
-        return allIn(folder).stream()
-                .filter(segment -> segment.first <= index && index <= segment.last)
-                .toList();
+        return allIn(folder).stream().filter(segment -> segment.covers(index)).toList();
     }
 
     /** A closed one is read from the device, since a cached copy hides a rotten block, and must be whole. */
@@ -72,26 +73,24 @@ record Segment(Path file, long first, long last) {
         }
     }
 
-    /**
-     * Another member's entry at one of these indexes is the same as the lost one if it has one of these terms. A segment has one term,
-     * and the leader that made the entry after it had all these in its log (Raft, section 5.3).
-     */
-    Set<Long> provenTerms(LogFolder folder) throws IOException {
-        var own = StoredFile.readAllOrNone(file);
-        var sound = new ArrayList<@Nullable ByteBuffer>();
-        sound.add(SegmentContent.firstEntry(own));
-        sound.add(SegmentContent.lastEntry(own));
-        for (var next : holding(folder, last + 1)) {
-            sound.add(SegmentContent.firstEntry(StoredFile.readAllOrNone(next.file)));
+    /** By index, the sound entries before the first damage and after the last. */
+    NavigableMap<Long, LogEntryProto> salvage() throws IOException {
+        var bytes = Files.notExists(file) ? new byte[0] : StoredFile.readAllOrNone(file);
+        var head = SegmentContent.of(bytes);
+        var sound = new ArrayList<>(head.entries());
+        if (head.torn()) {
+            sound.addAll(SegmentContent.tail(bytes, head.goodBytes(), this::covers));
         }
-        var terms = new HashSet<Long>();
-        for (var bytes : sound) {
-            var entry = bytes == null ? null : LogEntryProto.parseFrom(bytes);
-            if (entry != null && entry.getIndex() >= first && entry.getIndex() <= last + 1) {
-                terms.add(entry.getTerm());
-            }
+        var entries = new TreeMap<Long, LogEntryProto>();
+        for (var each : sound) {
+            var entry = LogEntryProto.parseFrom(each);
+            entries.put(entry.getIndex(), entry);
         }
-        return terms;
+        return entries.subMap(first, true, last, true);
+    }
+
+    private boolean covers(long index) {
+        return first <= index && index <= last;
     }
 
     /** Writes a closed one anew, in one durable step. Ratis opens such a file for each read, and needs no offset in it. */

@@ -7,13 +7,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 record SegmentContent(List<ByteBuffer> entries, int goodBytes, boolean torn) {
     static final int HEADER_BYTES = SegmentedRaftLogFormat.getHeaderLength();
 
+    private static final int MOST_LENGTH_BYTES = 4;
+    private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+    private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
+
     static SegmentContent of(byte[] file) {
         List<ByteBuffer> entries = List.of();
         int end = 0;
@@ -33,8 +37,7 @@ record SegmentContent(List<ByteBuffer> entries, int goodBytes, boolean torn) {
             entries = entriesFrom(file, HEADER_BYTES);
             end = entries.isEmpty() ? HEADER_BYTES : endOf(entries.getLast());
         }
-        return new SegmentContent(
-                entries, end, IntStream.range(end, file.length).anyMatch(at -> file[at] != 0));
+        return new SegmentContent(entries, end, !isBlankFrom(file, end));
     }
 
     /** Up to the first that is not sound. */
@@ -50,29 +53,40 @@ record SegmentContent(List<ByteBuffer> entries, int goodBytes, boolean torn) {
         return entry.limit() + Integer.BYTES;
     }
 
-    static @Nullable ByteBuffer firstEntry(byte[] file) {
-        return file.length < HEADER_BYTES ? null : entryAt(file, HEADER_BYTES);
-    }
-
-    /** The sound entry that a closed file ends with, whatever lies before it. */
-    static @Nullable ByteBuffer lastEntry(byte[] file) {
-        for (int length = 1; length < file.length; length++) {
-            int start = file.length - Integer.BYTES - length - CodedOutputStream.computeUInt32SizeNoTag(length);
-            var entry = start >= 0 && lengthAt(file, start) == length ? entryAt(file, start) : null;
-            if (entry != null) {
-                return entry;
+    /** The sound entries that a file ends with, after the last damage from an offset on. */
+    static List<ByteBuffer> tail(byte[] file, int from, LongPredicate isItsIndex) {
+        for (int start = from; start < file.length; start++) {
+            if (beginsAnEntry(file, start, isItsIndex)) {
+                var entries = entriesFrom(file, start);
+                int end = entries.isEmpty() ? start + 1 : endOf(entries.getLast());
+                if (isBlankFrom(file, end)) {
+                    return entries;
+                }
+                start = end - 1;
             }
         }
-        return null;
+        return List.of();
     }
 
-    private static int lengthAt(byte[] file, int start) {
-        try {
-            return CodedInputStream.newInstance(file, start, file.length - start)
-                    .readRawVarint32();
-        } catch (IOException malformed) {
-            return -1;
+    /** After the length come the term and the index. A checksum at every offset would take hours. */
+    private static boolean beginsAnEntry(byte[] file, int start, LongPredicate isItsIndex) {
+        int body = start + 1;
+        while (body < Math.min(file.length, start + MOST_LENGTH_BYTES) && file[body - 1] < 0) {
+            body++;
         }
+        if (body >= file.length || file[body] != TERM_TAG) {
+            return false;
+        }
+        try {
+            var in = CodedInputStream.newInstance(file, body + 1, file.length - body - 1);
+            return in.readRawVarint64() > 0 && in.readRawByte() == INDEX_TAG && isItsIndex.test(in.readRawVarint64());
+        } catch (IOException malformed) {
+            return false;
+        }
+    }
+
+    private static boolean isBlankFrom(byte[] file, int start) {
+        return IntStream.range(start, file.length).allMatch(at -> file[at] == 0);
     }
 
     static byte[] encode(List<LogEntryProto> entries) throws IOException {

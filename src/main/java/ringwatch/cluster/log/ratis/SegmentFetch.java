@@ -1,27 +1,27 @@
 package ringwatch.cluster.log.ratis;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
-import ringwatch.base.files.StoredFile;
+import ringwatch.base.memory.HeapBudget;
 
 /**
  * Collects the entries of one damaged segment from the other members, whose own segments may end elsewhere. It stays with a member
  * for as long as that has the next entry. Owned by the keeper's thread, which it never makes wait.
+ *
+ * <p>Of several missing segments it collects the first, since a segment has one term and a bounded size.
  */
 final class SegmentFetch {
-    /** An answer ends with the entry that reaches this. */
-    private static final int ANSWER_BYTES = 1 << 20;
-
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     /** The member that has the entries may be starting too. */
@@ -34,51 +34,36 @@ final class SegmentFetch {
 
     private final Context context;
     private final MemberLinks peers;
+    private final List<Place> around;
     private final Predicate<Place> isOwn;
+    private final boolean isMissing;
+    private final Map<Long, LogEntryProto> salvaged;
     private final List<LogEntryProto> entries = new ArrayList<>();
     private final Set<Integer> lacking = new HashSet<>();
     private final Stopwatch sinceProgress = new Stopwatch();
     private @Nullable CompletableFuture<Message> answer;
+    private long bytes;
+    private boolean isFull;
     private int asked;
     private int turn;
 
-    /** {@code isOwn} tells the segment's entries by index and term, which makes two entries the same (Raft, section 5.3). */
-    SegmentFetch(Context context, MemberLinks peers, Segment.Rot rot, Predicate<Place> isOwn) {
+    /** {@code isOwn} tells the segment's entries by index and term, which makes two entries the same (Raft, section 5.3). So are all those of a member that has the entries {@code around} them. */
+    SegmentFetch(Context context, MemberLinks peers, Segment.Rot rot, List<Place> around, Predicate<Place> isOwn)
+            throws IOException {
+        this.around = around;
+        isMissing = Files.notExists(rot.segment.file());
+        salvaged = rot.segment.salvage();
         this.segment = rot.segment;
         this.context = context;
         this.peers = peers;
         this.isOwn = isOwn;
         context.logger()
                 .error("The log is damaged: {}. Fetching that segment from the other members", rot.getMessage());
+        takeSalvaged();
     }
 
     static boolean isPossible(Context context) {
         return context.format().getAsInt() >= 5;
-    }
-
-    /** The other member's side. It reads the file itself, so that damage there is no failure of Ratis's. */
-    static CompletableFuture<Message> answer(LogFolder folder, Message.Fetch wanted) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return new Message.Fetched(soundEntriesFrom(folder, wanted.firstIndex()));
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                },
-                Thread::startVirtualThread);
-    }
-
-    private static List<byte[]> soundEntriesFrom(LogFolder folder, long index) throws IOException {
-        var found = new ArrayList<byte[]>();
-        for (var segment : Segment.holding(folder, index)) {
-            var sound = SegmentContent.of(StoredFile.readAll(segment.file())).entries();
-            for (long at = index - segment.first(), bytes = 0; at < sound.size() && bytes < ANSWER_BYTES; at++) {
-                found.add(LogEntryProto.parseFrom(sound.get((int) at)).toByteArray());
-                bytes += found.getLast().length;
-            }
-        }
-        return found;
     }
 
     /** Returns whether it has ended: with all entries, or since no member gives the next. */
@@ -96,7 +81,7 @@ final class SegmentFetch {
         }
         var source = Seat.find(others, asked).filter(_ -> turn == 0).orElseGet(() -> others.get(turn % others.size()));
         asked = source.node();
-        answer = peers.call(source, new Message.Fetch(next()), PATIENCE);
+        answer = peers.call(source, new Message.Fetch(next(), around), PATIENCE);
         return false;
     }
 
@@ -105,20 +90,22 @@ final class SegmentFetch {
         if (!isWhole()) {
             throw new Inspection.Damage(segment.file(), "has lost entry " + next() + ", which no member in reach has");
         }
-        segment.replace(entries, Folders.create(context.folder().incoming()).resolve("segment"));
-        context.logger().warn("Mended {} with the other members' entries", segment.file());
+        var mended = segment.sibling(segment.first(), next() - 1);
+        mended.replace(entries, Folders.create(context.folder().incoming()).resolve("segment"));
+        context.logger().warn("Mended {} with the other members' entries", mended.file());
     }
 
     private void onAnswer(Message message) throws IOException {
         int before = entries.size();
-        if (message instanceof Message.Fetched(var fetched)) {
+        if (message instanceof Message.Fetched(var fetched, boolean agrees)) {
             lacking.add(asked);
-            for (var bytes : fetched) {
-                var entry = LogEntryProto.parseFrom(bytes);
-                if (!isWhole() && entry.getIndex() == next() && isOwn.test(new Place(entry.getTerm(), next()))) {
-                    entries.add(entry);
+            for (var each : fetched) {
+                var entry = LogEntryProto.parseFrom(each);
+                if (!isWhole() && entry.getIndex() == next() && (agrees || isOwn.test(SoundEntries.placeOf(entry)))) {
+                    take(entry);
                 }
             }
+            takeSalvaged();
         }
         turn++;
         if (entries.size() > before) {
@@ -128,8 +115,26 @@ final class SegmentFetch {
         }
     }
 
+    private void takeSalvaged() {
+        for (var entry = salvaged.get(next());
+                entry != null && isOwn.test(SoundEntries.placeOf(entry));
+                entry = salvaged.get(next())) {
+            take(entry);
+        }
+    }
+
+    private void take(LogEntryProto entry) {
+        bytes += entry.getSerializedSize();
+        isFull = isMissing
+                && !entries.isEmpty()
+                && (entry.getTerm() != entries.getLast().getTerm() || bytes > HeapBudget.SEGMENT_BYTES);
+        if (!isFull) {
+            entries.add(entry);
+        }
+    }
+
     private boolean isWhole() {
-        return next() > segment.last();
+        return isFull || next() > segment.last();
     }
 
     private long next() {

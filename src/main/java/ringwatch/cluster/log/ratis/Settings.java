@@ -80,7 +80,7 @@ final class Settings {
                 properties, SizeInBytes.valueOf(Log.QUEUE_BYTE_LIMIT_DEFAULT.getSize() / 2));
     }
 
-    private static TimeDuration time(Duration duration) {
+    static TimeDuration time(Duration duration) {
         return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

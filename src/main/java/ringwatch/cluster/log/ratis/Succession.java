@@ -24,6 +24,7 @@ final class Succession {
     private final MemberLinks peers;
     private final FailureDetector detector;
     private final Stopwatch sinceTick = new Stopwatch();
+    private final Stopwatch sinceFit = new Stopwatch();
     private final Stopwatch sinceRound = new Stopwatch();
 
     /** The members that have yet to answer a bid, and get no second one meanwhile. */
@@ -44,6 +45,10 @@ final class Succession {
             detector.onSignOfLife(now);
         }
         sinceTick.reset();
+        if (sinceFit.passed(Settings.ELECTION_MIN)) {
+            sinceFit.reset();
+            peers.fitTimersTo(others(replica));
+        }
         if (sinceRound.passed(ROUND)) {
             sinceRound.reset();
             others(replica).forEach(peers::callTheRoll);

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
@@ -62,13 +61,7 @@ final class VoteFile implements RaftStorageMetadataFile {
                 new Class<?>[] {RaftStorage.class},
                 (_, method, arguments) ->
                         method.getName().equals("getMetadataFile") ? votes : method.invoke(storage, arguments));
-        try {
-            var field = SegmentedRaftLog.class.getDeclaredField("storage");
-            field.setAccessible(true);
-            field.set(division.getRaftLog(), guarded);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("This version of Ratis keeps its storage elsewhere", e);
-        }
+        Fields.set(division.getRaftLog(), "storage", guarded);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package ringwatch.cluster.log.ratis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.cluster.log.ratis.Members.FIVE;
 
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -183,6 +185,70 @@ class BadDisksTest extends OnMembers {
         members.start(FIVE);
 
         assertLogHolds(FIVE, "first", "saved", "after saved", "more", "after more");
+    }
+
+    /** No copy is sound up to the last entry, and the damage in c's comes after that in all others. */
+    @Test
+    void membersWithRotInDifferentEntriesOfTheSameSegmentMendEachOther() throws IOException {
+        var texts = List.of("one rotten entry", "another rotten entry", "saved");
+        members.commit(texts, FIVE);
+        closeSegments("saved");
+        members.stop(FIVE);
+        for (int node : FIVE) {
+            for (var segment : members.segments(node)) {
+                int at = Files.readString(segment, ISO_8859_1).indexOf(texts.get(node == c ? 1 : 0));
+                if (at >= 0) {
+                    overwrite(segment, at);
+                }
+            }
+        }
+        members.start(FIVE);
+
+        assertLogHolds(FIVE, "first", "one rotten entry", "another rotten entry", "saved", "after saved");
+        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+    }
+
+    /** Each is the last of its term, so nothing in the member's own files tells that term. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void threeMembersKeepTheirLogsThoughTheSegmentsOfTwoTermsAreGone(boolean areEmptied) throws IOException {
+        closeSegments("kept");
+        var segments = List.of(closeSegments("saved"), closeSegments("more"));
+        members.stop(FIVE);
+        for (int node : List.of(a, b, c)) {
+            for (var ofTerm : segments) {
+                Files.delete(ofTerm.get(node));
+                if (areEmptied) {
+                    Files.createFile(ofTerm.get(node));
+                }
+            }
+        }
+        members.start(FIVE);
+
+        assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved", "more", "after more");
+        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+    }
+
+    @Test
+    void aGapAfterAnEntryThatNobodyElseHasIsNotFilled() throws IOException {
+        var before = closeSegments("kept").get(c);
+        var missing = closeSegments("saved").get(c);
+        members.stop(c);
+        var entries = new ArrayList<LogEntryProto>();
+        for (var bytes : SegmentContent.of(Files.readAllBytes(before)).entries()) {
+            var entry = LogEntryProto.parseFrom(bytes);
+            entries.add(entry.toBuilder().setTerm(entry.getTerm() + 1).build());
+        }
+        Files.write(before, SegmentContent.encode(entries));
+        for (var segment : members.segments(c)) {
+            if (firstIndex(segment) > firstIndex(before) && firstIndex(segment) <= firstIndex(missing)) {
+                Files.delete(segment);
+            }
+        }
+        members.start(c);
+
+        assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved");
+        assertThat(members.folder(c).resolve("damaged")).exists();
     }
 
     @Test

@@ -6,7 +6,7 @@ import static ringwatch.base.loop.Nanos.millis;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
-    private final FailureDetector detector = new FailureDetector(0);
+    private final FailureDetector detector = new FailureDetector(new Timers(), 0);
 
     @Test
     void onlyACommitThatIsNewsCountsAsASignOfLife() {

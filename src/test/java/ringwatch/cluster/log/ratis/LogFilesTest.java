@@ -165,7 +165,7 @@ class LogFilesTest extends OnMembers {
         assertLogHolds(FIVE, "first", "saved");
     }
 
-    /** From format 5 on, this member would wait for the others to mend a segment that is merely empty. */
+    /** From format 5 on, this member would wait for the others to mend a segment that is merely empty or missing. */
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
     void aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole(int format) throws IOException {
@@ -176,7 +176,7 @@ class LogFilesTest extends OnMembers {
         if (format == 4) {
             Files.write(spoilt, new byte[0]);
         } else {
-            Files.delete(spoilt);
+            Files.copy(spoilt, spoilt.resolveSibling("log_inprogress_0"));
         }
         members.start(c);
         members.await("c waits", () -> !members.log(c).state().waitingFor().isEmpty());

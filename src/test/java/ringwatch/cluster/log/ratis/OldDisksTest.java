@@ -127,6 +127,17 @@ class OldDisksTest extends OnMembers {
     }
 
     @Test
+    void aMemberThatMayHaveVotedForASilentOneOutwaitsTheLongestElection() {
+        members.stop(List.of(c, e));
+        var sinceStart = new Stopwatch();
+        members.start(c);
+
+        members.awaitCounting(List.of(c));
+
+        assertThat(sinceStart.passed(Timers.LONGEST_ELECTION)).isTrue();
+    }
+
+    @Test
     void aMemberThatReturnsWithAHigherTermThanTheLeaderIsNotShutOut() {
         var end = end(c);
         members.drop(List.of(a), List.of(c));

@@ -8,12 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.KnownBug;
 
 class SlowVotesTest {
     /** As on starved cores. */
     @Test
-    @KnownBug("While every answer takes over 0.3 s, one election fails after another")
     void membersThatAnswerSlowlyStillElectALeader(@TempDir Path root) throws IOException {
         try (var switchboard = new Switchboard();
                 var members = new Members(root, FIVE.size())) {
@@ -27,6 +25,11 @@ class SlowVotesTest {
             var survivors = order.subList(1, order.size());
             assertThat(members.leaders(survivors)).isNotEmpty();
             members.commit("saved", survivors);
+
+            members.stop(survivors);
+            members.start(FIVE);
+            members.commit("after a start", FIVE);
+            assertThat(members.texts(0)).containsExactly("first", "saved", "after a start");
         }
     }
 }
