@@ -222,6 +222,7 @@ class RoomForCopiesTest {
     @Test
     void smallDisksTakeCopiesOnceThePinnedLogIsLargerThanWhatIsLeft() {
         var cluster = SimulatedCluster.withSeed(1, FIVE);
+        cluster.openRing(6);
         for (var host : cluster.hosts) {
             var start = cluster.faults.kill(host);
             host.drive.freeBytes = LITTLE_BYTES;
