@@ -60,7 +60,7 @@ final class Losses {
     }
 
     void store() throws IOException {
-        for (int node : onDisk) {
+        for (int node : List.copyOf(onDisk)) {
             if (!kept.contains(node)) {
                 if (Files.isDirectory(folder)) {
                     Files.deleteIfExists(fileOf(node));

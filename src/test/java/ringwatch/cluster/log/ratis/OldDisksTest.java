@@ -278,6 +278,25 @@ class OldDisksTest extends OnMembers {
         assertThat(members.leaders(rest)).isNotEmpty();
     }
 
+    /** To the three, this is the same as an old disk whose forgotten entry is on the two that are away. */
+    @Test
+    @KnownBug("While only three members are left, one's restart stops the log")
+    void oneOfTheLastThreeMembersRestarts() {
+        members.stop(List.of(d, e));
+        var rest = List.of(a, b, c);
+        members.commit("saved", rest);
+
+        members.stop(c);
+        members.start(c);
+        members.await("c has passed the guard or waits", () -> {
+            var state = members.log(c).state();
+            return state.counts() || !state.waitingFor().isEmpty();
+        });
+
+        assertThat(members.log(c).state().waitingFor()).isEmpty();
+        assertLogHolds(rest, "first", "saved");
+    }
+
     @Test
     void fiveEmptyFoldersStartNoSecondLog() throws IOException {
         members.stop(FIVE);
