@@ -8,6 +8,8 @@
 
 **Fix.** The leader remembers that until the shard has moved (`CallOffs`). Such a shard comes after the others, and goes to the node that has not tried it for longest. Evening out uses the same order.
 
+**Left.** Evening out takes only from the fullest nodes. If none of their shards fits, a new node stays below its share.
+
 **Test.** `LargeShardsTest`.
 
 **Cost.** A new leader tries each node once more. A node's room now counts before the usual spread over sites when a copy was called off, though never before the rule of two copies at most.

@@ -36,12 +36,12 @@ class LargeShardsTest {
     }
 
     @Test
-    void aNewNodeGetsItsShareThoughTheFirstShardsDoNotFit() {
+    void aNewNodeGetsItsShareThoughTheFirstShardDoesNotFit() {
         cluster.fits = (node, _) -> node != 9;
         cluster.resize(new Resize.Add(PaperCluster.member(9, 'a')));
         cluster.round();
-        var offeredFirst = cluster.placement.shardsOf(9);
-        cluster.fits = (_, shard) -> !offeredFirst.get(shard);
+        int offeredFirst = cluster.placement.shardsOf(9).nextSetBit(0);
+        cluster.fits = (_, shard) -> shard != offeredFirst;
 
         cluster.settle();
 
