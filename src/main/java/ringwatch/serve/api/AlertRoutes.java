@@ -6,7 +6,6 @@ import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Listing;
@@ -70,11 +69,17 @@ final class AlertRoutes {
                     }
                     var alert = standing.file().weakAlerts().stream()
                             .filter(weak -> weak.evidence().kind() == kind)
+                            .filter(weak -> !service.casework().isForgotten(weak))
                             .findFirst()
                             .orElseThrow(() -> CaseRoutes.missing("alert", id + "/" + kind.label()));
                     var action = Action.opening(alert, call.caller().name(), service.nowMicros(), why);
-                    return actions.save(call, List.of(new Actions.Attempt(action, Precondition.NONE)))
-                            .thenApply(_ -> reply(OpenedCases.idOf(alert)));
+                    return actions.save(call, List.of(new Actions.Attempt(action, standing.stillKept())))
+                            .thenApply(effect -> {
+                                if (effect.isEmpty()) {
+                                    throw Actions.refusal("the retention may have forgotten this alert just now");
+                                }
+                                return reply(OpenedCases.idOf(alert));
+                            });
                 });
     }
 

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
@@ -82,6 +84,11 @@ public final class Casework {
     /** The rules as far as this node has followed the log. Does not wait. */
     public Rules rules() {
         return front.ledger.policy().rules();
+    }
+
+    /** As far as this node has followed the log, which is past every read that has ended. */
+    public boolean isForgotten(Alert alert) {
+        return alert.number() <= front.ledger.policy().cutoff().alerts();
     }
 
     /** The format in force. */

@@ -86,6 +86,11 @@ public record Standing(
         return new Precondition(read.position(), reads);
     }
 
+    /** With it, an action is saved only if no retention has forgotten the transfer or one of its alerts since. */
+    public Precondition stillKept() {
+        return Precondition.at(read.position(), new Thing.TransferRecord(file.position()));
+    }
+
     /** All that was done to its cases. A view of the transfer vouches for all of it. */
     public List<History.Entry> caseActions() {
         return cases.stream()
