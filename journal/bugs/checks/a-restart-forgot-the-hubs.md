@@ -11,6 +11,6 @@ On five real nodes with a hub of two million payers, 16 of the first 80 payments
 
 **Cost.** Such a node is ready later, by the time of that reading. The whole start took 19 s on six busy cores.
 
-**Not closed.** The first payment to a hub still waits on a node that has never read it, or whose shards have changed. A node that only stands in for another has often never read it.
+**Not closed** by this: a node that had never read the hub. [That fix](a-stand-in-had-never-read-the-hub.md) replaced the stored keys.
 
-**Test.** `FormerHubsTest`.
+**Test.** `LargeHubsTest`.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Alert;
@@ -172,7 +173,10 @@ final class Parts {
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
                 hardSearches,
                 machine.heap(),
-                ledger::format);
+                ledger::format,
+                () -> storage.copies.whole().stream()
+                        .mapToObj(stores.edges()::largestAccounts)
+                        .flatMapToLong(LongStream::of));
         var lists = new ListCache(keys, machine.cacheLimits());
         stores.edges().leaveMemory(lists::bytes);
         var suite = new Checks(keys, stores.edges(), kept, hardSearches, lists, mules);

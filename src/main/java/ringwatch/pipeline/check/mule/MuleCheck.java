@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
@@ -23,7 +24,7 @@ import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.LoadServer;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
-import ringwatch.pipeline.check.mule.hubs.FormerHubs;
+import ringwatch.pipeline.check.mule.hubs.LargeHubs;
 import ringwatch.pipeline.check.mule.hubs.Probe;
 import ringwatch.pipeline.check.mule.hubs.Prober;
 import ringwatch.pipeline.check.mule.search.MuleSearch;
@@ -42,8 +43,7 @@ public final class MuleCheck implements Check, Packer.Mules {
     private final Filters filters;
     private final LoadServer loads;
     private final Prober prober;
-    private final FormerHubs formerHubs;
-    private final Optional<FilterFiles> files;
+    private final LargeHubs largeHubs;
     private final Turns.Giver turns;
     private final int scanEdges;
 
@@ -58,7 +58,8 @@ public final class MuleCheck implements Check, Packer.Mules {
                 Optional.empty(),
                 Turns.UNCOUNTED,
                 heap,
-                Formats.WRITTEN::oldest);
+                Formats.WRITTEN::oldest,
+                LongStream::empty);
     }
 
     /** One that shares its memory with nothing else. */
@@ -79,10 +80,11 @@ public final class MuleCheck implements Check, Packer.Mules {
                 files,
                 turns,
                 new HeapAccount(limits.sharedBytes()),
-                () -> Formats.NEWEST);
+                () -> Formats.NEWEST,
+                LongStream::empty);
     }
 
-    /** {@code holdings} gives another object whenever the shards that this node holds have changed. Any thread may ask for the {@code format} in force. */
+    /** {@code holdings} gives another object whenever the shards that this node holds have changed. Any thread may ask for the {@code format} in force, and for the keys of those shards' {@code largestAccounts}. */
     public MuleCheck(
             Keys keys,
             Edges edges,
@@ -92,7 +94,8 @@ public final class MuleCheck implements Check, Packer.Mules {
             Optional<FilterFiles> files,
             Turns.Giver turns,
             HeapAccount heap,
-            IntSupplier format) {
+            IntSupplier format,
+            Supplier<LongStream> largestAccounts) {
         this.turns = turns;
         this.scanEdges = limits.scanEdges();
         this.keys = keys;
@@ -101,9 +104,7 @@ public final class MuleCheck implements Check, Packer.Mules {
         this.filters = new Filters(keys, limits, files, heap, () -> format.getAsInt() >= Probe.ANY_MULE_FORMAT);
         this.loads = new LoadServer(keys, edges, facts, limits, holdings);
         this.prober = new Prober(keys, edges, filters, limits, holdings, heap);
-        this.files = files;
-        this.formerHubs =
-                new FormerHubs(prober, filters, files.map(FilterFiles::readHubs).orElse(List.of()));
+        this.largeHubs = new LargeHubs(prober, filters, holdings, largestAccounts);
         heap.whenTaken(prober::giveWay);
     }
 
@@ -116,11 +117,13 @@ public final class MuleCheck implements Check, Packer.Mules {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        largeHubs.wake();
         MuleSearch.judge(keys, filters, turns, subject, reads, done);
     }
 
     @Override
     public @Nullable HeadStart headStart(Subject atBase, Reads reads) {
+        largeHubs.wake();
         return MuleSearch.headStart(keys, filters, turns, scanEdges, atBase, reads);
     }
 
@@ -138,12 +141,12 @@ public final class MuleCheck implements Check, Packer.Mules {
     @Override
     public void onAnnounced(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         prober.onAnnounced(through, events);
-        formerHubs.onAnnounced(work -> background.accept(_ -> work.run()));
+        largeHubs.onAnnounced(work -> background.accept(_ -> work.run()));
     }
 
     @Override
     public boolean isWarm() {
-        return filters.isWarm() && formerHubs.areRead();
+        return filters.isWarm() && largeHubs.wereRead();
     }
 
     @Override
@@ -186,7 +189,7 @@ public final class MuleCheck implements Check, Packer.Mules {
      */
     public void save() {
         filters.save();
-        files.ifPresent(stored -> stored.saveHubs(formerHubs.toStore()));
+        largeHubs.onCheckpoint();
     }
 
     /** About how much of the heap the account table and the filters take. */

@@ -3,20 +3,16 @@ package ringwatch.pipeline.check.mule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import ringwatch.KnownBug;
-import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Subject;
-import ringwatch.pipeline.check.Turns;
-import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.MuleLegs;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
@@ -189,23 +185,7 @@ class AgedFilterTest extends MuleStory {
     }
 
     private void restart(MemoryDisk from) {
-        graph.settle();
-        graph.stop(check);
-        var files = Optional.of(new FilterFiles(from, "cluster"));
-        var heap = new HeapAccount(SHARED_BYTES);
-        check = graph.restart(
-                new MuleCheck(
-                        graph.keys(),
-                        graph.edges(),
-                        graph.facts(),
-                        holdings,
-                        SMALL,
-                        files,
-                        Turns.UNCOUNTED,
-                        heap,
-                        () -> format),
-                List.of());
-        graph.settle();
+        restart(from, SMALL, SHARED_BYTES, () -> format);
     }
 
     private List<MuleLegs.Hub> hubsAt(Subject subject) {

@@ -3,9 +3,11 @@ package ringwatch.pipeline.check.mule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Flag;
 import ringwatch.base.wire.Formats;
@@ -59,6 +61,15 @@ class HubRoomTest extends MuleStory {
         assertThat(judge(pay("C", "BUSY"))).isPresent();
     }
 
+    @Test
+    @KnownBug("Every payment to a hub that is larger than a node keeps reads all its edges, and so times out")
+    void aHubWithNoRoomIsReadOnlyOnce() {
+        startWithAHub(3_000);
+        edgesReadToClear("A");
+
+        assertThat(edgesReadToClear("B")).isLessThan(MANY);
+    }
+
     private void startWithAHub(int sharedBytes) {
         var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, 1 << 30, 1_000, 10, sharedBytes);
         heap = new HeapAccount(sharedBytes);
@@ -72,7 +83,8 @@ class HubRoomTest extends MuleStory {
                 Optional.empty(),
                 Turns.UNCOUNTED,
                 heap,
-                () -> Formats.NEWEST));
+                () -> Formats.NEWEST,
+                LongStream::empty));
         manyPay("BUSY");
         graph.settle();
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -461,7 +462,8 @@ class MuleOracleTest {
                     files,
                     Turns.UNCOUNTED,
                     new HeapAccount(limits.sharedBytes()),
-                    () -> log.size() < upgradedAt ? 4 : 5);
+                    () -> log.size() < upgradedAt ? 4 : 5,
+                    LongStream::empty);
             LateCopy.expectAt(check.filters());
             nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }

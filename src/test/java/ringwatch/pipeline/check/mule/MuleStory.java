@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
@@ -37,6 +41,27 @@ abstract class MuleStory {
     MuleCheck newCheck(Edges edges) {
         var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
         return new MuleCheck(graph.keys(), edges, graph.facts(), () -> holdings.get(), LIMITS, files, Turns.UNCOUNTED);
+    }
+
+    void restart(MemoryDisk from, Thresholds limits, long heapBytes, IntSupplier format) {
+        graph.settle();
+        graph.stop(check);
+        check = graph.restart(
+                new MuleCheck(
+                        graph.keys(),
+                        graph.edges(),
+                        graph.facts(),
+                        holdings,
+                        limits,
+                        Optional.of(new FilterFiles(from, "cluster")),
+                        Turns.UNCOUNTED,
+                        new HeapAccount(heapBytes),
+                        format,
+                        () -> IntStream.range(0, graph.keys().shards())
+                                .mapToObj(graph.edges()::largestAccounts)
+                                .flatMapToLong(LongStream::of)),
+                List.of());
+        graph.settle();
     }
 
     List<String> mayBeHighRisk(String... payees) {

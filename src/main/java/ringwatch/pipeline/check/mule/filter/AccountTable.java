@@ -73,8 +73,17 @@ public final class AccountTable {
 
     /** Whether any account with this key is a mule at the position. */
     boolean hasMule(long key, long position) {
-        int entry = log.newest(Flag.MULE.ordinal(), key);
-        while (entry != EntryLog.NONE && !isMule(log.name(entry, 0), key, position)) {
+        return anyHas(Flag.MULE, key, position);
+    }
+
+    /** Whether a check of a payee with this key would look at its edges. False until the exemptions are loaded. */
+    public boolean isOrdinary(long key, long position) {
+        return has(EXEMPTIONS) && !anyHas(Flag.EXEMPT_ACCOUNT, key, position) && !hasMule(key, position);
+    }
+
+    private boolean anyHas(Flag flag, long key, long position) {
+        int entry = log.newest(flag.ordinal(), key);
+        while (entry != EntryLog.NONE && !isSet(versionAt(flag, log.name(entry, 0), key, position))) {
             entry = log.older(entry);
         }
         return entry != EntryLog.NONE;

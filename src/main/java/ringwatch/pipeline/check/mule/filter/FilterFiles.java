@@ -28,7 +28,6 @@ public final class FilterFiles {
     static final int FORMAT = 7;
 
     private static final String CHUNK_PREFIX = HEAD + "-";
-    private static final String HUBS = HEAD + ".hubs";
     private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);
 
     private record Head(String cluster, long through, int maxBytes, Listing table, Filter.State state, Listing filter) {
@@ -45,9 +44,6 @@ public final class FilterFiles {
 
     private record Chunk(byte[] entries) {}
 
-    private record Hubs(List<Long> keys) {}
-
-    private static final Sealed<Hubs> SEALED_HUBS = new Sealed<>(Hubs.class, FORMAT);
     private static final Sealed<Head> SEALED_HEAD = new Sealed<>(Head.class, FORMAT);
     private static final Sealed<Chunk> SEALED_CHUNK = new Sealed<>(Chunk.class, FORMAT);
 
@@ -55,8 +51,6 @@ public final class FilterFiles {
     private final String cluster;
     /** The chunks that are known to be sound on disk. */
     private volatile IdentityHashMap<byte[], String> files = new IdentityHashMap<>();
-
-    private Set<Long> storedHubs = Set.of();
 
     public FilterFiles(Disk disk, String cluster) {
         this.disk = disk;
@@ -99,20 +93,6 @@ public final class FilterFiles {
         disk.replace(
                 HEAD, SEALED_HEAD.seal(new Head(cluster, image.through(), maxBytes, table, image.state(), filter)));
         keepOnly(stored);
-    }
-
-    /** The keys of the hubs whose edges were kept. Wrong ones would only waste time. */
-    public List<Long> readHubs() {
-        var keys = open(SEALED_HUBS, HUBS).map(Hubs::keys).orElse(List.of());
-        storedHubs = Set.copyOf(keys);
-        return keys;
-    }
-
-    public void saveHubs(List<Long> keys) {
-        if (!storedHubs.containsAll(keys) && disk.freeBytes() >= Volume.RESERVE_BYTES) {
-            disk.replace(HUBS, SEALED_HUBS.seal(new Hubs(keys)));
-            storedHubs = Set.copyOf(keys);
-        }
     }
 
     private boolean hasRoomFor(Filters.Image image) {

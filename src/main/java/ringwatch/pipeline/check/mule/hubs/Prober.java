@@ -75,20 +75,9 @@ public final class Prober {
         makeRoom();
     }
 
-    /** The keys of the hubs that had to be read to their end, the last used first. */
-    List<Long> wholeHubs() {
-        record Use(long account, long notice) {}
-        return hubs.get().all().stream()
-                .filter(KeptEdges::isWhole)
-                .map(hub -> new Use(hub.account, hub.lastUsedNotice))
-                .sorted(Comparator.comparingLong(Use::notice).reversed())
-                .map(Use::account)
-                .toList();
-    }
-
     /** Does a slice of what a probe of a hub would have to, and returns whether more is left and has room. From any thread. */
     boolean readAhead(long account, WantedKeys wanted) {
-        if (!isLongWork(account) || isFull()) {
+        if (isFull()) {
             return false;
         }
         var hub = kept(account);
@@ -141,7 +130,7 @@ public final class Prober {
         if (probe.isSettledBy(leads)) {
             return leads;
         }
-        boolean isLong = isLongWork(probe.account());
+        boolean isLong = isLargeHub(probe.account());
         int slices = isSlow ? Thresholds.LONG_STEP : isLong ? 0 : 1;
         for (; slices > 0 && !probe.isSettledBy(leads) && hasRoomFor(hub); slices--) {
             hub.readOn(edges, limits.sliceEdges());
@@ -163,9 +152,12 @@ public final class Prober {
     }
 
     /** No check could read so large a hub in time, and all that tried would fill the loops that other banks' checks need. */
-    private boolean isLongWork(long account) {
-        return edges.degree(account, Direction.IN) + edges.degree(account, Direction.OUT)
-                > (long) Probe.QUICK_ATTEMPTS * limits.sliceEdges();
+    boolean isLargeHub(long account) {
+        return isLongWork(edges.degree(account, Direction.IN) + edges.degree(account, Direction.OUT));
+    }
+
+    boolean isLongWork(long edgesToRead) {
+        return edgesToRead > (long) Probe.QUICK_ATTEMPTS * limits.sliceEdges();
     }
 
     /** Null if the account has more edges than that, unless a first attempt has found a lead among them. */

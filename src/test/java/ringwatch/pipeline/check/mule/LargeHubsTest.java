@@ -3,19 +3,15 @@ package ringwatch.pipeline.check.mule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
-import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import ringwatch.base.memory.HeapAccount;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Flag;
 import ringwatch.cluster.reads.Copies;
-import ringwatch.pipeline.check.Turns;
-import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.store.MemoryDisk;
 
-/** A node starts again after it had read a large innocent hub. */
-class FormerHubsTest extends MuleStory {
+/** A node has a large innocent hub on its shards. */
+class LargeHubsTest extends MuleStory {
     private static final int ROOM = 1 << 30;
 
     private final MemoryDisk disk = new MemoryDisk();
@@ -25,6 +21,8 @@ class FormerHubsTest extends MuleStory {
         restart(ROOM);
         manyPay("HUB");
         assertThat(judge(pay("A", "HUB"))).isEmpty();
+        graph.checkpoint();
+        graph.settle();
         check.save();
     }
 
@@ -69,22 +67,66 @@ class FormerHubsTest extends MuleStory {
         assertThat(check.hubBytes()).isZero();
     }
 
+    @Test
+    void aHubThatWasNeverPaidIsReadOnceAnyTransferIsChecked() {
+        restart(ROOM);
+        growANewHub();
+        assertThat(check.hubBytes()).isZero();
+
+        checkAnotherTransfer();
+
+        assertThat(questionsToJudge(pay("B", "NEW"), false)).isOne();
+        flag("NEW17", Flag.MULE);
+        assertThat(judge(pay("C", "NEW"))).isPresent();
+    }
+
+    @Test
+    @KnownBug("Payments to a very large hub wait for its reading if they are the first after its import")
+    void orBeforeThat() {
+        growANewHub();
+
+        assertThat(questionsToJudge(pay("B", "NEW"), false)).isOne();
+    }
+
+    @Test
+    void andAgainWhenTheNodesShardsHaveChanged() {
+        var copies = new Copies();
+        holdings = copies::whole;
+        restart(ROOM);
+        checkAnotherTransfer();
+        assertThat(check.isWarm()).isTrue();
+
+        copies.setWhole(BitSet.valueOf(new long[] {1}));
+        assertThat(check.isWarm()).isTrue();
+        checkAnotherTransfer();
+
+        assertThat(questionsToJudge(pay("B", "HUB"), false)).isOne();
+    }
+
+    @Test
+    void anExemptHubIsNotRead() {
+        flag("HUB", Flag.EXEMPT_ACCOUNT);
+        graph.settle();
+        check.save();
+        restart(ROOM);
+        checkAnotherTransfer();
+
+        assertThat(check.hubBytes()).isZero();
+    }
+
+    private void growANewHub() {
+        manyPay("NEW");
+        graph.checkpoint();
+        check.save();
+        graph.settle();
+    }
+
+    private void checkAnotherTransfer() {
+        assertThat(judge(pay("X", "Y"))).isEmpty();
+        graph.settle();
+    }
+
     private void restart(long heapBytes) {
-        graph.settle();
-        graph.stop(check);
-        var files = Optional.of(new FilterFiles(disk, "cluster"));
-        check = graph.restart(
-                new MuleCheck(
-                        graph.keys(),
-                        graph.edges(),
-                        graph.facts(),
-                        holdings,
-                        LIMITS,
-                        files,
-                        Turns.UNCOUNTED,
-                        new HeapAccount(heapBytes),
-                        () -> 5),
-                List.of());
-        graph.settle();
+        restart(disk, LIMITS, heapBytes, () -> 5);
     }
 }
