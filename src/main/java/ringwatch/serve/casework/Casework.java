@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.pipeline.check.Turns;
@@ -99,6 +100,38 @@ class FilterRoomTest extends MuleStory {
 
         pay("CUSTOMER77", "M399");
         assertThat(judge(pay("C", "SHOP")).map(Evidence::accounts)).contains(names("SHOP", "CUSTOMER77", "M399"));
+    }
+
+    @Test
+    @KnownBug("After an import of very many transfers to flagged accounts, checks wait for a new filter")
+    void aCheckAfterSuchAnImportFindsAFilterThatServesIt() {
+        flagMules(1);
+        payMules(1, 3_000);
+        for (int i = 3_000; i < 30_000; i++) {
+            var last = pay("P" + i, "M0");
+            if (i % 200 == 199) {
+                graph.announce();
+                assertThat(check.filters().neighboursAt(last.position()))
+                        .as("after %d", i)
+                        .isNotNull();
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(
+            "When another hub is flagged, a payment to a large innocent hub waits until all its edges are tested again")
+    void anotherSketchCostsAKeptHubNoFurtherQuestion() {
+        startWith(new Thresholds(100, 100_000, 100, 100, 64, 64, 0, 10, 1 << 30, 2_000, 10, 1 << 30));
+        payMules(2, 150);
+        flagMules(1);
+        manyPay("SHOP");
+        assertThat(judge(pay("A", "SHOP"))).isEmpty();
+        long before = questionsToJudge(pay("B", "SHOP"), false);
+
+        flagMules(2);
+
+        assertThat(questionsToJudge(pay("C", "SHOP"), false)).isLessThanOrEqualTo(before);
     }
 
     @Test
