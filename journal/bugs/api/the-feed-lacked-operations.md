@@ -14,7 +14,7 @@ Letting the ledger notice a new token by itself was considered and dropped: it k
 
 **Still open.**
 
-- A declaration of loss waits for the log in memory only.
+- A declaration of loss waits for the log in memory only. `OperationsTest.soTheyAreIfAllNodesRestartBeforeThat` shows that.
 - In format 4, a reset is not listed. What the old token asks for between the rotation and the new file's arrival can be approved.
 - Restoring a backup of format 4 ends its sessions with no item. Its ledger must be the one that 0.2.0 makes of it, which has forgotten them. `SessionsTest.soItHasIfTheBackupIsOfTheLastRelease` shows that.
 

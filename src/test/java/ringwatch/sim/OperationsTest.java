@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Operation;
@@ -19,6 +20,16 @@ import ringwatch.serve.ApprovalAnswer.Fate;
 class OperationsTest {
     @Test
     void aRotationAndALossAreListedOnceTheLogIsBack() {
+        assertThat(authorsAfterAnOutage(false)).containsExactlyInAnyOrder("admin", "ada");
+    }
+
+    @Test
+    @KnownBug("A loss is not listed if all nodes that were told of it stop before the log is back")
+    void soTheyAreIfAllNodesRestartBeforeThat() {
+        assertThat(authorsAfterAnOutage(true)).containsExactlyInAnyOrder("admin", "ada");
+    }
+
+    private static List<String> authorsAfterAnOutage(boolean allRestart) {
         var cluster = SimulatedCluster.withSeed(1);
         var staff = new Staff(cluster);
         var ada = staff.hire("ada", Grant.Role.ADMIN);
@@ -35,12 +46,15 @@ class OperationsTest {
         }
         cluster.runFor(ofSeconds(3));
 
+        if (allRestart) {
+            cluster.hosts.subList(0, 2).forEach(cluster.faults::kill);
+        }
         cluster.faults.healAll();
         cluster.runFor(ofSeconds(20));
 
-        assertThat(operationsIn(staff))
+        return operationsIn(staff).stream()
                 .map(change -> change.signature().who())
-                .containsExactlyInAnyOrder("admin", "ada");
+                .toList();
     }
 
     @Test

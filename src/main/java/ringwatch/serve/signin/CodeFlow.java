@@ -4,7 +4,6 @@ import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SEC
 import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SECRET_POST;
 import static ringwatch.serve.signin.SignInFailed.Kind.UNPROVEN;
 
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.OAuth2Error;
@@ -61,7 +60,7 @@ record CodeFlow(Provider provider, OIDCProviderMetadata metadata) {
      * counts at once, and a withdrawn one never.
      */
     Visitor finish(Attempt attempt, String code, ProviderLink link) throws IOException, ParseException {
-        var keys = keys(link);
+        var keys = ProviderKeys.fetch(metadata.getJWKSetURI(), link);
         var tokens = redeem(attempt, code, link);
         var claims = new HashMap<>(
                 new IdTokenCheck(metadata.getIssuer(), client(), keys).claimsOf(tokens.getIDToken(), attempt.nonce()));
@@ -70,14 +69,6 @@ record CodeFlow(Provider provider, OIDCProviderMetadata metadata) {
             new FurtherClaims(provider, userInfo, keys, tokens.getAccessToken(), link).addTo(claims);
         }
         return Visitor.of(claims, provider);
-    }
-
-    private ProviderKeys keys(ProviderLink link) throws IOException {
-        try {
-            return new ProviderKeys(JWKSet.parse(link.get(metadata.getJWKSetURI())));
-        } catch (java.text.ParseException e) {
-            throw new IOException("its keys cannot be read", e);
-        }
     }
 
     private OIDCTokens redeem(Attempt attempt, String code, ProviderLink link) throws IOException, ParseException {

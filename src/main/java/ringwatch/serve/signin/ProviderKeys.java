@@ -12,17 +12,40 @@ import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.io.IOException;
+import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
+import java.text.ParseException;
 import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
 import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 
 /** Checks that one of the provider's published keys has signed a token. Its claims are the caller's business. */
-record ProviderKeys(JWKSet keys) {
+record ProviderKeys(JWKSet keys, URI address, ProviderLink link) {
+    static ProviderKeys fetch(URI address, ProviderLink link) throws IOException {
+        try {
+            return new ProviderKeys(JWKSet.parse(link.get(address)), address, link);
+        } catch (ParseException e) {
+            throw new IOException("its keys cannot be read", e);
+        }
+    }
+
+    /** It may block, to look for a key that the provider has begun since. OpenID Connect Core, section 10.1.1. */
     void verify(SignedJWT token) throws BadJOSEException, JOSEException {
+        try {
+            verifyWithThese(token);
+        } catch (BadJOSEException refusal) {
+            try {
+                fetch(address, link).verifyWithThese(token);
+            } catch (IOException _) {
+                throw refusal;
+            }
+        }
+    }
+
+    private void verifyWithThese(SignedJWT token) throws BadJOSEException, JOSEException {
         var algorithm = token.getHeader().getAlgorithm();
         if (JWSAlgorithm.Family.ED.contains(algorithm)) {
             var named =

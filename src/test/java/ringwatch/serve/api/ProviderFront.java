@@ -36,6 +36,7 @@ final class ProviderFront implements AutoCloseable {
     volatile String failingPath = "";
     volatile String idToken = "";
     volatile String userInfo = "{'sub':'s1'}";
+    volatile Runnable onCode = () -> {};
     volatile boolean refusesBasic;
     volatile String lastAuthorization = "";
 
@@ -134,6 +135,7 @@ final class ProviderFront implements AutoCloseable {
 
     private void redeem(HttpExchange exchange) throws IOException {
         var authorization = exchange.getRequestHeaders().getFirst("Authorization");
+        onCode.run();
         lastAuthorization = String.valueOf(authorization);
         if (refusesBasic && authorization != null) {
             send(exchange, 401, "{'error':'invalid_client'}");

@@ -112,6 +112,17 @@ class SignInTest {
     }
 
     @Test
+    void soDoesOneThatTheProviderBeginsAsItAnswersTheCode() throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            var next = front.keys;
+            front.keys = new JWKSet(new RSAKeyGenerator(2048).keyID("old").generate());
+            front.onCode = () -> front.keys = next;
+
+            assertThat(front.begin().finishAt(admin).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void aKeyThatTheIssuerDoesNotPublishDoesNotCount() throws Exception {
         try (var front = new ProviderFront(provider, admin)) {
             front.keys = new JWKSet(new RSAKeyGenerator(2048).keyID("hub").generate());
