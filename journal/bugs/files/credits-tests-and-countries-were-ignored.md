@@ -12,6 +12,6 @@
 
 **Tests.** In `MeaningsTest`: `aStatementsCreditIsNotReadAsItsHoldersPayment`, the two after it, and a case for `is_test`.
 
-**Turned down.** Reading that country unasked would give 409 to a file that 0.2.0 has submitted. Refusing these fields in JSON would stop all of a running client's payments at an upgrade. There `payer` is always explicit, and a test wants its decision, but `beneficiary_country` is still ignored.
+**Turned down.** Reading that country unasked would give 409 to a file that 0.2.0 has submitted. Refusing these fields in JSON would stop all of a running client's payments at an upgrade. There `payer` is always explicit, and a test wants its decision. [Its country](a-country-under-another-name.md) was mended later.
 
 **Cost.** Three more patterns of names, which can miss others.

@@ -86,6 +86,11 @@ public final class Aliases {
         return ofDigest(idPrefix, Fingerprint.longDigest(idPrefix + txId));
     }
 
+    /** For a payment that is saved under its place in a message. Outside a bank's id space, that message's id passes for a prefix. */
+    public static Name inMessage(String idPrefix, String messageId, String inPlaceOfTxId) {
+        return ofDigest(idPrefixOf(idPrefix + messageId + ":"), Fingerprint.longDigest(idPrefix + inPlaceOfTxId));
+    }
+
     /** An alias proves less: a void copy writes one too, and that may have been another payment under the same UETR. */
     public static boolean wasSavedWith(String txId, Transfer saved) {
         var inItsSpace = idPrefixOf(saved) + txId;
@@ -110,7 +115,10 @@ public final class Aliases {
     }
 
     public static String idPrefixOf(Transfer transfer) {
-        var id = transfer.id().toString();
+        return idPrefixOf(transfer.id().toString());
+    }
+
+    private static String idPrefixOf(String id) {
         return id.substring(0, id.indexOf(':') + 1);
     }
 

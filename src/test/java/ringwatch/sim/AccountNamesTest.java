@@ -78,6 +78,20 @@ class AccountNamesTest {
     }
 
     @Test
+    void aBankWhoseAccountWasPaidUnderAnotherIssuerGoesOnWithoutAnAdmin() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var _ = send(cluster, toAccount("S1", "A100", "South"));
+        var own = fromNorth("A100", transaction("N1", "5"));
+
+        assertThat(send(cluster, own)).containsExactly("NameTaken");
+        assertThat(send(
+                        cluster,
+                        own.replace("<Issr>North</Issr>", ""),
+                        fromNorth("NORTH-A100", transaction("N2", "5"))))
+                .containsExactly("Decided", "Decided");
+    }
+
+    @Test
     @KnownBug("A wrong issuer in a payment to an account gets the account's own payments refused")
     void aWrongIssuerForAPayeeDoesNotStopItsOwnPayments() {
         var cluster = SimulatedCluster.withSeed(1);

@@ -1,8 +1,10 @@
 package ringwatch.base.input;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** The codes that an IBAN or a BIC can carry: those of ISO 3166, and Kosovo's. */
 public final class CountryCodes {
@@ -36,6 +38,14 @@ public final class CountryCodes {
         return code;
     }
 
+    /** Takes a code of two or three letters, or the English name. */
+    static Optional<String> meantBy(String text) {
+        var given = text.strip().toUpperCase(Locale.ROOT);
+        return given.length() == 2
+                ? Optional.of(MEANT.getOrDefault(given, given)).filter(code -> startsAt(code, 0))
+                : Optional.ofNullable(LongerNames.CODES.get(given));
+    }
+
     /** Any two letters, as an earlier release may have stored them. */
     static String twoLetters(String field, String text) {
         var given = text.strip();
@@ -53,5 +63,18 @@ public final class CountryCodes {
         int first = text.charAt(start) - 'A';
         int second = text.charAt(start + 1) - 'A';
         return first >= 0 && first < LETTERS && second >= 0 && second < LETTERS ? first * LETTERS + second : -1;
+    }
+
+    /** Loaded only if one comes. */
+    private static final class LongerNames {
+        static final Map<String, String> CODES = new HashMap<>();
+
+        static {
+            for (var code : Locale.getISOCountries()) {
+                var place = Locale.of("", code);
+                CODES.put(place.getISO3Country(), code);
+                CODES.put(place.getDisplayCountry(Locale.ENGLISH).toUpperCase(Locale.ROOT), code);
+            }
+        }
     }
 }

@@ -13,6 +13,11 @@ public record Qualifier(String name, Kind kind) {
     private static final String INDICATOR = "(?: ?(?:flag|flg|ind|indicator|yn))?";
     private static final String WHEN_OR_WHO = "(?: ?(?:at|on|date|by))?" + INDICATOR;
 
+    private static final String OF_PAYEE =
+            "(?:payee|bene(?:f|ficiary)?|creditor|cdtr|receiv(?:er|ing)|recipient|dest(?:ination)?|target|to) ?";
+    private static final String COUNTRY = "(?:country|ctry)(?: ?(?:code|iso))?";
+    private static final Pattern REASON = Pattern.compile(OF_ROW + "reason" + CODE);
+
     /** A currency, state or zone of something else, such as {@code fee_currency}, {@code kyc_status} or {@code device_tz}. */
     private static final Pattern OF_ANOTHER_THING = Pattern.compile(String.join(
             "|",
@@ -26,7 +31,8 @@ public record Qualifier(String name, Kind kind) {
     private enum About {
         MONEY,
         STANDING,
-        TIME
+        TIME,
+        PLACE
     }
 
     /** The first whose pattern fits a name's {@link Words} counts. */
@@ -112,7 +118,11 @@ public record Qualifier(String name, Kind kind) {
                         + "(?: ?offset)?)(?:(?: in)? ?(?:" + CountedOffsets.UNIT_WORDS + "))?" + CODE
                         + "|" + OF_ROW + "offset (?:minutes|mins?|hours)"),
         /** It counts only if its value looks like a time zone. Other offsets count rows or bytes, and other zones are areas. */
-        SOME_ZONE(About.TIME, "(?:local ?)?" + OF_ROW + "(?:offset(?: seconds)?|zone" + CODE + ")");
+        SOME_ZONE(About.TIME, "(?:local ?)?" + OF_ROW + "(?:offset(?: seconds)?|zone" + CODE + ")"),
+        /** Such as {@code beneficiary_bank_country}: another name for {@code payee_country}. */
+        BANKS_COUNTRY(About.PLACE, OF_PAYEE + "(?:bank|agent|agt|account) ?" + COUNTRY),
+        /** Such as {@code beneficiary_country}, which may also be where the payee lives. */
+        PAYEES_COUNTRY(About.PLACE, OF_PAYEE + COUNTRY);
 
         private final About about;
         private final Pattern names;
@@ -137,6 +147,10 @@ public record Qualifier(String name, Kind kind) {
             return this == IS_TEST || this == DIRECTION;
         }
 
+        public boolean isCountry() {
+            return about == About.PLACE;
+        }
+
         public boolean isZone() {
             return about == About.TIME;
         }
@@ -147,7 +161,10 @@ public record Qualifier(String name, Kind kind) {
         if (value.isEmpty() || value.length() > MAX_TELLING_CHARS || Character.isDigit(value.charAt(0))) {
             return Optional.empty();
         } else if (states.isDeniedBy(value)) {
-            return Optional.of(new Qualifier(name, Kind.OTHER_STATE));
+            // A flag's reason says why it holds, as "suspended" may.
+            return Optional.of(new Qualifier(name, Kind.OTHER_STATE))
+                    .filter(_ -> states.isOfPayment()
+                            || !REASON.matcher(Words.of(name)).matches());
         }
         return Zones.isOne(value) ? Optional.of(new Qualifier(name, Kind.PARTYS_ZONE)) : Optional.empty();
     }
@@ -168,11 +185,19 @@ public record Qualifier(String name, Kind kind) {
         var cautious = switch (kind) {
             case CURRENCY, ROWS_CURRENCY, SOME_CURRENCY -> Kind.MAYBE_CURRENCY;
             case STATE -> Kind.SOME_STATE;
+            case SOME_STATE -> isInCompound() ? Kind.OTHER_STATE : kind;
             case ZONE, SOME_ZONE -> Kind.PARTYS_ZONE;
             default -> kind;
         };
         return Optional.of(new Qualifier(name, cautious))
-                .filter(_ -> !kind.isZone() || Zones.isOne(value) || Zones.isAbbreviation(value));
+                .filter(_ -> !kind.isZone() || Zones.isOne(value) || Zones.isAbbreviation(value))
+                .filter(_ -> !kind.isCountry() || CountryCodes.meantBy(value).isPresent());
+    }
+
+    /** As in {@code last_payment.status}, whose object is not plainly this payment. */
+    private boolean isInCompound() {
+        var parents = name.substring(0, name.lastIndexOf('.'));
+        return Words.of(parents.substring(parents.lastIndexOf('.') + 1)).contains(" ");
     }
 
     static boolean isOfAnotherThing(String name) {

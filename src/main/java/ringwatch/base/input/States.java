@@ -172,7 +172,7 @@ public enum States {
         return Pattern.compile("\\b(?=\\w)(?<!\\b(?:no|not|non|without) )(?:" + words + ")\\b");
     }
 
-    private boolean isOfPayment() {
+    boolean isOfPayment() {
         return this == SETTLED || this == LIVE;
     }
 }

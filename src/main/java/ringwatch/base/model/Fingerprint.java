@@ -12,7 +12,8 @@ import java.nio.ByteBuffer;
  * @param message a digest of the message's id, for a payment that only this tells from its like in another message
  * @param numbering a digest of its accounts' {@link Numbering}s
  * @param offsetMicros what its place in a message added to its time
- * @param txId a {@linkplain #longDigest long digest} of the {@code TxId} in its bank's id space, for a payment that is saved under its UETR
+ * @param txId a {@linkplain #longDigest long digest} of the {@code TxId} in its bank's id space, for a payment that is saved under its UETR.
+ *     One with neither id has that of its message's and end-to-end ids
  */
 public record Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros, long txId) {
     /** That of a transfer which is no more than its fields. It takes no stored byte. */

@@ -18,7 +18,8 @@ public record Reading(
         boolean needsItsMessage,
         @Nullable Transfer misread,
         List<Name> otherIds,
-        List<Numbering> numberings) {
+        List<Numbering> numberings,
+        Leeway leeway) {
     public static final Reading PLAIN = of(ResendTime.SAME);
 
     /** The values of the field {@code resend_time}. */
@@ -27,6 +28,30 @@ public record Reading(
         /** It matters only against a transfer whose offset was not stored. */
         ANY_OFFSET,
         ANY
+    }
+
+    /**
+     * How the same request may have been read when it first came.
+     *
+     * @param shiftMicros leads to the other instant that its time can mean, or is 0
+     * @param mayLackCountry its country is from a field that earlier releases ignored
+     */
+    public record Leeway(long shiftMicros, boolean mayLackCountry) {
+        public static final Leeway NONE = new Leeway(0, false);
+    }
+
+    public Reading(
+            ResendTime resendTime,
+            boolean followsItsLike,
+            boolean needsItsMessage,
+            @Nullable Transfer misread,
+            List<Name> otherIds,
+            List<Numbering> numberings) {
+        this(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, Leeway.NONE);
+    }
+
+    public Reading with(Leeway other) {
+        return new Reading(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, other);
     }
 
     public static Reading of(ResendTime resendTime) {

@@ -107,7 +107,8 @@ public record Transfer(
                 && payer.equals(first.payer)
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
-                && Objects.equals(payeeCountry, first.payeeCountry);
+                && (Objects.equals(payeeCountry, first.payeeCountry)
+                        || (first.payeeCountry == null && asRead().leeway().mayLackCountry()));
     }
 
     /** With no key, it may also be a copy of what the API shows of the first. */
@@ -117,6 +118,7 @@ public record Transfer(
         }
         return asRead().resendTime() == Reading.ResendTime.ANY
                 || givenMicros() == first.givenMicros()
+                || givenMicros() + asRead().leeway().shiftMicros() == first.givenMicros()
                 || (timeMicros == first.timeMicros && !print().hasKey());
     }
 

@@ -54,6 +54,9 @@ final class JsonRow implements Fields {
     /** The fields of its objects, under paths such as {@code fee.currency}. */
     private Map<String, Value> nested = Map.of();
 
+    private @Nullable States judgedFor;
+    private Qualifiers judged = Qualifiers.NONE;
+
     /** Throws {@link BadInput} unless the bytes are exactly one object. The fields before the fault can still be read. */
     JsonRow read(byte[] bytes, int from, int to) {
         if (to - from > MAX_BYTES) {
@@ -132,7 +135,11 @@ final class JsonRow implements Fields {
 
     @Override
     public Qualifiers qualifiers(States states) {
-        return Qualifiers.among(values.keySet(), this::textAt, states).andNested(nested.keySet(), this::textAt);
+        if (states != judgedFor) {
+            judged = Qualifiers.among(values.keySet(), this::textAt, states).andNested(nested.keySet(), this::textAt);
+            judgedFor = states;
+        }
+        return judged;
     }
 
     private String textAt(String path) {

@@ -11,9 +11,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.Inferences;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
@@ -39,10 +41,15 @@ final class OldResends {
     private final EventParser parser;
     private final String idPrefix;
     private final boolean mayHaveAny;
+
+    /** Null while a node of 0.2.0 may get the resend, which would read it otherwise. */
+    private final @Nullable Inferences inferences;
+
     private final List<Doubt> doubts = new ArrayList<>();
     private Map<Transfer, Problem> faults = Map.of();
 
-    OldResends(EventParser parser, String idPrefix, boolean mayHaveAny) {
+    OldResends(EventParser parser, String idPrefix, boolean mayHaveAny, @Nullable Inferences inferences) {
+        this.inferences = inferences;
         this.mayHaveAny = mayHaveAny;
         this.parser = parser;
         this.idPrefix = idPrefix;
@@ -51,7 +58,8 @@ final class OldResends {
     Transfer parse(Fields line) {
         var row = Relayed.orItself(line);
         try {
-            return identified(row, parser.transfer(row, idPrefix));
+            var transfer = identified(row, parser.transfer(row, idPrefix));
+            return inferences == null ? transfer : inferences.addTo(row, transfer);
         } catch (BadInput refusal) {
             if (!mayHaveAny) {
                 throw refusal;

@@ -85,7 +85,7 @@ final class OutcomeViews {
     private static Problem refusal(Outcome.NameTaken taken) {
         return new Problem(
                 400,
-                "%s: %s names an account with %s, and this one has %s. Give it a number of its own. If the two are one account, an admin can say so at /v1/numberings"
+                "%s: %s names an account with %s, and this one has %s. Give it a number of its own. If the two are one account, leave these elements out, or an admin can say so at /v1/numberings"
                         .formatted(
                                 side(taken.isPayee()),
                                 taken.given().account(),

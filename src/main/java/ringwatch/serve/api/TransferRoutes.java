@@ -18,6 +18,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.Inferences;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
@@ -66,7 +67,10 @@ final class TransferRoutes {
         List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
             inJson(RequestRows.read(BodyType.JSON, json, parser::transfer), outcomes, "");
-            var _ = readXml(xml, RequestRows.of(new OldResends(parser, "", false)::parse))
+            var _ = readXml(
+                            xml,
+                            RequestRows.of(
+                                    new OldResends(parser, "", false, new Inferences(parser.zone(), () -> 0))::parse))
                     .apply(outcomes);
         }
     }
@@ -90,7 +94,8 @@ final class TransferRoutes {
         if (cause != null) {
             return refusal(cause).now();
         }
-        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny());
+        var inferences = service.format() >= 5 ? new Inferences(parser.zone(), service::nowMicros) : null;
+        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), inferences);
         Function<Fields, Transfer> parse = resends::parse;
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(parse);

@@ -100,8 +100,26 @@ public final class FollowUp {
                 .or(this::lackOfIds);
     }
 
+    private boolean hasId() {
+        return own.id("OrgnlUETR").isPresent() || own.id("OrgnlTxId").isPresent();
+    }
+
+    /** Payers reuse an end-to-end id, so it takes the amount too. */
+    private boolean hasOnlyPlace() {
+        return !hasId() && messages().size() == 1 && endToEnd().isPresent() && amount().isPresent();
+    }
+
+    /** Translation from MT cuts an id short, and ends it with a plus. */
+    private Optional<String> endToEnd() {
+        return own.id("OrgnlEndToEndId").filter(id -> !id.endsWith("+"));
+    }
+
+    private Optional<Elements.Value> amount() {
+        return own.one("OrgnlIntrBkSttlmAmt").or(() -> own.one("OrgnlTxRef/IntrBkSttlmAmt"));
+    }
+
     private Optional<String> lackOfIds() {
-        if (own.id("OrgnlUETR").isPresent() || own.id("OrgnlTxId").isPresent()) {
+        if (hasId() || hasOnlyPlace()) {
             return Optional.empty();
         }
         var messages = messages();
@@ -114,16 +132,13 @@ public final class FollowUp {
         var original = new Original(
                 own.id("OrgnlUETR"),
                 own.id("OrgnlTxId"),
-                // Translation from MT cuts an id short, and ends it with a plus.
-                own.id("OrgnlEndToEndId").filter(id -> !id.endsWith("+")),
+                endToEnd(),
                 messages(),
-                own.one("OrgnlIntrBkSttlmAmt")
-                        .or(() -> own.one("OrgnlTxRef/IntrBkSttlmAmt"))
-                        .map(stated -> isIn(currency, stated) ? Amounts.parse(stated.text(), currency) : 0),
+                amount().map(stated -> isIn(currency, stated) ? Amounts.parse(stated.text(), currency) : 0),
                 StatedAccount.of(Party.PAYER, own),
                 StatedAccount.of(Party.PAYEE, own),
                 stake());
-        return new OriginalSearch(original, spaces);
+        return hasOnlyPlace() ? new PlaceSearch(original, spaces) : new OriginalSearch(original, spaces);
     }
 
     private Original.Stake stake() {

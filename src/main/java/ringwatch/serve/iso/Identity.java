@@ -32,9 +32,9 @@ final class Identity {
                 Fingerprint.digest(message(transaction)),
                 numberings.isEmpty() ? 0 : Fingerprint.digest(text(numberings)),
                 parsed.print().offsetMicros(),
-                transaction.uetr() == null || txId == null || txId.equals(transaction.id())
-                        ? 0
-                        : Fingerprint.longDigest(idPrefix + txId));
+                alias(transaction)
+                        .map(it -> Fingerprint.longDigest(idPrefix + it))
+                        .orElse(0L));
         var misread = transaction
                 .asMisread()
                 .filter(_ -> !transaction.place().followsIfMisread())
@@ -48,6 +48,21 @@ final class Identity {
                         misread.orElse(null),
                         otherIds(transaction).map(id -> Name.of(idPrefix + id)).toList(),
                         numberings));
+    }
+
+    /** What a follow-up may call it, beside the id that it is saved under. */
+    private static Optional<String> alias(Transaction transaction) {
+        if (transaction.uetr() != null || transaction.txId() != null) {
+            return Optional.ofNullable(transaction.txId()).filter(txId -> !txId.equals(transaction.id()));
+        }
+        return Optional.ofNullable(transaction.parts().firstValue(Part.END_TO_END_ID))
+                .map(endToEnd ->
+                        inPlaceOfTxId(String.valueOf(transaction.header().first(Part.MESSAGE_ID)), endToEnd));
+    }
+
+    /** For a payment with no id of its own. No {@code TxId} begins with a space. */
+    static String inPlaceOfTxId(String messageId, String endToEnd) {
+        return " " + messageId + "\n" + endToEnd;
     }
 
     private static void addNumbering(Name account, List<Numbering.Qualifier> qualifiers, List<Numbering> to) {

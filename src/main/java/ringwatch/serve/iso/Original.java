@@ -69,8 +69,7 @@ record Original(
      * @param isNamedByItsId the sender can mean no other payment by the transfer's id, as a bank by one of its own
      */
     boolean isBorneOutBy(Transfer saved, String id, boolean isNamedByItsId) {
-        if (stake == Stake.UNDOES_IT_OR_ITS_RETURN
-                && !Identity.cameInOneOf(saved, messages).orElse(false)) {
+        if (!isNoReturnOf(saved)) {
             return false;
         }
         return hasUetr(id)
@@ -85,6 +84,12 @@ record Original(
                 || loneTxId()
                         .filter(it -> Aliases.wasSavedWith(it, saved) && (Uuids.isOne(it) || isNamedByItsId))
                         .isPresent();
+    }
+
+    /** False if what is rejected may be the transfer's return. */
+    boolean isNoReturnOf(Transfer saved) {
+        return stake != Stake.UNDOES_IT_OR_ITS_RETURN
+                || Identity.cameInOneOf(saved, messages).orElse(false);
     }
 
     /** The {@code TxId}, if there is no UETR to find a payment that is saved under one. */

@@ -3,6 +3,8 @@ package ringwatch.serve.iso;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
@@ -29,18 +31,27 @@ record OriginalSearch(Original original, IdSpaces spaces) implements Sought {
 
     @Override
     public Choice among(List<Transfer> known, Map<Name, List<Name>> aliases) {
-        boolean mayLackSome = original.loneTxId().isPresent() && known.size() >= Aliases.MAX_IDS;
+        return choose(known, original.loneTxId().isPresent(), this::difference, only -> {
+            var id = foundBy(only);
+            return original.isBorneOutBy(only, id, spaces.isNamedBy(id, only));
+        });
+    }
+
+    static Choice choose(
+            List<Transfer> known,
+            boolean isByAlias,
+            Function<Transfer, Optional<String>> difference,
+            Predicate<Transfer> isBorneOut) {
+        boolean mayLackSome = isByAlias && known.size() >= Aliases.MAX_IDS;
         var left = known.stream()
-                .filter(it -> mayLackSome || difference(it).isEmpty())
+                .filter(it -> mayLackSome || difference.apply(it).isEmpty())
                 .toList();
         if (left.isEmpty()) {
-            return Choice.None.hasAnother(difference(known.getFirst()).orElseThrow());
+            return Choice.None.hasAnother(difference.apply(known.getFirst()).orElseThrow());
         } else if (left.size() > 1) {
             return new Choice.Several(left.stream().map(Transfer::id).toList());
         }
-        var only = left.getFirst();
-        var id = foundBy(only);
-        return original.isBorneOutBy(only, id, spaces.isNamedBy(id, only)) ? new Choice.One(only.id()) : UNPROVEN;
+        return isBorneOut.test(left.getFirst()) ? new Choice.One(left.getFirst().id()) : UNPROVEN;
     }
 
     private Optional<String> difference(Transfer saved) {

@@ -32,11 +32,8 @@ final class QualifierColumns {
     private static final Pattern WORD =
             Pattern.compile("\\p{Lu}{0,2}\\p{Sc}|(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
 
-    private static final Pattern PAYEES_COUNTRY = Pattern.compile(
-            "(?:payee|bene(?:f|ficiary)?|creditor|cdtr|receiv(?:er|ing)|recipient|dest(?:ination)?|target|to)"
-                    + "(?:bank|agent|agt|account)?(?:country|ctry)(?:code|iso)?");
-
     private final Header header;
+    private final Meanings meanings;
     private final Map<String, Source> sources = new LinkedHashMap<>();
     private final List<Integer> unknownPlaces = new ArrayList<>();
     private final Qualifiers qualifiers;
@@ -46,6 +43,7 @@ final class QualifierColumns {
 
     QualifierColumns(Header header, Meanings meanings, List<Integer> currencyPlaces) {
         this.header = header;
+        this.meanings = meanings;
         var names = new LinkedHashMap<Integer, String>();
         for (int place : header.otherPlaces()) {
             // Unlike JSON, a file has no field of its own under that name.
@@ -67,15 +65,13 @@ final class QualifierColumns {
         qualifiers = new Qualifiers(Stream.concat(Qualifiers.among(sources.keySet()).all().stream(), onlyOfFiles())
                 .filter(column -> !meanings.ignores(column.name()))
                 .filter(column -> header.kind().hasValues()
-                        ? column.kind().concernsPayments()
+                        ? column.kind().concernsPayments() && !column.kind().isCountry()
                         : column.kind().isState() && header.kind().states().isPresent())
                 .toList());
         unknownNames = sources.keySet().stream()
                 .filter(name -> header.kind().states().isPresent()
                         && !meanings.ignores(name)
                         && Qualifiers.saysNothingInFile(name))
-                // A flag's reason says why it holds, as "suspended" may.
-                .filter(name -> header.kind().hasValues() || !Header.spells(name, "reason"))
                 .toList();
     }
 
@@ -133,9 +129,10 @@ final class QualifierColumns {
     /** One that may be the payee's country, if the file gives that in no other. */
     Optional<String> unreadCountry() {
         int index = header.kind().columns().indexOf("payee_country");
-        return unknownNames.stream()
+        return Qualifiers.among(sources.keySet()).all().stream()
                 .filter(_ -> index >= 0 && header.sources().get(index).equals(Source.NONE))
-                .filter(name -> PAYEES_COUNTRY.matcher(Header.normal(name)).matches())
+                .filter(column -> column.kind().isCountry() && !meanings.ignores(column.name()))
+                .map(Qualifier::name)
                 .findFirst();
     }
 

@@ -516,6 +516,34 @@ class FollowUpsIT extends ConsoleStory {
     }
 
     @Test
+    void aPaymentWithNoIdOfItsOwnIsFoundByItsMessageItsEndToEndIdAndItsAmount() {
+        var payments = Stream.of("rent", "twice", "twice")
+                .map(it -> Messages.transaction("", "5").replace("NOTPROVIDED", it))
+                .toArray(String[]::new);
+        var rejection = report(
+                        status(
+                                "",
+                                "RJCT",
+                                "<OrgnlEndToEndId>%s</OrgnlEndToEndId><OrgnlIntrBkSttlmAmt Ccy=\"EUR\">%s</OrgnlIntrBkSttlmAmt>"))
+                .replace(">M<", ">%s<");
+        north.submitXml(Messages.document("N1", payments), Reply.XML);
+        north.submitXml(Messages.document("N2", payments), Reply.XML);
+        admin.submitXml(Messages.document("H", payments), Reply.XML);
+
+        assertThat(send(north, rejection.formatted("N1", "rent", 6)).statuses()).containsExactly(404);
+        assertThat(send(north, rejection.formatted("N3", "rent", 5)).statuses()).containsExactly(404);
+        assertThat(send(south, rejection.formatted("N1", "rent", 5)).statuses()).containsExactly(404);
+        assertThat(send(north, rejection.formatted("N1", "twice", 5)).statuses())
+                .containsExactly(409);
+        assertThat(send(north, rejection.formatted("N1", "rent", 5)).statuses()).containsExactly(200);
+        assertThat(send(admin, rejection.formatted("N2", "rent", 5)).statuses()).containsExactly(200);
+        assertThat(send(admin, rejection.formatted("H", "rent", 5)).statuses()).containsExactly(200);
+        for (var id : List.of("north:N1:1", "north:N2:1", "H:1")) {
+            assertThat(admin.get("/v1/transfers/" + id).body()).contains("rejected");
+        }
+    }
+
+    @Test
     void everyPathOfATransferTakesItsUetrInCapitals() {
         north.submitXml(Messages.document("M", underUetr(75, "paths", "5")), Reply.XML);
         var path = "/v1/transfers/north:" + uetr(75).toUpperCase(Locale.ROOT);

@@ -267,6 +267,26 @@ class QualifiedRowsTest {
         assertThatThrownBy(() -> parser.transfer(transferWith(fields))).hasMessageStartingWith(path);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'three_ds':{'status':'failed'}",
+                "'3ds':{'status':'failed','result':'failed'}",
+                "'threeDSecure':{'transStatus':'rejected'}",
+                "'last_payment':{'status':'failed'}"
+            })
+    void theStateOfACheckOrOfAnotherPaymentRefusesNoLivePayment(String fields) {
+        assertThat(parser.transfer(transferWith(fields))).isEqualTo(parser.transfer(transferWith("'note':null")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reason", "Reason", "flagReason", "REASON_CODE"})
+    void aFlagsReasonSaysWhyItHolds(String name) {
+        assertThat(parser.flag(row("'subject':'M','flag':'mule','" + name + "':'Suspended'"))
+                        .remove())
+                .isFalse();
+    }
+
     @Test
     void anyOtherNestedFieldIsIgnored() {
         var fields =

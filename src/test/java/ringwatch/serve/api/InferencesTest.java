@@ -1,0 +1,133 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.input.Times;
+import ringwatch.base.model.Transfer;
+import ringwatch.serve.iso.Messages;
+
+/** What a node in Berlin makes of a live payment whose own fields leave its hour or its country open. */
+class InferencesTest {
+    private static final String FIRST = "2026-10-25T00:30:00.000000Z";
+    private static final String SECOND = "2026-10-25T01:30:00.000000Z";
+    private static final String LOCAL = "2026-10-25T02:30:00";
+    private static final ClusterConfig IN_BERLIN = new ClusterConfig(
+            Served.CONFIG.id(),
+            0,
+            1,
+            Served.CONFIG.currency(),
+            ZoneId.of("Europe/Berlin"),
+            List.of(),
+            "",
+            Served.CONFIG.rebuildAfter());
+
+    private volatile String now = "2026-10-25T01:30:02Z";
+    private volatile int formatInForce = 5;
+
+    @AutoClose
+    private final Served served = new Served(
+            IN_BERLIN,
+            new FakeService() {
+                @Override
+                public long nowMicros() {
+                    return Times.parse(now, ZoneOffset.UTC);
+                }
+
+                @Override
+                public int format() {
+                    return formatInForce;
+                }
+            },
+            Optional.empty(),
+            Limits.DEFAULT);
+
+    @Test
+    void aTimeInTheRepeatedHourIsTheLaterInstantOnlyIfItComesThen() {
+        served.admin.post(
+                "/v1/transfers",
+                Reply.XML,
+                Messages.document("M", Messages.transaction("T", "5")).replace("2027-01-05T10:00:00Z", LOCAL));
+        assertThat(Times.format(served.node.transfers().getLast().timeMicros())).isEqualTo(SECOND);
+        assertThat(timeOf("")).isEqualTo(SECOND);
+        assertThat(timeOf("','tz':'Europe/Paris")).isEqualTo(SECOND);
+        assertThat(timeOf("+02:00")).isEqualTo(FIRST);
+        assertThat(timeOf("','payer_timezone':'+02:00")).isEqualTo(FIRST);
+
+        for (var other : List.of(FIRST, "2026-10-25T01:19:59Z", "2026-10-25T01:40:01Z")) {
+            now = other;
+            assertThat(timeOf("")).isEqualTo(FIRST);
+        }
+    }
+
+    @Test
+    void itsResendMatchesWheneverItComes() {
+        var later = send("'time':'" + LOCAL + "'");
+        now = "2026-10-26T00:00:00Z";
+        var earlier = send("'time':'" + LOCAL + "'");
+
+        assertThat(earlier.repeats(later)).isTrue();
+        assertThat(later.repeats(earlier)).isTrue();
+        assertThat(earlier.repeats(send("'time':'2026-10-25T01:30:00'"))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'beneficiary_country':'ir'",
+                "'payeeCountry':'IRN'",
+                "'destination_country':'Iran'",
+                "'creditor':{'country':{'code':'IR'}}",
+                "'to_country':{'code':'IR'}",
+                "'beneficiary_country':'DE','beneficiary_bank_country':'IR'",
+                "'payee_country':'IR','recipient_country':'Persien'"
+            })
+    void thePayeesCountryIsReadUnderAnotherName(String fields) {
+        assertThat(send(fields).payeeCountry()).isEqualTo("IR");
+    }
+
+    @Test
+    void oneThatCannotBeReadIsRefusedAndOtherCountriesAreIgnored() {
+        post("'beneficiary_country':'Persien'").isProblem(400, "payee_country");
+        post("'beneficiary_country':'DE','destination_country':'IR'").isProblem(400, "payee_country");
+
+        assertThat(send("'payer_country':'IR','ip_country':'IR','beneficiary_country':'N/A','target':{'country':7}")
+                        .payeeCountry())
+                .isNull();
+    }
+
+    @Test
+    void aResendMatchesWhatWasSavedWhileThatCountryWasIgnored() {
+        var fields = "'beneficiary_country':'IR','time':'" + LOCAL + "'";
+        var again = send(fields);
+        formatInForce = 4;
+        var first = send(fields);
+
+        assertThat(first.payeeCountry()).isNull();
+        assertThat(Times.format(first.timeMicros())).isEqualTo(FIRST);
+        assertThat(again.repeats(first)).isTrue();
+        assertThat(again.repeats(send(fields + ",'payee_country':'DE'"))).isFalse();
+    }
+
+    private String timeOf(String rest) {
+        return Times.format(send("'time':'" + LOCAL + rest + "'").timeMicros());
+    }
+
+    private Transfer send(String fields) {
+        post(fields).ok();
+        return served.node.transfers().getLast();
+    }
+
+    private Caller.Got post(String fields) {
+        return served.admin.submit(transfer("T").replace("}", "," + Caller.quoted(fields) + "}"));
+    }
+}
