@@ -11,4 +11,4 @@ Sent as two requests, the settlement is saved and the approval refused.
 
 **Test.** `TwoNamesIT.aRejectionThatOnlyWaitsBarsNoLaterLineOfItsRequest`.
 
-**Cost.** One more read and save for each such pair, with or without second approvals.
+**Cost.** One more read and save for each such pair, with or without second approvals. That [was too much](pairs-of-outcomes-took-a-trip-each.md).

@@ -3,7 +3,7 @@ package ringwatch.serve;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -36,7 +38,7 @@ import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.query.Read;
 
 /**
- * Finds the transfers that some lines are about, and saves their outcomes and reports of fraud in order. They are offered on the precondition that those
+ * Finds the transfers that some lines are about, and saves their outcomes and reports of fraud, each transfer's outcomes in order. They are offered on the precondition that those
  * transfers have gained no others since they were read. If they have, the lines are judged again.
  */
 public final class OutcomeRequest {
@@ -79,14 +81,17 @@ public final class OutcomeRequest {
     }
 
     /** Only the lines of one part have their ids at a time. */
-    private record Asked(Line line, List<Name> ids) {}
+    private record Asked(int index, Line line, List<Name> ids) {}
 
     private final Service service;
     private final List<Line> lines;
     private final String by;
     private final Author author;
     private final Executor executor;
-    private final List<Fate> fates = new ArrayList<>();
+    private final SortedMap<Integer, Fate> fates = new TreeMap<>();
+
+    /** The indexes of the lines that have no fate yet. */
+    private final BitSet open = new BitSet();
 
     /** It halves whenever a part does not fit in the log, and is otherwise twice what the last part got through. */
     private int partLines = PART_IDS;
@@ -100,6 +105,7 @@ public final class OutcomeRequest {
         this.by = by;
         this.author = author;
         this.executor = executor;
+        open.set(0, lines.size());
     }
 
     /** Gives each line's fate. Its steps run on the executor, one after another. */
@@ -111,20 +117,23 @@ public final class OutcomeRequest {
     private CompletableFuture<List<Fate>> saveNextPart(int triesLeft) {
         var ids = new LinkedHashSet<Name>();
         var part = new ArrayList<Asked>();
-        while (fates.size() + part.size() < lines.size() && ids.size() < PART_IDS && part.size() < partLines) {
-            var line = lines.get(fates.size() + part.size());
-            part.add(new Asked(line, line.sought.ids()));
+        for (int i = open.nextSetBit(0);
+                i >= 0 && ids.size() < PART_IDS && part.size() < partLines;
+                i = open.nextSetBit(i + 1)) {
+            var line = lines.get(i);
+            part.add(new Asked(i, line, line.sought.ids()));
             ids.addAll(part.getLast().ids);
         }
         if (part.isEmpty()) {
-            return completedFuture(fates);
+            return completedFuture(List.copyOf(fates.values()));
         }
         return service.casework()
                 .filesWithAliases(List.copyOf(ids))
                 .thenComposeAsync(
                         read -> switch (read) {
                             case Read.Found<Casework.Files>(var found) -> new Part(part, found).offer(triesLeft);
-                            case Read.Unavailable<Casework.Files>(var cause) -> giveUp(0, new Receipt.Refused(cause));
+                            case Read.Unavailable<Casework.Files>(var cause) ->
+                                giveUp(Set.of(), new Receipt.Refused(cause));
                             case Read.Missing<Casework.Files> _ ->
                                 throw new IllegalStateException("No files were found");
                         },
@@ -132,11 +141,10 @@ public final class OutcomeRequest {
     }
 
     /** No later part is tried, so no line overtakes an earlier one. */
-    private CompletableFuture<List<Fate>> giveUp(int offered, Receipt receipt) {
-        fates.addAll(Collections.nCopies(offered, new Fate.Failed(receipt)));
-        var ofRest = offered == 0 ? receipt : new Receipt.Refused("an earlier line may not be saved");
-        fates.addAll(Collections.nCopies(lines.size() - fates.size(), new Fate.Failed(ofRest)));
-        return completedFuture(fates);
+    private CompletableFuture<List<Fate>> giveUp(Set<Integer> offered, Receipt receipt) {
+        var ofRest = offered.isEmpty() ? receipt : new Receipt.Refused("an earlier line may not be saved");
+        open.stream().forEach(index -> fates.put(index, new Fate.Failed(offered.contains(index) ? receipt : ofRest)));
+        return completedFuture(List.copyOf(fates.values()));
     }
 
     /** Lines as judged at one position. Until they are saved, a new outcome's position is its index among the events, less their most. */
@@ -145,7 +153,7 @@ public final class OutcomeRequest {
         private final Map<Name, List<Name>> aliases;
         private final Map<Long, OutcomeHistory> grown = new LinkedHashMap<>();
         private final List<Event> events = new ArrayList<>();
-        private final List<Fate> judged = new ArrayList<>();
+        private final Map<Integer, Fate> judged = new HashMap<>();
         private final Set<Precondition.Thing> reads = new LinkedHashSet<>();
         private final Set<Long> undone = new HashSet<>();
         private final long readAt;
@@ -158,11 +166,7 @@ public final class OutcomeRequest {
             found.items().forEach(file -> files.put(file.transfer().id(), file));
             aliases = found.aliases();
             for (var asked : part) {
-                var fate = find(asked.line, asked.ids);
-                if (fate.isEmpty()) {
-                    break;
-                }
-                judged.add(fate.get());
+                find(asked.line, asked.ids).ifPresent(fate -> judged.put(asked.index, fate));
             }
         }
 
@@ -254,7 +258,7 @@ public final class OutcomeRequest {
                                     partLines = judged.size() / 2;
                                     yield saveNextPart(triesLeft);
                                 }
-                                default -> giveUp(judged.size(), receipt);
+                                default -> giveUp(judged.keySet(), receipt);
                             },
                             executor);
         }
@@ -262,15 +266,18 @@ public final class OutcomeRequest {
         private CompletableFuture<List<Fate>> onSaved(long first, List<ApprovalRequest> requests) {
             var waiting = new HashMap<Long, Fate>();
             requests.forEach(request -> waiting.put(request.position(), new Fate.Requested(request)));
-            for (var fate : judged) {
+            judged.forEach((index, fate) -> {
+                open.clear(index);
                 if (fate instanceof Fate.Saved(var told) && told.position() < 0) {
                     long position = first + told.position() + PART_IDS;
-                    fates.add(waiting.getOrDefault(
-                            position, new Fate.Saved(new OutcomeSink.Told(position, told.outcome()))));
+                    fates.put(
+                            index,
+                            waiting.getOrDefault(
+                                    position, new Fate.Saved(new OutcomeSink.Told(position, told.outcome()))));
                 } else {
-                    fates.add(fate);
+                    fates.put(index, fate);
                 }
-            }
+            });
             partLines = Math.min(PART_IDS, 2 * judged.size());
             return saveNextPart(MAX_TRIES);
         }

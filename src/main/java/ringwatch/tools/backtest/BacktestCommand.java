@@ -1,6 +1,7 @@
 package ringwatch.tools.backtest;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -128,7 +129,7 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
 
     private static Optional<Long> positionOf(RingwatchClient client, String id) {
         var reply = client.get("/v1/transfers/" + Call.encode(id)).join();
-        return reply.status() == HTTP_NOT_FOUND || reply.status() == HTTP_BAD_REQUEST
+        return List.of(HTTP_NOT_FOUND, HTTP_BAD_REQUEST, HTTP_CONFLICT).contains(reply.status())
                 ? Optional.empty()
                 : Optional.of(reply.orThrow().json().required("position").asLong());
     }

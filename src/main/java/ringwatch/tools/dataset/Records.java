@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.tools.dataset.CsvLines.Line;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
@@ -91,15 +92,28 @@ final class Records implements Closeable {
         long rows = inner.stream()
                 .filter(line -> line.number() == header.line() || looksLikeRow(line))
                 .count();
+        boolean hidesRows = rows > 1 || (rows == 1 && joinsTwoRows(record, inner));
         if (rows > MAX_ROWS_IN_A_NOTE) {
             refused.add(lines.refuse(record.number()));
-        } else if (rows > 1) {
+        } else if (hidesRows) {
             var problem = "lines " + record.number() + " to " + inner.getLast().number()
                     + " may be several rows with stray quotes, or one row with a cell of several lines."
                     + " Give --quotes none or --quotes csv";
             inner.forEach(line -> refused.add(Line.refused(line.number(), problem)));
         }
-        return rows > 1;
+        return hidesRows;
+    }
+
+    /** Its first line is as wide as a row, if a bad one, and gives some of its values. A later line is a row by itself. */
+    private boolean joinsTwoRows(Line record, List<Line> inner) {
+        var first = inner.getFirst();
+        int wholeCells = Arrays.mismatch(first.cells(), record.cells());
+        return first.cells().length >= header.namedWidth()
+                && header.cells().anyMatch(cell -> cell.place() < wholeCells)
+                && inner.stream()
+                        .skip(1)
+                        .anyMatch(line -> looksLikeRow(line)
+                                && Stream.of(line.cells()).skip(1).noneMatch(Records::isProse));
     }
 
     /** The record's lines that are not blank, as if the quotes around its line breaks were text. */
@@ -133,9 +147,12 @@ final class Records implements Closeable {
         } else if (header.hasTellingColumn()) {
             return header.findsValueIn(line);
         }
-        // Prose has a space after its commas.
-        return line.cells().length <= header.names().size()
-                && (header.padded()
-                        || header.cells().noneMatch(cell -> cell.in(line).matches(" +\\S.*")));
+        return Stream.of(line.cells()).skip(header.names().size()).allMatch(String::isBlank)
+                && (header.padded() || header.cells().noneMatch(cell -> cell.place() > 0 && isProse(cell.in(line))));
+    }
+
+    /** Prose has one space after its commas. More are there to align a column. */
+    private static boolean isProse(String cell) {
+        return cell.matches(" \\S.*");
     }
 }

@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 final class StoredRows {
     private static final int AT_ONCE = 64;
     private static final int NOT_FOUND = 404;
+    private static final int ONLY_IN_ANOTHER_CASE = 409;
 
     enum State {
         SAVED,
@@ -98,7 +99,7 @@ final class StoredRows {
     }
 
     private static State stateOf(Transfer transfer, Reply reply) {
-        if (reply.status() == NOT_FOUND) {
+        if (reply.status() == NOT_FOUND || reply.status() == ONLY_IN_ANOTHER_CASE) {
             return State.NEVER_SAVED;
         }
         var stored = reply.orThrow().json();

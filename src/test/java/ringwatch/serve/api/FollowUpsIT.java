@@ -6,6 +6,7 @@ import static ringwatch.serve.api.Caller.transfer;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -541,6 +542,38 @@ class FollowUpsIT extends ConsoleStory {
         for (var id : List.of("north:N1:1", "north:N2:1", "H:1")) {
             assertThat(admin.get("/v1/transfers/" + id).body()).contains("rejected");
         }
+    }
+
+    @Test
+    void aLineThatWaitsForAnUndoingHoldsUpNoOtherTransfersLine() {
+        var lines = new ArrayList<String>();
+        for (var id : List.of("pair1", "pair2", "pair3")) {
+            north.submit(transfer(id)).ok();
+            lines.add("{'transfer':'%s','outcome':'returned','id':'R'}".formatted(id));
+            lines.add("{'transfer':'%s','outcome':'settled'}".formatted(id));
+        }
+
+        var got = north.post("/v1/outcomes", Reply.NDJSON, Caller.quoted(String.join("\n", lines)))
+                .lines();
+
+        assertThat(got)
+                .map(it -> it.required("transfer").asString())
+                .containsExactly("pair1", "pair1", "pair2", "pair2", "pair3", "pair3");
+        assertThat(Stream.of(0, 2, 4, 1, 3, 5)
+                        .map(line -> got.get(line).required("position").asLong()))
+                .isSorted();
+    }
+
+    @Test
+    void aListOfFraudGoesOnPastAUuidInAnotherLetterCase(@TempDir Path scratch) throws Exception {
+        north.submit(transfer(uetr(76))).ok();
+        var file = Files.write(
+                scratch.resolve("fraud.csv"),
+                List.of("id", "north:" + uetr(76), "north:" + uetr(76).toUpperCase(Locale.ROOT)));
+
+        assertThat(cluster.run("backtest", "--policy", "strict", "--fraud", file)
+                        .err())
+                .contains("fraud.csv:3: no saved transfer");
     }
 
     @Test

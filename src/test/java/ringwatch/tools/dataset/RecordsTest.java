@@ -74,6 +74,34 @@ class RecordsTest {
                 .anyMatch(row -> row.startsWith("2: lines 1 to 2"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"A%d|c|%s|\n", "   2%d|c|%s\n", "A%d|  7|%s\n"})
+    void noAccountHidesBehindALastSeparatorOrItsAlignment(String row) {
+        var text = "account|customer|name\n" + row.formatted(1, "\"Sunrise") + row.formatted(2, "Ann")
+                + row.formatted(3, "TV 55\"");
+
+        assertThat(readUnchecked(FileKind.ACCOUNTS, text)).hasSize(3).allMatch(it -> it.contains("lines 2 to 4"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Rent, May,5.00", "Rent,"})
+    void aBadRowDoesNotTakeTheNextOnesAmount(String rest) {
+        var text = "id,payer,payee,memo,amount\nT1,A,B,\"" + rest + "\nT2,C,D,TV 55\",7000.00\n";
+
+        assertThat(readUnchecked(FileKind.LIVE, text)).hasSize(2).allMatch(it -> it.contains("lines 2 to 3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,payer,payee,memo,amount\nT1,A,B,\"Rent, May\nFlat 2, High St, Leeds, UK\",5\n",
+                "id,memo,payer,payee,amount\nT1,\"Invoices\n1001,1002\",A,B,5\n",
+                "memo,id,payer,payee,amount\n\"a,b,c,d,e\nthanks\",T1,A,B,5\n"
+            })
+    void aNoteWithSeparatorsIsStillOneCell(String text) {
+        assertThat(readUnchecked(FileKind.LIVE, text)).containsExactly("T1");
+    }
+
     @Test
     void aTrueNoteOfSeveralLinesIsOneCell() {
         Map.of(
