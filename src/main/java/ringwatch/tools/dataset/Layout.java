@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
@@ -19,6 +20,7 @@ import ringwatch.tools.dataset.ReadOptions.Quotes;
 final class Layout {
     static final String SEPARATORS = ",;\t|";
     static final int MAX_LINES_ABOVE = 50;
+    private static final Pattern UNKNOWN_LINE_END = Pattern.compile("(?s)[\\p{Cc}\\v&&[^\\t\\r\\n]].");
 
     private final DataFile file;
     private final FileKind kind;
@@ -50,6 +52,9 @@ final class Layout {
         }
         title = top.stream().filter(line -> line.line() < header.line()).toList();
         requireColumns();
+        if (top.stream().noneMatch(line -> line.line() > header.line())) {
+            requireNoRowsInHeader();
+        }
         if (!isStated && settled == null) {
             requireNoTableInTitle();
         }
@@ -118,6 +123,15 @@ final class Layout {
                 .min(Comparator.comparingLong(Header::line).thenComparingLong(line -> -line.known()))
                 .filter(next -> next.isComplete() && next.known() > first.known())
                 .orElse(first);
+    }
+
+    private void requireNoRowsInHeader() {
+        var end = UNKNOWN_LINE_END.matcher(String.join(",", header.names()));
+        if (end.find()) {
+            throw new BadInput(file.at(header.line())
+                    + "its lines seem to end in U+%04X, expected LF, CR or both"
+                            .formatted(end.group().codePointAt(0)));
+        }
     }
 
     private void requireColumns() {

@@ -129,6 +129,16 @@ class RecordsTest {
         assertThat(readUnchecked(FileKind.ACCOUNTS, text)).containsExactly("A");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0x85, 0x2028, 0x2029, 0x1e, 0x0b, 0})
+    void aFileWithUnknownLineEndsIsNotTakenForAHeaderWithNoRows(int end) {
+        var text = String.join(Character.toString(end), "subject,flag,source", "A,mule,desk", "B,mule,desk");
+
+        assertThatThrownBy(() -> readUnchecked(FileKind.FLAGS, text)).hasMessageContaining("U+%04X".formatted(end));
+        assertThat(readUnchecked(FileKind.FLAGS, "subject,flag,source" + Character.toString(end)))
+                .isEmpty();
+    }
+
     @Test
     void stopsAtTheHeaderOfAnotherTable() {
         assertThatThrownBy(() -> readUnchecked(FileKind.ACCOUNTS, "account,customer\nA,c\ncustomer,account\nd,B\n"))
