@@ -9,6 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.wire.Formats;
 import ringwatch.pipeline.check.CountedStores;
@@ -68,6 +70,21 @@ class HubRoomTest extends MuleStory {
         edgesReadToClear("A");
 
         assertThat(edgesReadToClear("B")).isLessThan(MANY);
+    }
+
+    @Test
+    void edgesThatARetentionHasForgottenKeepNoOtherHubOut() {
+        startWithAHub(ROOM_FOR_THE_HUB);
+        edgesReadToClear("A");
+        long last = pay("A", "B").position();
+        graph.save(new Event.Forgot(new Cutoff(last + 1, last, 0, 0, 0, 0, 0)));
+        manyPay("OTHER");
+        assertThat(judge(pay("A", "OTHER"))).isEmpty();
+
+        stores.edgesRead = 0;
+        assertThat(judge(pay("B", "OTHER"))).isEmpty();
+
+        assertThat(stores.edgesRead).isZero();
     }
 
     private void startWithAHub(int sharedBytes) {

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.mule.hubs;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class KeptEdges {
     /** A look in the filter costs about this many times less than reading and keeping an edge. */
     private static final int LOOKS_FOR_AN_EDGE = 4;
 
+    private static final int EDGES_PER_SAMPLE = 512;
+
     final long account;
     volatile long lastUsedNotice;
 
@@ -35,6 +38,7 @@ final class KeptEdges {
     /** An entry has the far end as its key, and the ref as its number. */
     private final EntryLog log;
 
+    private final LongArrayList sampledRefs = new LongArrayList();
     private final Map<WantedKeys, Selection> selections = new HashMap<>();
     /** Fair, so that a check loop or the writer waits for one slice of the slow lane's, and not for all of them. */
     private final ReentrantLock lock = new ReentrantLock(true);
@@ -68,6 +72,11 @@ final class KeptEdges {
 
     boolean isWhole() {
         return unread == null;
+    }
+
+    boolean isMostlyForgotten(Probe probe) {
+        return locked(
+                () -> 2 * sampledRefs.longStream().filter(probe::isForgotten).count() > sampledRefs.size());
     }
 
     /** Reads a slice of the earlier edges, unless another thread is doing so. */
@@ -115,7 +124,9 @@ final class KeptEdges {
 
     private void keep(long other, long ref) {
         log.add(0, other, ref);
-        size++;
+        if (size++ % EDGES_PER_SAMPLE == 0) {
+            sampledRefs.add(ref);
+        }
         total.edges.incrementAndGet();
     }
 

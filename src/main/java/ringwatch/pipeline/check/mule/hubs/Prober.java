@@ -119,6 +119,13 @@ public final class Prober {
         }
     }
 
+    private synchronized void dropForgotten(Probe probe) {
+        var kept = hubs.get();
+        kept.all().stream()
+                .filter(hub -> hub.account != probe.account() && hub.isMostlyForgotten(probe))
+                .forEach(kept::forget);
+    }
+
     private Probe.Leads fromKept(Probe probe, WantedKeys wanted) {
         // Selections grow with probes, and no notice need come between those.
         giveWay();
@@ -138,7 +145,11 @@ public final class Prober {
         }
         if (probe.isSettledBy(leads)) {
             return leads;
-        } else if (!hasRoomFor(hub)) {
+        }
+        if (isSlow && !hasRoomFor(hub)) {
+            dropForgotten(probe);
+        }
+        if (!hasRoomFor(hub)) {
             // At once, since the next probe might find the hub forgotten and begin again.
             return isSlow
                     ? Objects.requireNonNull(scan(probe, wanted, Long.MAX_VALUE))
