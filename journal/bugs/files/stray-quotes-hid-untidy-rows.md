@@ -8,9 +8,10 @@ And a transfer with a comma too many took the next one's amount, while that one 
 **Cause.** An empty last cell made a line too wide for a row, and any leading space made it prose. A bad row did not count at all, so its sound neighbour passed for the end of a note.
 
 **Fix.** Empty cells at the end do not count, and prose needs exactly one space after a separator. A record is also refused if its first line is as wide as a row and gives some of its values, while a later line is a row by itself.
+At first that missed a first line that was too short. It now counts too if it has its own amount, flag or kind.
 
-**Tests.** `RecordsTest.noAccountHidesBehindALastSeparatorOrItsAlignment` and `aBadRowDoesNotTakeTheNextOnesAmount`, which failed before. `aNoteWithSeparatorsIsStillOneCell` guards sound notes.
+**Tests.** `RecordsTest.noAccountHidesBehindALastSeparatorOrItsAlignment`, `aBadRowDoesNotTakeTheNextOnesAmount` and `aShortRowSwallowsNoSoundOne`, which failed before. `aNoteWithSeparatorsIsStillOneCell` guards sound notes.
 
 **Cost.** A true note of that shape needs `--quotes csv`.
 
-**What cannot be told.** If the second of two neighbours is the bad row, it can look like the last line of a note. The file is then valid CSV with one row, and is read so.
+**What cannot be told.** If the second of two neighbours is the bad row, it can look like the last line of a note. A first one that is short and has no such value looks like the start of one. The file is then valid CSV with one row, and is read so.

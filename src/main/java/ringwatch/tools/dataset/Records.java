@@ -104,11 +104,11 @@ final class Records implements Closeable {
         return hidesRows;
     }
 
-    /** Its first line is as wide as a row, if a bad one, and gives some of its values. A later line is a row by itself. */
+    /** Its first line may be a row, if a bad one, and gives some of its values. A later line is a row by itself. */
     private boolean joinsTwoRows(Line record, List<Line> inner) {
         var first = inner.getFirst();
         int wholeCells = Arrays.mismatch(first.cells(), record.cells());
-        return first.cells().length >= header.namedWidth()
+        return (first.cells().length >= header.namedWidth() || header.findsValueIn(first))
                 && header.cells().anyMatch(cell -> cell.place() < wholeCells)
                 && inner.stream()
                         .skip(1)

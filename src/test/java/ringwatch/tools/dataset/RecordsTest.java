@@ -103,6 +103,13 @@ class RecordsTest {
     }
 
     @Test
+    void aShortRowSwallowsNoSoundOne() {
+        var text = "id,payer,payee,amount,memo,ref\nT1,A,B,5,\"Rent\nT2,C,D,7,TV 55\",r\n";
+
+        assertThat(readUnchecked(FileKind.LIVE, text)).hasSize(2).allMatch(it -> it.contains("lines 2 to 3"));
+    }
+
+    @Test
     void aTrueNoteOfSeveralLinesIsOneCell() {
         Map.of(
                         FileKind.FLAGS, "subject,flag,why\nA,mule,\"Reported\ntickets 12,13,14\"\n",
