@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,16 @@ final class HardSearch {
 
     boolean isHard() {
         return level != QUICK;
+    }
+
+    /** How large it looks, in powers of two. */
+    long looks() {
+        return Long.highestOneBit(workLeft);
+    }
+
+    /** The keys of its ends, if it has any. */
+    LongStream accounts() {
+        return ends == null ? LongStream.empty() : LongStream.of(ends.payer(), ends.payee());
     }
 
     /** Nothing of it runs, and it awaits no answer. */

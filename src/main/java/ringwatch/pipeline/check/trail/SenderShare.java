@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -138,13 +139,27 @@ final class SenderShare {
     void leaseNext(int level, long nowNanos) {
         var queue = waiting.get(level);
         var claim = level == HardSearch.CHEAP && overQuota && ++leasesWhileRefused % 2 == 0
-                ? Collections.min(queue, Comparator.comparingLong(waiter -> Long.highestOneBit(waiter.workLeft)))
+                ? Collections.min(queue, likeliestToBeCheap())
                 : queue.getFirst();
         queue.remove(claim);
         claim.leased = leased.add(claim);
         claim.nextStep = claim.startAfresh;
         claim.work = claim.chargedWork = 0;
         claim.leasedNanos = nowNanos;
+    }
+
+    /** By their looks. But an account counts against a search if another from there looked no larger, and has outgrown the cheap level. */
+    private Comparator<HardSearch> likeliestToBeCheap() {
+        var leastOutgrown = new HashMap<Long, Long>();
+        for (var claim : claims) {
+            if (claim.level > HardSearch.CHEAP) {
+                claim.accounts().forEach(account -> leastOutgrown.merge(account, claim.looks(), Math::min));
+            }
+        }
+        return Comparator.comparingLong((HardSearch waiter) -> waiter.accounts()
+                        .filter(account -> leastOutgrown.getOrDefault(account, Long.MAX_VALUE) <= waiter.looks())
+                        .count())
+                .thenComparingLong(HardSearch::looks);
     }
 
     /** The search forgets its trails, and is the next at its level. */

@@ -182,13 +182,30 @@ final class HardSearchesTest {
         assertThat(inRings).containsExactly(cheap);
     }
 
-    /** Only its search tells this ring from the burst: the accounts at its ends have as many partners. */
+    /** The accounts at its ends have as many partners as those of the burst. */
     @Test
-    @KnownBug("A cheap ring alerts after more than 5 s behind a burst of its bank's hard searches that look no larger")
     void aCheapRingAlertsInTimeBehindABurstOfSearchesThatLookAlike() {
         crowds("L", 10_000, false);
         var cheap = crowdsWithAnEarlyRing("C");
         begin(Stream.generate(() -> closing("L", 10_000)).limit(200).toList());
+        runWhile(() -> bank.hard.status().stream().mapToInt(HardChecks::count).sum() < 200);
+        begin(List.of(cheap));
+
+        runWhile(() -> !ended.contains(cheap) && bank.work() < 10_000_000);
+
+        assertThat(inRings).containsExactly(cheap);
+    }
+
+    /** Only its search tells this ring from the burst, in which no account comes twice. */
+    @Test
+    @KnownBug("A cheap ring alerts after more than 5 s behind a burst of its bank's hard searches that look no larger")
+    void aCheapRingAlertsInTimeBehindSuchABurstBetweenEverNewAccounts() {
+        crowds("L", 10_000, false);
+        crowdsWithAnEarlyRing("C");
+        var cheap = closingThroughNewAccounts("C", 0);
+        begin(IntStream.range(0, 200)
+                .mapToObj(pair -> closingThroughNewAccounts("L", pair))
+                .toList());
         runWhile(() -> bank.hard.status().stream().mapToInt(HardChecks::count).sum() < 200);
         begin(List.of(cheap));
 
@@ -213,6 +230,7 @@ final class HardSearchesTest {
     @Test
     void aRingBetweenLargeCrowdsCanBeCheapToFind() {
         assertThat(bank.ring(crowdsWithAnEarlyRing("C"))).isPresent();
+        assertThat(bank.ring(closingThroughNewAccounts("C", 0))).isPresent();
         assertThat(bank.hard.totals()).isEmpty();
     }
 
@@ -367,6 +385,12 @@ final class HardSearchesTest {
 
     private Subject closing(String name, int size) {
         return bank.pay(name + "U", name + "V", 100, 3L * size);
+    }
+
+    private Subject closingThroughNewAccounts(String name, int pair) {
+        bank.pay(name + "V" + pair, name + "V", 100, 0);
+        bank.pay(name + "U", name + "U" + pair, 100, 30_000);
+        return bank.pay(name + "U" + pair, name + "V" + pair, 100, 30_001);
     }
 
     private void groups(int accounts, int transfers) {
