@@ -15,7 +15,11 @@ class FloodThatLooksLikeAStallTest {
     @ParameterizedTest
     @CsvSource({"check", "write", "front"})
     void aFloodDoesNotPassForTheUsualRate(String loop) {
-        var cluster = SimulatedCluster.withSeed(41);
+        assertThatAFloodDoesNotPassForTheUsualRate(loop, 41);
+    }
+
+    static void assertThatAFloodDoesNotPassForTheUsualRate(String loop, long seed) {
+        var cluster = SimulatedCluster.withSeed(seed);
         var flood = new Banks(cluster);
         flood.linesPerRequest = 100;
         cluster.onFlood(ofSeconds(3));

@@ -22,7 +22,11 @@ class NoNeedlessRefusalTest {
         "WRITERS, front, 5"
     })
     void aStallOfASecondOnAllNodes(Bottleneck bottleneck, String loop, int secondsToRecover) {
-        var cluster = bottleneck.cluster(21);
+        assertThatAStallOfASecondPasses(bottleneck, loop, secondsToRecover, 21);
+    }
+
+    static void assertThatAStallOfASecondPasses(Bottleneck bottleneck, String loop, int secondsToRecover, long seed) {
+        var cluster = bottleneck.cluster(seed);
         var banks = new Banks(cluster);
         banks.send(bottleneck.percent(70), ofSeconds(2));
 

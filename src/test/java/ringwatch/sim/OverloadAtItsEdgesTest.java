@@ -40,7 +40,11 @@ class OverloadAtItsEdgesTest {
     @ParameterizedTest
     @EnumSource
     void aLoadThatStaysAFifthAboveTheCapacityIsRefusedRatherThanTimedOut(Bottleneck bottleneck) {
-        var cluster = bottleneck.cluster(32);
+        assertThatAFifthTooMuchIsRefused(bottleneck, 32);
+    }
+
+    static void assertThatAFifthTooMuchIsRefused(Bottleneck bottleneck, long seed) {
+        var cluster = bottleneck.cluster(seed);
         var banks = new Banks(cluster);
         banks.linesPerRequest = 20;
         for (int percent = 85; percent < 120; percent += 5) {

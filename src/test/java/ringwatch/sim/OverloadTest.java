@@ -111,7 +111,11 @@ class OverloadTest {
     @ParameterizedTest
     @EnumSource
     void banksThatAreOverTheirShareGetEqualPartsHoweverHardTheyPush(Bottleneck bottleneck) {
-        var cluster = bottleneck.cluster(14);
+        assertThatBanksOverTheirShareGetEqualParts(bottleneck, 14);
+    }
+
+    static void assertThatBanksOverTheirShareGetEqualParts(Bottleneck bottleneck, long seed) {
+        var cluster = bottleneck.cluster(seed);
         var banks = new Banks(cluster);
         var pushing = Banks.ALL.subList(0, 5);
         var over = Banks.ALL.subList(5, 10);

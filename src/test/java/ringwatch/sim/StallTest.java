@@ -74,6 +74,10 @@ class StallTest {
     @ParameterizedTest
     @ValueSource(longs = {10, 20, 34})
     void noCheckIsLeftToEachOtherWhileAWriterFallsBehind(long seed) {
+        assertThatNoCheckIsLeft(seed);
+    }
+
+    static void assertThatNoCheckIsLeft(long seed) {
         var cluster = SimulatedCluster.withSeed(seed);
         cluster.limitCapacity(2000);
 

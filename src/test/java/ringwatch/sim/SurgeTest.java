@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
@@ -110,16 +108,7 @@ class SurgeTest {
         assertThatNoisyHostsRefuseNothingNeedlessly(bottleneck, 54);
     }
 
-    /** About half of all seeds fail. */
-    @Test
-    @KnownBug("On noisy hosts a few refusals come seconds after a flood")
-    void noisyHostsRefuseNothingNeedlesslyOnOtherSeeds() {
-        for (long seed = 1054; seed <= 20_054; seed += 1000) {
-            assertThatNoisyHostsRefuseNothingNeedlessly(Bottleneck.WRITERS, seed);
-        }
-    }
-
-    private static void assertThatNoisyHostsRefuseNothingNeedlessly(Bottleneck bottleneck, long seed) {
+    static void assertThatNoisyHostsRefuseNothingNeedlessly(Bottleneck bottleneck, long seed) {
         var cluster = bottleneck.cluster(seed);
         cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(7)));
         for (long at = 0; at < Nanos.seconds(14); at += Nanos.millis(cluster.scheduler.between(100, 300))) {
@@ -161,7 +150,11 @@ class SurgeTest {
     @ParameterizedTest
     @EnumSource
     void busyHostsDecideNoLessWhileTheyShedAndSoWorkOffTheResends(Bottleneck bottleneck) {
-        var cluster = onBusyHosts(bottleneck.cluster(56), 26);
+        assertThatBusyHostsWorkOffTheResends(bottleneck, 56);
+    }
+
+    static void assertThatBusyHostsWorkOffTheResends(Bottleneck bottleneck, long seed) {
+        var cluster = onBusyHosts(bottleneck.cluster(seed), 26);
         var banks = new Banks(cluster);
         banks.arePatient = true;
         banks.send(bottleneck.percent(65), ofSeconds(8));

@@ -94,7 +94,7 @@ public final class Admission {
         if (Integer.toUnsignedLong(HashCommon.murmurHash3(fingerprint)) < part * 0x1p32) {
             sender.distinct.addAndGet((int) Math.round(lines / part));
             return false;
-        } else if (!isShedding() || hasSpareRoom(sender, lines) || shares.isWithin(sender)) {
+        } else if (!limiter.refuses() || hasSpareRoom(sender, lines) || shares.isWithin(sender)) {
             return false;
         }
         sender.offered.addAndGet(lines);
@@ -172,7 +172,7 @@ public final class Admission {
     }
 
     boolean isInLongStall() {
-        return overload.isInLongStall(cluster);
+        return overload.isInLongStall(cluster, limiter.isFlooded());
     }
 
     boolean mayLetOverdueIn() {

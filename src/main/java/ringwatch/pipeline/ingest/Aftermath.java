@@ -20,9 +20,13 @@ final class Aftermath {
     /** Under this multiple of the usual rate, too little would be left over to work a backlog off. */
     private static final double LEAST_OF_USUAL = 1.25;
 
+    /** A backlog keeps the cluster full. Under this share of the flood's best rate, the flood's rules could only hold it back. */
+    private static final double LEAST_OF_BEST = 0.75;
+
     private static final int USUAL_PERIODS = 200;
 
     private long leftNanos;
+    private double best;
     private double usual;
     private int usualPeriods;
     private boolean isOn;
@@ -39,6 +43,7 @@ final class Aftermath {
             usualPeriods = Math.min(usualPeriods + 1, USUAL_PERIODS);
             usual += (decided - usual) / usualPeriods;
         }
-        isOn = leftNanos > LEAST_NANOS && decided > LEAST_OF_USUAL * usual;
+        best = leftNanos == 0 ? 0 : Math.max(best, decided);
+        isOn = leftNanos > LEAST_NANOS && decided > Math.max(LEAST_OF_USUAL * usual, LEAST_OF_BEST * best);
     }
 }

@@ -34,6 +34,9 @@ final class FairShares {
     /** No report has told yet of the head of a flood, so that counts so many times. */
     private static final int UNREPORTED_WEIGHT = 4;
 
+    /** So many more than its share allows can come together. */
+    private static final int REQUESTS_BY_CHANCE = 3;
+
     private static final double LEAST_FITTING_PART = 1.0 / 64;
 
     /** In a flood the senders want over so many times the highest total, of so long that no stall or cut makes one. */
@@ -47,6 +50,8 @@ final class FairShares {
     private boolean isFlooded;
     private volatile double sparedBelow = LEAST_TOTAL;
 
+    private volatile double sparedIfBystander;
+
     /** While a costly sender is held back, the total says little of what the others could have. */
     private volatile double sparedIfCheap;
 
@@ -55,9 +60,13 @@ final class FairShares {
         return known != null ? known : senders.computeIfAbsent(name, Sender::new);
     }
 
-    /** Whether all that it sends fits its share, with two more requests. Else chance would often say so of a sender of large ones. */
+    /** Whether all that it sends fits its share, with two more requests. Else chance would often say so of a sender of large ones. A bystander has the benefit of the doubt. */
     boolean isWithin(Sender sender) {
         int unreported = sender.offered.get();
+        double butForChance = sender.recentlyOffered + unreported - REQUESTS_BY_CHANCE * sender.lastRequestSize;
+        if (sender.isBystander && sender.price * butForChance < sparedIfBystander) {
+            return true;
+        }
         double offered = Math.max(sender.recentlyOffered + unreported, UNREPORTED_WEIGHT * unreported);
         return sender.price * (offered + 2 * sender.lastRequestSize)
                 < (sender.isCheap ? Math.max(sparedBelow, sparedIfCheap) : sparedBelow);
@@ -119,7 +128,16 @@ final class FairShares {
                 .orElse(1);
         sparedIfCheap = MOST_GROWTH * total;
         double assured = (1 - MARGIN) * share;
+        // What a sender wants is estimated from a sample, in which one large request can pass for a flood.
+        double surelyWanted = all.stream()
+                .mapToDouble(sender -> Math.min(sender.workWanted(), sender.price * sender.recentlyOffered))
+                .max()
+                .orElseThrow();
+        sparedIfBystander = (1 + 2 * MARGIN) * share;
         for (var sender : all) {
+            double twoRequests = 2 * sender.price * sender.lastRequestSize;
+            sender.isBystander = sender.workOfferedForLong() + twoRequests < LONG_MEMORIES * share
+                    && Math.max(total / 2, 2 * sender.workWanted()) < surelyWanted;
             sender.fittingPart = Math.clamp(assured / sender.workWanted(), LEAST_FITTING_PART, 1);
             double others = transfers - sender.given();
             sender.weight = others < 1 ? 1 : sender.price * others / (sum - sender.workGiven());

@@ -125,6 +125,11 @@ final class LatencyTarget {
         if (periods == 0 || (isCalm && periods < FIRST_PERIODS)) {
             moveBase(latency, ++periods);
             targetNanos = restingNanos();
+        } else if (periods < FIRST_PERIODS && !isHolding && baseNanos < Math.min(latency, (double) load.logNanos())) {
+            // The nodes' first guesses are in their mean. The queue that those cause would keep it from being put
+            // right.
+            moveBase((double) load.logNanos(), 1);
+            targetNanos = restingNanos();
         } else if (latency < baseNanos) {
             moveBase(latency, isHolding && latency * LEAST_OF_BASE < baseNanos ? PERIODS_WHEN_WRONG : PERIODS_DOWN);
         } else if (periodsAbove >= FUTILE_PERIODS

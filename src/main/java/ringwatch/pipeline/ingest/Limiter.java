@@ -58,6 +58,7 @@ final class Limiter {
     private final ProvenRate provenRate = new ProvenRate();
     private final OwnTimeouts ownTimeouts = new OwnTimeouts();
     private final Aftermath aftermath = new Aftermath();
+    private final Excess excess = new Excess();
     private final Throughput throughput = new Throughput(FLOOR_MEMORY_NANOS);
 
     /** The mean of all nodes' answers, and of this node's last few, which show a queue before any report does. */
@@ -93,6 +94,11 @@ final class Limiter {
         return isFlooded;
     }
 
+    /** From any thread: whether what finds no room is refused, if its sender is over its share. */
+    boolean refuses() {
+        return overload.isShedding() && !excess.isOver();
+    }
+
     /** A cluster that times transfers out in calm has no room to drain a stall's queue beside its resends, and had better shed at once. */
     boolean hadRoomToSpare() {
         return provenRate.isUsuallyInTime();
@@ -123,7 +129,7 @@ final class Limiter {
         var sender = submission.sender;
         return 4 * sender.inFlight <= sender.given()
                 ? inFlight() < limit() + FIRST_LIMIT + throughput.in(SLACK_NANOS)
-                : goesWhole(limit() - inFlight(), submission.waiting());
+                : goesWhole(limit() - (overload.isDrainingAStall() ? inTheWay() : inFlight()), submission.waiting());
     }
 
     /** How many of a request's lines may go in now. */
@@ -195,6 +201,7 @@ final class Limiter {
             // Paced resends fill the cluster without making a queue.
             overload.begin();
         }
+        excess.endPeriod(cluster.offered(), provenRate.lately(), overload.isShedding());
         isFlooded = isFarTooMuch || (aftermath.isOn() && overload.isShedding());
         if (cluster.hasAnswers()) {
             latencyNanos = cluster.latencyNanos();

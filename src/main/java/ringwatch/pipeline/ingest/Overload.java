@@ -56,7 +56,8 @@ final class Overload {
     private volatile boolean isShedding;
     private double sheddingLeftNanos;
 
-    // As of the last two periods.
+    // As of the last two periods. What was overdue before a stall of this node says nothing of the wave behind it.
+    private long lastPeriodNanos;
     private int lastOverdue;
     private int overdueBefore;
 
@@ -85,14 +86,22 @@ final class Overload {
         return !isShedding && (followsStall ? !isOld() : ageNanos <= BURST_NANOS);
     }
 
+    /** Whether the present queue was left by a stall, and not just by a pause. */
+    boolean isDrainingAStall() {
+        return stalledNanos > BURST_NANOS;
+    }
+
     /** Whether answers have been slow for some periods while the cluster worked at its full speed, which no pause explains. */
     boolean isSaturated() {
         return slowNanos > BURST_NANOS / 2 && stalledNanos == 0;
     }
 
     /** Whether what waits has sat out most of a stall. It is then not shed, however long that goes on. */
-    boolean isInLongStall(ClusterLoad load) {
+    boolean isInLongStall(ClusterLoad load, boolean isFlooded) {
+        // A flood can make all answers late too, but it queues more than a stall would.
+        boolean isSwamped = isFlooded && load.overdue() > load.throughput().in(STALL_NANOS);
         return !isShedding
+                && !isSwamped
                 && stalledNanos > STALL_NANOS / 2
                 && stalledNanos <= SPARED_NANOS
                 && load.throughput().speed() < 1 - STALLED_SPEED;
@@ -136,7 +145,8 @@ final class Overload {
 
     private boolean stands(ClusterLoad load, boolean isSlow, long nowNanos) {
         int overdue = load.overdue();
-        overdueBefore = lastOverdue;
+        overdueBefore = nowNanos - lastPeriodNanos > DRAINED_NANOS ? 0 : lastOverdue;
+        lastPeriodNanos = nowNanos;
         lastOverdue = overdue;
         slowNanos = isSlow ? slowNanos + Admission.PERIOD_NANOS : 0;
         if (!load.hasOverdue() && !isSlow && (mostOverdue == 0 || nowNanos - overdueNanos > DRAINED_NANOS)) {

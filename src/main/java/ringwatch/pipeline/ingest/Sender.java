@@ -42,6 +42,7 @@ final class Sender {
     private double recentlySearched;
 
     // The same with a longer memory, so that a sender that has been held back is still known to be costly.
+    private double longOffered;
     private double longGiven;
     private double longSearched;
 
@@ -57,6 +58,9 @@ final class Sender {
     /** Some sender that wants more than its share sends far costlier transfers. */
     volatile boolean isCheap;
 
+    /** Over the longer memory it has kept within its share, and the overload is plainly another's doing. */
+    volatile boolean isBystander;
+
     /** It has lately had clearly more than its share. */
     volatile boolean isAhead;
 
@@ -70,6 +74,10 @@ final class Sender {
 
     double workWanted() {
         return price * Math.max(recentlyDistinct, recentlyGiven);
+    }
+
+    double workOfferedForLong() {
+        return price * longOffered;
     }
 
     double given() {
@@ -98,6 +106,7 @@ final class Sender {
         recentlyOffered += demand.offered();
         recentlyDistinct += demand.distinct();
         recentlyGiven += demand.given();
+        longOffered += demand.offered();
         longGiven += demand.given();
     }
 
@@ -129,6 +138,7 @@ final class Sender {
         recentlyDistinct *= kept;
         recentlyGiven *= kept;
         recentlySearched *= kept;
+        longOffered *= keptForLong;
         longGiven *= keptForLong;
         longSearched *= keptForLong;
         price = 1 + Math.max(recentlySearched / (recentlyGiven + 1), longSearched / (longGiven + 1));

@@ -39,7 +39,7 @@ final class WaitingRoom {
     /** The turns that were given in this release. */
     private final List<Turn> turns = new ArrayList<>();
 
-    private boolean wasShedding;
+    private boolean wasRefusing;
 
     WaitingRoom(Admission admission, ObjIntConsumer<Submission> letIn) {
         this.admission = admission;
@@ -123,10 +123,10 @@ final class WaitingRoom {
     private void expire(long nowNanos) {
         withinShare.removeHeads(submission -> movesIfOverdue(submission, nowNanos));
         overShare.removeHeads(submission -> movesIfOverdue(submission, nowNanos));
-        if (admission.isShedding() && !wasShedding) {
+        if (limiter.refuses() && !wasRefusing) {
             overdue.forEach(submission -> sheds(submission, nowNanos));
         }
-        wasShedding = admission.isShedding();
+        wasRefusing = limiter.refuses();
         overdue.removeHeads(submission -> submission.waiting() == 0 || sheds(submission, nowNanos));
     }
 
@@ -141,7 +141,7 @@ final class WaitingRoom {
 
     /** Returns whether it has refused the overdue request. */
     private boolean sheds(Submission submission, long nowNanos) {
-        boolean sheds = (admission.isShedding() && !admission.spares(submission))
+        boolean sheds = (limiter.refuses() && !admission.spares(submission))
                 || nowNanos - submission.arrivedNanos >= LONGEST_WAIT_NANOS;
         if (sheds) {
             // One that a pause made overdue before it got here shows no lack of room, and so must not keep an overload

@@ -43,6 +43,16 @@ class AftermathTest {
         assertThat(aftermath.isOn()).isFalse();
     }
 
+    @Test
+    void itEndsWithTheBacklogThoughTheClusterWasIdleBefore() {
+        pass(10, 0, false, false);
+        pass(20, MOST, true, true);
+
+        pass(1, USUAL, true, false);
+
+        assertThat(aftermath.isOn()).isFalse();
+    }
+
     private void pass(int seconds, int decided, boolean isShedding, boolean isFlooded) {
         for (long nanos = 0; nanos < Nanos.seconds(seconds); nanos += Admission.PERIOD_NANOS) {
             aftermath.endPeriod(decided, isShedding, isFlooded);

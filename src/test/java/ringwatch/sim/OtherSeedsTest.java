@@ -1,0 +1,76 @@
+package ringwatch.sim;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
+
+/** Stories of overload, on seeds on which they have failed: see journal/bugs/overload/overload-stories-turn-on-their-seeds.md. */
+class OtherSeedsTest {
+    @ParameterizedTest
+    @CsvSource({
+        "WRITERS, 1054", "WRITERS, 2054", "WRITERS, 3054", "WRITERS, 4054",
+        "CHECKS, 5054", "WRITERS, 5054", "WRITERS, 8054", "WRITERS, 9054",
+        "WRITERS, 10054", "WRITERS, 13054", "WRITERS, 15054", "WRITERS, 16054"
+    })
+    void noisyHosts(Bottleneck bottleneck, long seed) {
+        SurgeTest.assertThatNoisyHostsRefuseNothingNeedlessly(bottleneck, seed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WRITERS, 5056", "CHECKS, 6056", "WRITERS, 8056", "CHECKS, 14056"})
+    @CsvSource({"WRITERS, 12056", "CHECKS, 12056", "WRITERS, 15056", "CHECKS, 15056", "WRITERS, 16056", "CHECKS, 16056"
+    })
+    void busyHosts(Bottleneck bottleneck, long seed) {
+        SurgeTest.assertThatBusyHostsWorkOffTheResends(bottleneck, seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"check", "write", "front"})
+    void aFloodBehindAWave(String loop) {
+        for (long seed : new long[] {5041, 6041, 7041}) {
+            FloodThatLooksLikeAStallTest.assertThatAFloodDoesNotPassForTheUsualRate(loop, seed);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"write, 1021", "check, 2021", "check, 7021", "check, 8021", "check, 10021", "check, 14021"})
+    void aStallOfASecond(String loop, long seed) {
+        NoNeedlessRefusalTest.assertThatAStallOfASecondPasses(Bottleneck.CHECKS, loop, 2, seed);
+    }
+
+    /** Any change of timing moves the failures to other seeds, so it goes on until one fails. */
+    @ParameterizedTest
+    @CsvSource({"check, 3021", "front, 7021"})
+    @KnownBug("A few new transfers time out over 2 s after a stall of a second")
+    void aStallOfASecondOnEverySeed(String loop, long firstSeed) {
+        for (long seed = firstSeed; seed < 100_000; seed += 1000) {
+            aStallOfASecond(loop, seed);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3061, 6061, 15_061})
+    void aStallWithASlowLog(long seed) {
+        SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFifthAboveTheCapacity(Bottleneck bottleneck) {
+        OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(bottleneck, 16_032);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void banksOverTheirShare(Bottleneck bottleneck) {
+        OverloadTest.assertThatBanksOverTheirShareGetEqualParts(bottleneck, 5014);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {7010, 7020, 7034})
+    void aWriterThatFallsBehind(long seed) {
+        StallTest.assertThatNoCheckIsLeft(seed);
+    }
+}
