@@ -63,3 +63,13 @@ While the sender was refused, half of the cheap level's work went to trials of 1
 | Needs more than a trial, and comes in the middle of 200 | 7.9 million | 13.5 million |
 
 That would meet the test's limit, and make a ring late that is in time today. We took it out.
+
+## Behind a burst from the same accounts
+
+**Mended.** The argument above holds only if the searches differ in nothing. But a burst often shares a payer or a payee, and its first searches show what the rest will cost.
+In the choice by looks, an account now counts against a search if another from there looked no larger, and has outgrown the cheap level. The oldest still get every other lease, and no work is repeated.
+`aCheapRingAlertsInTimeBehindABurstOfSearchesThatLookAlike` passes, unchanged. It was not run on real processes.
+
+**Cost.** A ring that shares an account with such a search, and looks as large, can wait twice as long. Each such choice passes over the sender's searches once more.
+
+**Open** if no account comes twice, or if the ring has the burst's own. `aCheapRingAlertsInTimeBehindSuchABurstBetweenEverNewAccounts` is expected to fail.

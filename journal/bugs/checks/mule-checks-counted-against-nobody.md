@@ -46,3 +46,10 @@ A sender with eight costly mule searches on a node now gets 12 there, which is w
 **Still open.** The flood's first second (`aFloodOfCostlyMuleChecksTimesOutNobodyElseAsItBegins`, expected to fail). And real nodes gained little. On six cores of a machine whose load was about 140 on 32,
 the flood above timed out 1,719 of another bank's 2,467 transfers before, and 1,354 of 2,443 after, all through the flood. That is one run each, and up to 18 percent timed out there with no flood.
 At a load of about 70 it was 77 of 2,420, with no run of the old code beside it. So the story may lack some cost, which we did not trace.
+
+### Tried: knowing the costly sender at once
+
+With [one queue](../../one-queue.md), the first second has 66 timeouts. A prototype took the sender for crowded from its first transfer on, which no rule could better. That left 44, so it was not built.
+
+A count of each loop's time showed two more costs. The check loops go on taking over half of the cores for 0.7 s, while the limit is 10 and requests of 20 still go in whole.
+And after that the `slow` loops take about 90 percent, since the pace of hard searches does not count what their questions cost the nodes that answer. That may be what real nodes suffer all through a flood. Neither is mended.

@@ -74,3 +74,19 @@ A developer (a model) ran 97 stories at `cf360f68`, adding 1,000, 2,000 and so o
 | `noCheckIsLeftToEachOther…` | 7 | Timeouts |
 
 `SurgeTest.noisyHostsRefuseNothingNeedlesslyOnOtherSeeds` has the first, and is expected to fail. The others have no test.
+
+## Those eight stories, traced
+
+Another developer (a model) ran the eight at `fb3a680f` with sixteen shifts. Other changes had moved most failures to other seeds, and 23 of 336 runs failed.
+
+| Story | Failures | Cause |
+| --- | ---: | --- |
+| `aStallOfASecondOnAllNodes` | 9 | [Late checks kept new transfers out](late-checks-kept-out-new-transfers.md) |
+| `noisyHosts…` and `busyHosts…`, by late refusals | 6 | [Refusals outlasted the excess](refusals-outlasted-a-flood.md) |
+| `noisyHosts…` by its rate, and `aFloodDoesNotPassForTheUsualRate` | 2 | [A flood was spared as a stall](a-flood-was-spared-as-a-stall.md) |
+| `aStallAfterWhichOneNode…`, by refusals | 3 | [A first guess kept the limits low](a-first-guess-kept-the-limits-low.md) |
+| The same, by 33 timeouts | 1 | The one node's limit grows too slowly, it seems. Not mended |
+| `busyHosts…`, by refusals before the stall | 2 | Two seconds into the load no rate is proven yet, and 22 overdue transfers began the shedding. Not mended |
+
+With the fixes, 3 of those 23 fail, all of the first row. The last two rows' seeds pass too, but perhaps only because the timing has changed. The whole 336 were not run again, nor any fresh seeds.
+`OtherSeedsTest` and `SlowLogTest` have the seeds of both lists, in place of `noisyHostsRefuseNothingNeedlesslyOnOtherSeeds`.
