@@ -44,3 +44,8 @@ An earlier pair of runs on the same cores, at a load of 90, was too noisy to jud
 **Tests.** `DetoursTest`, of whose nine stories eight failed before. On five real nodes the tester's case now had no refusal in two runs, and 106 and 58 timeouts. With the same delay and no detour it had 33, and 107 in the tester's run.
 
 **Cost.** If the leader stalls for over 500 ms, a node on a detour must find it again, and sends what is unsaved twice more.
+
+## Another search for the lasting timeouts
+
+Twenty seeds of eight nodes ran the same bridge at 1,000 transfers a second, in rings of eight and with costly checks. Each member led in some. They had 2 to 9 timeouts in the cut's first second, and none in the next six.
+Five real nodes had none in the promise check's two bridged partitions. The runs that showed them were of code without detours. Eight real machines were not run again.

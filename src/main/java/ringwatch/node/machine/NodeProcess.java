@@ -97,6 +97,7 @@ public final class NodeProcess {
             if (hasAllNodes && members.contains(self)) {
                 Affinity.keepToPart(members.indexOf(self), members.size());
             }
+            Compilers.restrain();
             var transport = new TcpTransport(config.id(), self, tls);
             var logFolder = data.resolve("log").toAbsolutePath();
             if (own.format() < Formats.WRITTEN.oldest() && Files.exists(logFolder)) {

@@ -26,14 +26,7 @@ public final class NodeJvm {
      */
     private static final String TOUCHED_HEAP = "-XX:+AlwaysPreTouch";
 
-    /**
-     * A sudden load makes much code hot at once, and compiling it takes a core from the transfers that wait. Java warns
-     * that it may need root, which is only for raising a priority.
-     */
-    private static final List<String> MEEK_COMPILERS =
-            List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10");
-
-    /** With fewer, meek compilers might never get their turn. */
+    /** With so many for each node, its optimising compiler gives way to transfers. */
     private static final int CORES_TO_SPARE = 4;
 
     /** Nodes that share a machine and have fewer each would lose it to their optimising compilers for the first minutes. */
@@ -119,6 +112,8 @@ public final class NodeJvm {
                 // stays.
                 "-XX:-ClassUnloadingWithConcurrentMark",
                 "-XX:ReservedCodeCacheSize=512m",
+                // A thread that one compiler started for the other would inherit its priority.
+                "-XX:-UseDynamicNumberOfCompilerThreads",
                 // Deleted edge files are freed by asking for a collection, which must not stop the node.
                 "-XX:+ExplicitGCInvokesConcurrent"));
         flags.addAll(firstHeap(100.0 * heapMib / (sharing == 1 ? 1 : LEAST_HEAP_DIVISOR) / memoryMib));
@@ -126,7 +121,7 @@ public final class NodeJvm {
             flags.add(TOUCHED_HEAP);
         }
         if (cores / sharing >= CORES_TO_SPARE) {
-            flags.addAll(MEEK_COMPILERS);
+            flags.add("-Dringwatch.cores.to.spare=true");
         }
         if (sharing > 1 && cores / sharing < CORES_TO_OPTIMISE) {
             flags.add("-Dringwatch.crowded=true");

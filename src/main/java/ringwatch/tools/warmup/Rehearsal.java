@@ -146,11 +146,9 @@ public final class Rehearsal {
         }
     }
 
-    /** Only for a node that serves real banks, may come to lead, and has a core to spare. */
+    /** Only for a node that serves real banks and has a core to spare. Any may be given a seat, and so come to lead. */
     private int drill(Member real) {
-        if (tls.isEmpty()
-                || real.id() >= ClusterConfig.LOG_SEATS
-                || Runtime.getRuntime().availableProcessors() == 1) {
+        if (tls.isEmpty() || Runtime.getRuntime().availableProcessors() == 1) {
             return 0;
         }
         try {

@@ -24,11 +24,15 @@ public final class ElectionDrill {
     private static final int ENTRIES_PER_TERM = 40;
     private static final int ENTRY_BYTES = 2000;
     private static final Duration PAUSE = Duration.ofMillis(2);
-    private static final Duration LONGEST = Duration.ofSeconds(12);
+    private static final Duration LONGEST = Duration.ofSeconds(30);
+
+    /** The log gives an attempt 300 ms, which cold code on a busy machine can miss. */
+    private static final Duration HAND_OVER = Duration.ofMillis(500);
 
     private final List<RatisLog> members = new ArrayList<>();
     private final CompletableFuture<Void> failed = new CompletableFuture<>();
     private final Stopwatch sinceStart = new Stopwatch();
+    private final Stopwatch sinceHandOver = new Stopwatch();
     private int terms;
 
     private ElectionDrill() {}
@@ -75,6 +79,8 @@ public final class ElectionDrill {
                 if (state.leader() == node && state.term() > term) {
                     term = state.term();
                     lead(members.get(node));
+                } else if (state.leader() == node && terms == 1 && sinceHandOver.passed(HAND_OVER)) {
+                    handOver(members.get(node));
                 }
             }
         }
@@ -86,9 +92,14 @@ public final class ElectionDrill {
             LockSupport.parkNanos(PAUSE.toNanos());
         }
         if (++terms == 1) {
-            leader.handOver();
+            handOver(leader);
         } else if (terms < TERMS) {
             leader.close();
         }
+    }
+
+    private void handOver(RatisLog leader) {
+        sinceHandOver.reset();
+        leader.handOver();
     }
 }
