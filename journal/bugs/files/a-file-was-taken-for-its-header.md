@@ -1,15 +1,15 @@
-# A file with unknown line ends was taken for its header
+# A file was taken for its header
 
-**Found by** an independent tester (a model) of clients. 0.2.0 has it too.
+**Found by** an independent tester (a model) of clients and connectors.
 
-**How it showed.** A list of 100 mules came from EBCDIC, so its lines ended in U+0085. `import` saved no row and exited with 0, and a payment to a mule was approved.
+**How it showed.** A `flags.csv` of 100 mules came from EBCDIC, so its lines ended in NEL. `import` saved none and exited with 0, and a payment to a mule was approved. 0.2.0 did the same.
 
-**Cause.** The reader knows only CR and LF. The whole file was one line, and a header may have any further names.
+**Cause.** Only CR and LF end a line, and a header may have any further columns. So all rows became names of columns. Any other line end did the same, and so did none.
 
-**Fix.** A header with no line below it is refused if it goes on after a control character or one of Unicode's separators. The error names the character.
+**Fix.** `UnseenLineEnds` refuses the file, and names the character or the value. A header with no line below it is refused if its further names hold a control character, a number, a flag or a kind, or one name three times. Above other lines, it takes Unicode's line ends.
 
-**Turned down.** Reading U+0085 as a line end. It is also what a wrong conversion makes of an ellipsis, in the notes of files that load today.
+**Turned down.** Refusing every file with no row, since a day with nothing to report is sound. Reading NEL as a line end, since it is also what a wrong conversion makes of an ellipsis, in the notes of files that load today.
 
-**Test.** `RecordsTest.aFileWithUnknownLineEndsIsNotTakenForAHeaderWithNoRows`, which failed before.
+**Tests.** `UnseenLineEndsTest` and `RecordsTest.aFileWithUnknownLineEndsIsNotTakenForAHeaderWithNoRows`, which fail without the fix. The tester's script now sees status 1.
 
-**Cost.** Such a file must be converted first. The manual had said "any line ends".
+**Cost.** A file with no row is also refused if a column has a name such as `2024`. One or two rows of plain words, in a list of accounts or countries, still pass for names if only a printable character parts them from the header.

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
@@ -20,7 +19,6 @@ import ringwatch.tools.dataset.ReadOptions.Quotes;
 final class Layout {
     static final String SEPARATORS = ",;\t|";
     static final int MAX_LINES_ABOVE = 50;
-    private static final Pattern UNKNOWN_LINE_END = Pattern.compile("(?s)[\\p{Cc}\\v&&[^\\t\\r\\n]].");
 
     private final DataFile file;
     private final FileKind kind;
@@ -52,9 +50,8 @@ final class Layout {
         }
         title = top.stream().filter(line -> line.line() < header.line()).toList();
         requireColumns();
-        if (top.stream().noneMatch(line -> line.line() > header.line())) {
-            requireNoRowsInHeader();
-        }
+        requireNoRowsInHeader(
+                top.stream().noneMatch(line -> line.line() > header.line() && line.separator() == header.separator()));
         if (!isStated && settled == null) {
             requireNoTableInTitle();
         }
@@ -125,15 +122,6 @@ final class Layout {
                 .orElse(first);
     }
 
-    private void requireNoRowsInHeader() {
-        var end = UNKNOWN_LINE_END.matcher(String.join(",", header.names()));
-        if (end.find()) {
-            throw new BadInput(file.at(header.line())
-                    + "its lines seem to end in U+%04X, expected LF, CR or both"
-                            .formatted(end.group().codePointAt(0)));
-        }
-    }
-
     private void requireColumns() {
         var missing = header.missing();
         if (!missing.isEmpty()) {
@@ -144,6 +132,12 @@ final class Layout {
                             + " name. Give the file a header, and pick at least one column by name");
         }
         header.requireEachOnce(file);
+    }
+
+    private void requireNoRowsInHeader(boolean isAlone) {
+        (isAlone ? UnseenLineEnds.inLoneHeader(header) : UnseenLineEnds.inHeader(header)).ifPresent(cause -> {
+            throw new BadInput(file.at(header.line()) + cause);
+        });
     }
 
     private String lacks(Header line) {

@@ -228,7 +228,7 @@ public final class TableRow implements Fields {
     /** A row with a cell too many or too few has its values under the wrong names. */
     private @Nullable String misfit(String[] found) {
         if (surplusCells == 0 || (surplusCells == table.dialect().surplusCells() && !mayHaveSplitAmount(found))) {
-            return null;
+            return UnseenLineEnds.inRow(table.header(), found).orElse(null);
         }
         int namedWidth = table.header().namedWidth();
         return "the row has " + found.length + " cells, but the header names " + namedWidth
