@@ -52,7 +52,8 @@ final class OtherElement {
         boolean hasTransactions = false;
         long before = found.getAsLong();
         Parts header = null;
-        while (xml.nextChild()) {
+        var text = new MessageAsText();
+        while (xml.nextChild(text)) {
             var child = xml.getLocalName();
             if (HEADERS.contains(child)) {
                 header = Parts.read(xml);
@@ -64,7 +65,7 @@ final class OtherElement {
             }
         }
         var id = header == null ? null : header.first(Part.MESSAGE_ID);
-        return isOther || hasTransactions || (header != null && found.getAsLong() == before)
+        return isOther || hasTransactions || text.isFound() || (header != null && found.getAsLong() == before)
                 ? Optional.of(new Message(isTyped ? type.group() : name, id))
                 : Optional.empty();
     }

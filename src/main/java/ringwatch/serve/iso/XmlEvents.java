@@ -9,6 +9,7 @@ import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import javax.xml.stream.util.StreamReaderDelegate;
@@ -48,8 +49,16 @@ final class XmlEvents extends StreamReaderDelegate {
 
     /** Moves to the start tag of the next child, or else to its parent's end tag. */
     boolean nextChild() throws XMLStreamException {
+        return nextChild(null);
+    }
+
+    /** Also hands over the text that it passes. */
+    boolean nextChild(@Nullable Consumer<String> text) throws XMLStreamException {
         int event = next();
         while (event != START_ELEMENT && event != END_ELEMENT) {
+            if (text != null && (event == CHARACTERS || event == CDATA)) {
+                text.accept(getText());
+            }
             event = next();
         }
         return event == START_ELEMENT;

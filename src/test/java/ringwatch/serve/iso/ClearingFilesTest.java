@@ -1,5 +1,6 @@
 package ringwatch.serve.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static ringwatch.serve.iso.Messages.document;
@@ -7,6 +8,8 @@ import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
 import static ringwatch.serve.iso.Pacs008ReaderTest.transactions;
 
+import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,9 +49,24 @@ class ClearingFilesTest {
         assertThatThrownBy(() -> items.getLast().get("id")).hasMessageStartingWith(name + " at line 1: not read");
     }
 
+    @Test
+    void soIsOneThatTheEnvelopeHoldsAsText() {
+        for (var text : List.of(
+                "<![CDATA[" + FIRST + "]]>",
+                "<![CDATA[<p:CdtTrf]]><![CDATA[TxInf/>]]>",
+                FIRST.replace("<", "&lt;"),
+                "  " + Base64.getEncoder().encodeToString(FIRST.getBytes(UTF_8)))) {
+            var items = transactions("<File><Body>" + text + "</Body>" + FIRST + "</File>");
+
+            assertThat(items).as(text).hasSize(3);
+            assertThatThrownBy(() -> items.getLast().get("id")).hasMessageStartingWith("Body at line 1: not read");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "<File><Note><![CDATA[<b>Each GrpHdr</b> is signed]]></Note><Sgntr>MIIBPD94bWw=</Sgntr>%s</File>",
                 "<File><GrpHdr><MsgId>F</MsgId></GrpHdr>%s</File>",
                 "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:head.002.001.01'><Xchg><Pyld>%s</Pyld></Xchg></Document>",
                 "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><AppHdr/><Body>%s</Body><Sgntr/></Document>"
