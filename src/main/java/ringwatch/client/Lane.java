@@ -5,13 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.VerticleBase;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.TrustOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,12 +20,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.config.AuthorityFile;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
     private static final long TICK_MILLIS = 25;
-    private static final int CONNECT_LIMIT_MILLIS = 5_000;
     private static final int WINDOW_BYTES = 4 << 20;
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long SPREAD_MILLIS = 1000;
@@ -49,9 +41,6 @@ final class Lane extends VerticleBase {
     private static final int REFUSED = 429;
     private static final int UNKNOWN = 504;
     private static final Pattern SECONDS = Pattern.compile("\\d{1,3}");
-
-    /** Vert.x prints a stack trace each second from then on. Merely loading classes takes seconds on a busy machine. */
-    private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
 
     private final ClientSettings settings;
     private final boolean stays;
@@ -88,12 +77,7 @@ final class Lane extends VerticleBase {
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
     static Lane started(
             ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
-        var vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(1)
-                .setMaxEventLoopExecuteTime(STUCK_AFTER.toNanos())
-                .setPreferNativeTransport(true)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        var vertx = Connections.newLoop();
         var lane = new Lane(settings, shares, allRefusals, stays, version);
         vertx.deployVerticle(lane).await();
         return lane;
@@ -106,18 +90,13 @@ final class Lane extends VerticleBase {
 
     @Override
     public Future<?> start() {
-        var options = new HttpClientOptions()
+        var options = Connections.options(settings.authority())
                 .setProtocolVersion(version)
                 .setHttp2ClearTextUpgrade(false)
                 .setHttp2ConnectionWindowSize(WINDOW_BYTES)
-                .setConnectTimeout(CONNECT_LIMIT_MILLIS)
-                // Closing drops what is unsent, so that no change that was given up arrives after a newer one.
-                .setSoLinger(0)
                 .setSsl("https".equalsIgnoreCase(settings.nodes().getFirst().getScheme()))
-                .setSslEngineOptions(new OpenSSLEngineOptions())
                 .setUseAlpn(true);
         options.getInitialSettings().setInitialWindowSize(WINDOW_BYTES);
-        settings.authority().ifPresent(file -> options.setTrustOptions(TrustOptions.wrap(new AuthorityFile(file))));
         // A connection's failure reaches each of its calls, and need not be logged as well.
         var http = vertx.httpClientBuilder()
                 .with(options)

@@ -9,7 +9,6 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
 import java.time.Duration;
@@ -76,9 +75,8 @@ final class Link {
         long patienceNanos();
     }
 
-    private final HttpClient http;
     private final URI url;
-    private final HostAndPort address;
+    private final NodeUrl node;
     private final String token;
 
     /** The headers of the tokens in use, in the form that HTTP/2's table compares fastest. */
@@ -102,9 +100,8 @@ final class Link {
     private double trust = 1;
 
     Link(HttpClient http, URI url, String token) {
-        this.http = http;
         this.url = url;
-        this.address = ClientSettings.addressOf(url);
+        this.node = new NodeUrl(http, url);
         this.token = token;
     }
 
@@ -168,19 +165,10 @@ final class Link {
     }
 
     private Future<Integer> statusOf(String path) {
-        return request(options(Call.get(path)).setIdleTimeout(PROBE_LIMIT_MILLIS))
+        return node.request(options(Call.get(path)).setIdleTimeout(PROBE_LIMIT_MILLIS))
                 // Without handlers, Vert.x logs a broken connection.
                 .compose(request -> noted(request).exceptionHandler(_ -> {}).send())
                 .map(response -> response.exceptionHandler(_ -> {}).statusCode());
-    }
-
-    /** Nothing may throw into the lane, whose other calls and timers would stop. */
-    private Future<HttpClientRequest> request(RequestOptions options) {
-        try {
-            return http.request(options);
-        } catch (RuntimeException e) {
-            return Future.failedFuture(e);
-        }
     }
 
     void tick(long nowNanos) {
@@ -275,12 +263,8 @@ final class Link {
         return authorizations.computeIfAbsent(ofToken, bearer -> HttpHeaders.createOptimized("Bearer " + bearer));
     }
 
-    private RequestOptions options(Call call) {
-        return new RequestOptions()
-                .setMethod(call.method())
-                .setHost(address.host())
-                .setPort(address.port())
-                .setURI(call.path());
+    private static RequestOptions options(Call call) {
+        return new RequestOptions().setMethod(call.method()).setURI(call.path());
     }
 
     private final class Attempt {
@@ -309,7 +293,7 @@ final class Link {
 
         void open(Call call) {
             if (isWanted()) {
-                request(options(call)).onComplete(opened -> onOpened(call, opened));
+                node.request(options(call)).onComplete(opened -> onOpened(call, opened));
             }
         }
 

@@ -6,6 +6,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,13 +18,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.bouncycastle.asn1.x509.GeneralName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.config.HubAuthority;
+import ringwatch.base.net.TestNames;
 import ringwatch.tools.command.StatusPoll;
 
 /** The node already has the hub's certificate, while the program still trusts an earlier authority. */
@@ -52,7 +56,36 @@ class ChangedAuthorityTest {
     }
 
     @Test
-    void soDoesTheContextOfTheArchiver() throws Exception {
+    void soDoTheCallsOfTheArchiver() throws Exception {
+        var node = nodeCertifiedFor(Blueprint.LOOPBACK);
+        try (var calls = new SingleCalls(Optional.of(files.authority()))) {
+            assertFollows(() -> post(calls, node));
+        }
+    }
+
+    /** It sits out the JVM's own cache, which keeps an address for 30 s. The certificate has only the name. */
+    @Test
+    @Timeout(180)
+    void bothConnectAgainOnceTheNameServerIsLost() throws Exception {
+        Files.writeString(files.authority(), hub.root());
+        try (var name = new TestNames.Name()) {
+            var node = URI.create(
+                    "https://" + name.host + ":" + listenAs(new GeneralName(GeneralName.dNSName, name.host)));
+            name.pointAt(InetAddress.ofLiteral(Blueprint.LOOPBACK));
+            assertThat(newConnectionsTo(node)).containsOnly(true);
+
+            name.fail();
+            while (name.questions.get() < 2) {
+                Thread.sleep(1000);
+                assertThat(newConnectionsTo(node)).containsOnly(true);
+            }
+
+            assertThat(newConnectionsTo(node)).containsOnly(true);
+        }
+    }
+
+    @Test
+    void theContextOfTheStatusPollFollowsTheFile() throws Exception {
         var request =
                 HttpRequest.newBuilder(nodeCertifiedFor(Blueprint.LOOPBACK)).build();
         try (var client = HttpClient.newBuilder()
@@ -66,9 +99,30 @@ class ChangedAuthorityTest {
     @Test
     void aCertificateForAnotherHostIsStillTurnedAway() throws Exception {
         Files.writeString(files.authority(), hub.root());
-        try (var client = clientOf(nodeCertifiedFor("127.0.0.9"))) {
-            assertThat(succeeds(client.call(Call.get("/")))).isFalse();
+        assertThat(newConnectionsTo(nodeCertifiedFor("127.0.0.9"))).containsOnly(false);
+    }
+
+    @Test
+    void soIsOneForTheAddressOfANodeThatIsCalledByName() throws Exception {
+        Files.writeString(files.authority(), hub.root());
+        int port = nodeCertifiedFor(Blueprint.LOOPBACK).getPort();
+        try (var name = new TestNames.Name()) {
+            name.pointAt(InetAddress.ofLiteral(Blueprint.LOOPBACK));
+
+            assertThat(newConnectionsTo(URI.create("https://" + name.host + ":" + port)))
+                    .containsOnly(false);
         }
+    }
+
+    private List<Boolean> newConnectionsTo(URI node) {
+        try (var client = clientOf(node);
+                var calls = new SingleCalls(Optional.of(files.authority()))) {
+            return List.of(succeeds(client.call(Call.get("/"))), succeeds(post(calls, node)));
+        }
+    }
+
+    private static CompletableFuture<Reply> post(SingleCalls calls, URI node) {
+        return calls.post(node, "/", "token", new byte[1], Duration.ofMinutes(1).toNanos());
     }
 
     private void assertFollows(Supplier<CompletableFuture<?>> call) throws Exception {
@@ -94,7 +148,12 @@ class ChangedAuthorityTest {
     }
 
     private URI nodeCertifiedFor(String address) throws Exception {
-        hub.issue(files, "CN=node-0", address, HubAuthority.LIFETIME);
+        return URI.create(
+                "https://" + Blueprint.LOOPBACK + ":" + listenAs(new GeneralName(GeneralName.iPAddress, address)));
+    }
+
+    private int listenAs(GeneralName host) throws Exception {
+        hub.issue(files, "CN=node-0", host, HubAuthority.LIFETIME);
         var pem = new PemKeyCertOptions()
                 .setCertPath(files.certificate().toString())
                 .setKeyPath(files.key().toString());
@@ -105,6 +164,6 @@ class ChangedAuthorityTest {
                 })
                 .listen(0, Blueprint.LOOPBACK)
                 .await();
-        return URI.create("https://" + Blueprint.LOOPBACK + ":" + server.actualPort());
+        return server.actualPort();
     }
 }

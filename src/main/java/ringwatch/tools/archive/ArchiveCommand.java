@@ -69,9 +69,10 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
         }
         var shelf = new FolderShelf(to);
         try (var _ = shelf.lock();
-                var loop = new CommandLoop()) {
+                var loop = new CommandLoop();
+                var nodes = new HttpCluster(folder, loop)) {
             var writer = new ArchiveWriter(shelf, cluster, UUID.randomUUID().toString(), ArchiveWriter.SEGMENT_BYTES);
-            new Archiver(loop, writer, new HttpCluster(folder, loop), folder.members(), new Progress(loop)).start();
+            new Archiver(loop, writer, nodes, folder.members(), new Progress(loop)).start();
             return loop.exitStatus.join();
         }
     }

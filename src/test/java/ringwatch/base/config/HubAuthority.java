@@ -61,7 +61,7 @@ public final class HubAuthority {
         issue(files, subject, new GeneralName(GeneralName.iPAddress, address), lifetime, uses);
     }
 
-    void issue(Credentials files, String subject, GeneralName host, Duration lifetime, KeyPurposeId... uses)
+    public void issue(Credentials files, String subject, GeneralName host, Duration lifetime, KeyPurposeId... uses)
             throws Exception {
         var keys = newKeys();
         var own = certificate(ISSUING, new X500Name(subject), keys, lifetime)

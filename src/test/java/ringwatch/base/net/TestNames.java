@@ -18,7 +18,7 @@ public final class TestNames extends InetAddressResolverProvider {
 
     public static final class Name implements AutoCloseable {
         public final String host = "n" + UUID.randomUUID() + ".test";
-        final AtomicInteger questions = new AtomicInteger();
+        public final AtomicInteger questions = new AtomicInteger();
         private volatile CompletableFuture<Optional<InetAddress>> answer = new CompletableFuture<>();
 
         /** Questions hang, until the test says otherwise. */
