@@ -212,7 +212,7 @@ public record Qualifiers(List<Qualifier> all) {
     void requireFinal(Fields row) {
         for (var column : all) {
             var text = column.kind().isState() ? valueOf(row, column) : "";
-            if (!text.isEmpty() && States.isOnItsWay(column.kind(), text)) {
+            if (!text.isEmpty() && States.isOnItsWay(column, text)) {
                 throw new BadInput(
                         BadInput.shown(column.name()),
                         text,

@@ -31,6 +31,15 @@ public enum States {
             AWAITING WAITING REVIEW SCREENING HOLD HELD OPEN READY REQUESTED SCHEDULED VALIDATED PROGRESS PROCESS
             UNSETTLED UNPAID""");
 
+    /** A name and a value in which such a word tells of a passed check, a sort of payment, or the outcome's own end. */
+    private static final Pattern NO_STAGE = Pattern.compile(String.join(
+            "|",
+            "(?:(?:screening|sanctions?|aml|fraud|compliance|risk|vop|cop|check|validation|verification|review|approval"
+                    + "|auth|authori[sz]ation) ?){1,3}(?:" + Words.STATE + "|result)"
+                    + "=(?:approved|accepted|authori[sz]ed|confirmed|valid|validated)",
+            "(?:(?:payment|transfer|transaction) )?type=(?:open banking|scheduled|sent|received)(?: payment| transfer)?",
+            ".*=(?:settlement|return|rejection) confirmed"));
+
     /** With one of these, as in {@code not_accepted} or {@code return_pending}, a good word proves nothing. */
     private static final Set<String> TURNING =
             NonValues.words("NOT NO NON NICHT NIET BACK RETURN REFUND RECALL TIMEOUT");
@@ -149,10 +158,12 @@ public enum States {
                 || (this == SETTLED && NOT_YET_MOVED.matcher(words).matches());
     }
 
-    static boolean isOnItsWay(Qualifier.Kind kind, String value) {
-        return kind == Qualifier.Kind.IS_PENDING
+    static boolean isOnItsWay(Qualifier field, String value) {
+        return field.kind() == Qualifier.Kind.IS_PENDING
                 ? !isNo(value)
-                : wordsOf(value).stream().anyMatch(ON_ITS_WAY::contains);
+                : wordsOf(value).stream().anyMatch(ON_ITS_WAY::contains)
+                        && !NO_STAGE.matcher(Words.of(field.name()) + "=" + Words.of(value))
+                                .matches();
     }
 
     private static List<String> wordsOf(String value) {
