@@ -7,8 +7,10 @@ If both have one key, the node showed the old one, and would have been cut off a
 
 **Cause.** The issuer was chosen by its name alone. The same mistake dated a node's end by any root of that name.
 
-**Fix.** One method chooses both: a certificate that has really signed, is valid already, and ends last.
+**Fix.** Of the chains whose signatures hold, the node shows one that is trusted, is valid already, and ends last. Java's path builder takes any valid chain, even one that ends tomorrow.
 
-**Test.** `CredentialsTest.ofTwoIntermediatesOfOneNameTheSignerThatLastsIsShown`, which failed first.
+**What failed.** The first fix chose one issuer at a time. An independent tester (a model) of fixes to the log added a cross-signed twin that ended later, and that sound file was refused.
+
+**Test.** `CredentialsTest.ofTwoIntermediatesOfOneNameTheSignerThatLastsIsShown`, which failed first, and `butNotOneThatLeadsToNoTrustedAuthority`.
 
 **Cost.** A signature check for each candidate, which Java remembers.

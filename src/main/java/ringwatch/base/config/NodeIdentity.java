@@ -8,13 +8,9 @@ import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,6 +28,7 @@ public final class NodeIdentity {
     private static final Pattern NODE = Pattern.compile("(?:^|(?<!\\\\),)CN=node-(0|[1-9]\\d{0,8})(?:,|$)");
 
     private static final Map<String, String> SIGNATURES = Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
+    private static final int MAX_CHAINS = 64;
     private static final int LEAST_RSA_BITS = 2048;
     private static final List<ASN1Encodable> CURVES =
             List.of(SECObjectIdentifiers.secp256r1, SECObjectIdentifiers.secp384r1);
@@ -54,26 +51,34 @@ public final class NodeIdentity {
     }
 
     /** TLS wants each certificate followed by its issuer, once. Files that were joined by hand have any order, repeats and strangers. */
-    private static List<X509Certificate> inIssuingOrder(List<X509Certificate> file) {
-        var rest = new LinkedHashSet<>(file);
-        var chain = new ArrayList<X509Certificate>();
-        for (var next = Optional.of(file.getFirst()); next.isPresent(); ) {
-            chain.add(next.get());
-            rest.remove(next.get());
-            next = issuerOf(next.get(), rest);
-        }
-        return List.copyOf(chain);
+    private List<X509Certificate> inIssuingOrder(List<X509Certificate> file) {
+        var now = Instant.now();
+        return chainsFrom(List.of(file.getFirst()), file)
+                .limit(MAX_CHAINS)
+                .max(Comparator.comparing(trust::hasIssued)
+                        .thenComparing(each -> each.stream()
+                                .allMatch(it -> it.getNotBefore().toInstant().isBefore(now)))
+                        .thenComparing(this::endOfChain))
+                .orElseThrow();
     }
 
-    /** A renewed authority has several certificates of one name. The best is valid now, and ends last. */
-    private static Optional<X509Certificate> issuerOf(X509Certificate signed, Collection<X509Certificate> candidates) {
-        var now = Instant.now();
+    /** A renewed or cross-signed authority has several certificates of one name. */
+    private static Stream<List<X509Certificate>> chainsFrom(List<X509Certificate> start, List<X509Certificate> file) {
+        var issuers = issuersOf(start.getLast(), file)
+                .distinct()
+                .filter(it -> !start.contains(it))
+                .toList();
+        return issuers.isEmpty()
+                ? Stream.of(start)
+                : issuers.stream()
+                        .flatMap(it -> chainsFrom(
+                                Stream.concat(start.stream(), Stream.of(it)).toList(), file));
+    }
+
+    private static Stream<X509Certificate> issuersOf(X509Certificate signed, List<X509Certificate> candidates) {
         return candidates.stream()
                 .filter(it ->
-                        it.getSubjectX500Principal().equals(signed.getIssuerX500Principal()) && hasSigned(it, signed))
-                .max(Comparator.comparing((X509Certificate it) ->
-                                it.getNotBefore().toInstant().isBefore(now))
-                        .thenComparing(NodeIdentity::endOf));
+                        it.getSubjectX500Principal().equals(signed.getIssuerX500Principal()) && hasSigned(it, signed));
     }
 
     private static boolean hasSigned(X509Certificate issuer, X509Certificate signed) {
@@ -122,8 +127,14 @@ public final class NodeIdentity {
 
     /** When the first ends of the certificates that vouch for the node. */
     public Instant end() {
-        var issuer = issuerOf(chain.getLast(), trust.authorities()).map(NodeIdentity::endOf);
-        return Stream.concat(chain.stream().map(NodeIdentity::endOf), issuer.stream())
+        return endOfChain(chain);
+    }
+
+    private Instant endOfChain(List<X509Certificate> shown) {
+        var issuer = issuersOf(shown.getLast(), trust.authorities())
+                .map(NodeIdentity::endOf)
+                .max(Comparator.naturalOrder());
+        return Stream.concat(shown.stream().map(NodeIdentity::endOf), issuer.stream())
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
     }

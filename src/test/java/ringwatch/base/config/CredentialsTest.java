@@ -98,6 +98,17 @@ class CredentialsTest {
     }
 
     @Test
+    void butNotOneThatLeadsToNoTrustedAuthority() throws Exception {
+        trustTheHubToo();
+        hub.issue(files, 1);
+        Files.writeString(
+                files.certificate(),
+                Files.readString(files.certificate()).replaceFirst("END CERTIFICATE-----\n", "$0" + hub.crossSigned()));
+
+        assertThat(files.reload(node)).isTrue();
+    }
+
+    @Test
     void whatPeersOrClientsWouldTurnAwayIsRefusedWithItsCause() throws Exception {
         hub.issue(files, 1);
         assertRefused("node-1.pem is not trusted by");

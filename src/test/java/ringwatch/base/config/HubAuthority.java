@@ -52,6 +52,14 @@ public final class HubAuthority {
                 rootKeys));
     }
 
+    /** The intermediate under another root, for longer. */
+    String crossSigned() throws Exception {
+        return pem(sign(
+                certificate(new X500Name("CN=Other"), ISSUING, issuingKeys, LIFETIME.multipliedBy(20))
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(true)),
+                newKeys()));
+    }
+
     public void issue(Credentials files, int node) throws Exception {
         issue(files, "C=DE,O=Hub\\, Ltd,CN=node-" + node, Blueprint.LOOPBACK, LIFETIME);
     }
