@@ -75,13 +75,14 @@ final class TransferRoutes {
         }
     }
 
-    /** Six made-up transfers make an account busy, and they cannot wait for a second name. */
+    /** Six made-up transfers make an account busy, and they cannot wait for a second name. An admin's token may be a hub's. */
     static void refuseIfSupervised(Service service, Call call) {
         if (call.caller().role() == Grant.Role.ADMIN
+                && call.caller().isSession()
                 && service.isSupervised(call.caller().tokenHash())) {
             throw new Problem(
                     403,
-                    "Authorization: under second approvals, transfers need a bank's token or DIR/admin.token, and imports the latter");
+                    "Authorization: under second approvals, transfers and imports need a token, and not a sign-in");
         }
     }
 

@@ -180,7 +180,7 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public boolean isSupervised(String adminTokenHash) {
-        return false;
+        return true;
     }
 
     @Override

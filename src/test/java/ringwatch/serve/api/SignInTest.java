@@ -72,6 +72,15 @@ class SignInTest {
     }
 
     @Test
+    void underSecondApprovalsAnAdminWhoHasSignedInPadsNoAccount() {
+        var ben = LocalProvider.signIn(admin, "s2", claims("ben", "ops"));
+
+        ben.submit(Caller.transfer("padding", "P", "Q", "50")).isProblem(403, "not a sign-in");
+        ben.send("PUT", "/v1/imports/" + "0".repeat(64) + "/0", new byte[0], request -> request)
+                .isProblem(403, "not a sign-in");
+    }
+
+    @Test
     void groupsMayLieInAnObjectAndTheNameInAnyClaim() {
         admin.post("/v1/provider", provider.settings(",'groups_claim':'realm_access.roles','name_claim':'uid'"))
                 .ok();
