@@ -88,5 +88,6 @@ Another developer (a model) ran the eight at `fb3a680f` with sixteen shifts. Oth
 | The same, by 33 timeouts | 1 | The one node's limit grows too slowly, it seems. Not mended |
 | `busyHosts…`, by refusals before the stall | 2 | Two seconds into the load no rate is proven yet, and 22 overdue transfers began the shedding. Not mended |
 
-With the fixes, 3 of those 23 fail, all of the first row. The last two rows' seeds pass too, but perhaps only because the timing has changed. The whole 336 were not run again, nor any fresh seeds.
+With the fixes, 3 of those 23 fail, all of the first row. The last two rows' seeds pass too, but perhaps only because the timing has changed. The whole 336 were not run again.
+Of 30 runs of the noisy and the busy hosts on fresh seeds, one failed: it decided 2 percent less while shedding than before. That was not traced.
 `OtherSeedsTest` and `SlowLogTest` have the seeds of both lists, in place of `noisyHostsRefuseNothingNeedlesslyOnOtherSeeds`.

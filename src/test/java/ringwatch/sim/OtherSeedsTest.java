@@ -1,5 +1,6 @@
 package ringwatch.sim;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,6 +25,14 @@ class OtherSeedsTest {
     })
     void busyHosts(Bottleneck bottleneck, long seed) {
         SurgeTest.assertThatBusyHostsWorkOffTheResends(bottleneck, seed);
+    }
+
+    @Test
+    @KnownBug("On busy hosts, slightly less can be decided while load is shed than before")
+    void busyHostsOnEverySeed() {
+        for (long seed = 24_056; seed < 100_000; seed += 1000) {
+            busyHosts(Bottleneck.WRITERS, seed);
+        }
     }
 
     @ParameterizedTest
