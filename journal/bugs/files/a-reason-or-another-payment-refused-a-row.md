@@ -5,10 +5,8 @@
 | Got 400 | Cause | Fix |
 | --- | --- | --- |
 | A JSON flag with `"Reason":"Suspended"` | JSON spared only `reason`, and CSV had a rule of its own | One rule for both, in `Qualifier.shownBy`. It also covers `flagReason` and `REASON_CODE` |
-| A live transfer with `"last_payment":{"status":"failed"}` | The path ends in "payment status", as `data.payment.status` does | An object whose name has other words too is not plainly this payment |
+| A live transfer with `"last_payment":{"status":"failed"}` | The path ends in "payment status", as `data.payment.status` does | Sparing objects with names of several words was tried and [undone](a-declined-credit-transfer-was-saved.md). It still gets 400 |
 
 **Wrong guess.** The doubt was about `"three_ds":{"status":"failed"}`. That passed already, and so did two other spellings of it.
 
-**Tests.** `QualifiedRowsTest.aFlagsReasonSaysWhyItHolds` and `theStateOfACheckOrOfAnotherPaymentRefusesNoLivePayment`, which both failed before.
-
-**Cost.** A live payment with `"card_payment":{"status":"declined"}` is saved and checked, as by 0.2.0.
+**Tests.** `QualifiedRowsTest.aFlagsReasonSaysWhyItHolds`, which failed before.

@@ -185,19 +185,12 @@ public record Qualifier(String name, Kind kind) {
         var cautious = switch (kind) {
             case CURRENCY, ROWS_CURRENCY, SOME_CURRENCY -> Kind.MAYBE_CURRENCY;
             case STATE -> Kind.SOME_STATE;
-            case SOME_STATE -> isInCompound() ? Kind.OTHER_STATE : kind;
             case ZONE, SOME_ZONE -> Kind.PARTYS_ZONE;
             default -> kind;
         };
         return Optional.of(new Qualifier(name, cautious))
                 .filter(_ -> !kind.isZone() || Zones.isOne(value) || Zones.isAbbreviation(value))
                 .filter(_ -> !kind.isCountry() || CountryCodes.meantBy(value).isPresent());
-    }
-
-    /** As in {@code last_payment.status}, whose object is not plainly this payment. */
-    private boolean isInCompound() {
-        var parents = name.substring(0, name.lastIndexOf('.'));
-        return Words.of(parents.substring(parents.lastIndexOf('.') + 1)).contains(" ");
     }
 
     static boolean isOfAnotherThing(String name) {

@@ -272,11 +272,17 @@ class QualifiedRowsTest {
             strings = {
                 "'three_ds':{'status':'failed'}",
                 "'3ds':{'status':'failed','result':'failed'}",
-                "'threeDSecure':{'transStatus':'rejected'}",
-                "'last_payment':{'status':'failed'}"
+                "'threeDSecure':{'transStatus':'rejected'}"
             })
-    void theStateOfACheckOrOfAnotherPaymentRefusesNoLivePayment(String fields) {
+    void theStateOfACheckRefusesNoLivePayment(String fields) {
         assertThat(parser.transfer(transferWith(fields))).isEqualTo(parser.transfer(transferWith("'note':null")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"credit_transfer", "bankTransfer", "sepa_payment", "cardPayment", "last_payment"})
+    void theStateOfWhatMayBeThisPaymentRefusesIt(String name) {
+        assertThatThrownBy(() -> parser.transfer(transferWith("'" + name + "':{'status':'declined'}")))
+                .hasMessageStartingWith(name + ".status");
     }
 
     @ParameterizedTest
