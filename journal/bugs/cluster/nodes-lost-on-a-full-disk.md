@@ -4,8 +4,8 @@
 
 **Cause.** The declaration is written to a small file, and a failed write ends the node. A dead node pins the log, so disks may be full just when the command is needed.
 
-**Fix.** Nothing saved rests on that file. The node warns, and the declaration holds until it stops. The log's own copy is an empty file, so that a full disk can still delete it.
+**Fix.** Nothing saved rests on that file. The node warns, and the declaration holds until it stops.
 
-**Tests.** `DeclaredLossesTest`, and `OldDisksTest.aDeclarationThatCannotBeStoredHoldsForThisStart`.
+**Test.** `DeclaredLossesTest`.
 
 **Cost.** None.

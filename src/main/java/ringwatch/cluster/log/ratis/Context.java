@@ -28,7 +28,6 @@ record Context(
         Founding founding,
         Witness witness,
         Incarnations incarnations,
-        Losses losses,
         EntryReader reader,
         IntSupplier format,
         Hazards hazards,

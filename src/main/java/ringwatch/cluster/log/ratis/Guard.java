@@ -40,7 +40,6 @@ final class Guard {
     private final Stopwatch sinceLeader = new Stopwatch();
     private final Stopwatch sinceStart = new Stopwatch();
     private volatile List<Integer> waitingFor = List.of();
-    private volatile List<Integer> lostToAll = List.of();
     private volatile boolean unseated;
     private Seating seating;
     private @Nullable Stopwatch fenceWanted;
@@ -62,16 +61,13 @@ final class Guard {
         return unseated;
     }
 
-    /** Holds until this member counts. Before format 5 it is not kept, since the last release might run on this disk, and would not end it. */
+    /** Holds until this member counts. A later start must be told again, since no disk can show that the machine has not been back. */
     void declareLost(int node) {
         lost.add(node);
-        if (context.format().getAsInt() >= 5) {
-            context.losses().keep(node);
-        }
     }
 
     boolean holdsForLost(int node) {
-        return lost.contains(node) || lostToAll.contains(node);
+        return lost.contains(node);
     }
 
     void onStart() {
@@ -121,7 +117,6 @@ final class Guard {
         boolean mayHaveAVoteOut = !sinceStart.passed(Timers.LONGEST_ELECTION);
         var survey = survey(inbox.report(), named, GuardRule.NO_FENCE);
         var ruling = survey.rule(seating);
-        lostToAll = survey.lostToAll();
         noteSeat(survey);
         if (gate.counts() || (!seating.holds(context.node()) && !isNamed)) {
             waitingFor = List.of();

@@ -2,7 +2,6 @@ package ringwatch.cluster.log.ratis;
 
 import java.util.List;
 import org.apache.ratis.protocol.exceptions.RaftException;
-import ringwatch.base.model.Since;
 
 /**
  * What a node tells another's guard about itself.
@@ -11,7 +10,6 @@ import ringwatch.base.model.Since;
  * @param founder it may help start a new log
  * @param counts it has passed the guard and caught up since it started, so its log lacks nothing that it acknowledged
  * @param leads it is the leader of {@code term}
- * @param lost the nodes that it was told are lost, in this start or an earlier one, and has not heard from since
  */
 record GuardReport(
         int node,
@@ -22,8 +20,7 @@ record GuardReport(
         Acquaintance acquaintance,
         boolean founder,
         boolean counts,
-        boolean leads,
-        @Since(5) List<Integer> lost) {
+        boolean leads) {
     /** Of a node that holds no log. */
     static GuardReport ofSpare(Context context) throws RaftException {
         return new GuardReport(
@@ -35,8 +32,7 @@ record GuardReport(
                 Acquaintance.UNKNOWN,
                 context.founding().permitted(),
                 false,
-                false,
-                context.losses().kept());
+                false);
     }
 
     boolean isEmpty() {

@@ -27,11 +27,8 @@ import ringwatch.base.config.ClusterConfig;
  * move in its log, or, if it has had a bad disk since, a {@link Landmark} beyond it. So only the newest seats can pass. A member
  * that is declared lost uses up that margin, so then every node must be heard or declared lost.
  *
- * <p>A declaration from before this start holds if every node that is heard has kept it. A lost member that has returned asked three
- * others before it acknowledged anything. Each took the declaration off its disk before it answered, and at most two of those are bad.
- *
  * @param others the reports that came, by node
- * @param lost the members whose disks an operator has given up in this start
+ * @param lost the members whose disks an operator has given up
  * @param fence the term that this round asked the others to move to, or {@link #NO_FENCE}
  */
 record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer> lost, long fence) {
@@ -88,7 +85,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
             if (!allAnswered(seats) && counting(seats, 0) < MAJORITY) {
                 return new Unheard(unheard(seats));
             }
-            var emptied = nodes(seats, node -> !isLost(node) && lostItsDisk(node));
+            var emptied = nodes(seats, node -> !lost.contains(node) && lostItsDisk(node));
             if (emptied.size() >= MAJORITY) {
                 return new Emptied(emptied);
             }
@@ -142,17 +139,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     }
 
     private List<Integer> unheard(List<Seat> among) {
-        return nodes(among, node -> !answered(node) && !isLost(node));
-    }
-
-    private boolean isLost(int node) {
-        return lost.contains(node) || lostToAll().contains(node);
-    }
-
-    List<Integer> lostToAll() {
-        return own.lost().stream()
-                .filter(node -> reports().allMatch(report -> report.lost().contains(node)))
-                .toList();
+        return nodes(among, node -> !answered(node) && !lost.contains(node));
     }
 
     /** A term in which the silent members cannot have led before this start. */

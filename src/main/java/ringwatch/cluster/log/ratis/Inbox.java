@@ -111,7 +111,6 @@ final class Inbox {
         for (var entry : entries) {
             if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
                 context.incarnations().onSeatsMoving();
-                context.losses().onSeatsMoving();
             }
         }
         var request = request(from, append, entries);
@@ -370,8 +369,7 @@ final class Inbox {
                         context.incarnations().acquaintance(info.getCurrentTerm(), last),
                         founder,
                         counts,
-                        info.isLeader(),
-                        context.losses().kept());
+                        info.isLeader());
             }
         }
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.Volume;
 
-/** One member's files: Ratis's folder for the cluster, the files of {@link Witness}, {@link Incarnations} and {@link Losses}, a lock, and whatever was found damaged. */
+/** One member's files: Ratis's folder for the cluster, the files of {@link Witness} and {@link Incarnations}, a lock, and whatever was found damaged. */
 final class LogFolder implements AutoCloseable {
     private final Path root;
     private final Path group;
@@ -80,10 +80,6 @@ final class LogFolder implements AutoCloseable {
 
     Path farewell() {
         return group.resolveSibling(group.getFileName() + ".stopped");
-    }
-
-    Path losses() {
-        return group.resolveSibling(group.getFileName() + ".lost");
     }
 
     DamagedLogs damaged() {

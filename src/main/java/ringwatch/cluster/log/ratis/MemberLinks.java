@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.apache.ratis.protocol.exceptions.RaftException;
 
 /** A {@link Link} to each member that this one has called. */
 final class MemberLinks {
@@ -69,8 +68,7 @@ final class MemberLinks {
     }
 
     /** On the loop, before a node's question is answered. */
-    void onAsked(int node, Message.Ask ask) throws RaftException {
-        context.losses().onAsked(node);
+    void onAsked(int node, Message.Ask ask) {
         context.incarnations().onAsked(node, ask.incarnation());
         Seat.find(context.knownNodes(), node).ifPresent(this::callTheRoll);
     }
@@ -81,7 +79,6 @@ final class MemberLinks {
         var _ = timedCall(seat, new Message.RollCall()).thenAccept(answer -> {
             if (answer instanceof Message.Present(long incarnation)) {
                 heard.accept(incarnation);
-                context.losses().onHeard(seat.node());
             }
         });
     }

@@ -77,7 +77,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 founding,
                 witness,
                 new Incarnations(folder.farewell()),
-                new Losses(folder.losses()),
                 new EntryReader(),
                 format,
                 hazards,

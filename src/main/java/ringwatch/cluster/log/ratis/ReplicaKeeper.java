@@ -58,7 +58,6 @@ final class ReplicaKeeper {
 
     void step(List<Seat> named) throws IOException, InterruptedException {
         context.witness().store();
-        context.losses().store();
         var running = replica;
         if (running == null) {
             startIfNeeded(named);
@@ -140,7 +139,6 @@ final class ReplicaKeeper {
             if (isMending && frame.message() instanceof Message.Fetch wanted) {
                 return new SoundEntries(context.folder()).answer(wanted);
             } else if (!isMending && frame.message() instanceof Message.Ask ask) {
-                context.losses().onAsked(from);
                 context.incarnations().onAsked(from, ask.incarnation());
                 return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
             }

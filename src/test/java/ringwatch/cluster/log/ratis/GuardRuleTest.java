@@ -99,8 +99,7 @@ class GuardRuleTest {
                 Acquaintance.UNKNOWN,
                 false,
                 false,
-                false,
-                List.of());
+                false);
 
         assertThat(rule(GuardRule.NO_FENCE, started(1, OLD), started(2, OLD), started(3, OLD), healed))
                 .isEqualTo(new GuardRule.Outdated(List.of(4), List.of(5)));
@@ -122,17 +121,15 @@ class GuardRuleTest {
 
     private static GuardReport started(int node, Place last) {
         return new GuardReport(
-                node, last.term(), last, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, false, false, List.of());
+                node, last.term(), last, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, false, false);
     }
 
     private static GuardReport follower(int node, long term) {
-        return new GuardReport(
-                node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, false, List.of());
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, false);
     }
 
     private static GuardReport leader(int node, long term) {
-        return new GuardReport(
-                node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, true, List.of());
+        return new GuardReport(node, term, NEW, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, true, true);
     }
 
     private static List<Seat> seats(int... nodes) {
