@@ -56,12 +56,14 @@ record WithdrawnEvidence(List<Change> changes, Precondition precondition) {
                 .toList();
     }
 
+    /** It may have been changed back, so this does not say how it stands. */
     private static String inWords(Event row) {
         return switch (row) {
             case Event.Account account -> "The row of " + account.account() + " has been changed since";
-            case Event.Identifier link -> link.identifier() + " has been taken from " + link.customer() + " since";
-            case Event.Flagged exemption -> exemption.subject() + " has been exempted since";
-            case Event.HighRisk risk -> risk.country() + " has been taken off the high-risk countries since";
+            case Event.Identifier link ->
+                "Whether " + link.customer() + " holds " + link.identifier() + " has been changed since";
+            case Event.Flagged exemption -> "The exemption of " + exemption.subject() + " has been changed since";
+            case Event.HighRisk risk -> "The high-risk listing of " + risk.country() + " has been changed since";
             default -> throw new IllegalArgumentException("No alert rests on " + row);
         };
     }

@@ -108,7 +108,17 @@ public record History(List<Entry> entries) {
                 .mapToLong(Entry::position)
                 .findFirst()
                 .orElse(0);
-        return last(action -> undoes(next.verb(), action.verb())).filter(entry -> entry.position > sentAfter);
+        return last(action -> undoes(next.verb(), action.verb()))
+                .filter(entry -> entry.position > sentAfter)
+                .or(() -> takingAfterTwinOf(next));
+    }
+
+    /** Any other taking leads on to a closing. */
+    private Optional<Entry> takingAfterTwinOf(Action next) {
+        return last(action -> action.verb().closesCase()
+                        && next.withAlertsThrough(action.alertsThrough()).repeats(action))
+                .flatMap(twin -> last(action -> action.verb() == Action.Verb.TAKE)
+                        .filter(entry -> entry.position > twin.position));
     }
 
     private static boolean presupposes(Action.Verb next, Action.Verb earlier) {

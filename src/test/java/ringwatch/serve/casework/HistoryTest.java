@@ -11,6 +11,16 @@ import ringwatch.base.model.Name;
 
 class HistoryTest {
     @Test
+    void aLateCopyOfAClosingWouldUndoATakingThatFollowedIt() {
+        var closing = onCase("ana", Verb.FALSE_ALARM, 0);
+        var taking = onCase("ana", Verb.TAKE, 0);
+
+        assertThat(History.EMPTY.with(1, taking).undoneIfLate(closing)).isEmpty();
+        assertThat(History.EMPTY.with(1, closing).with(2, taking).undoneIfLate(closing))
+                .isPresent();
+    }
+
+    @Test
     void ofTwoWhoTakeACaseAtOnceTheFirstHasIt() {
         var history = History.EMPTY.with(1, onCase("ana", Verb.TAKE, 0)).with(2, onCase("ben", Verb.TAKE, 0));
 
