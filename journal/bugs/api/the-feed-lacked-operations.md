@@ -10,12 +10,12 @@
 `token rotate` writes its time into `cluster.json`. So no restart forgets a rotation, and in format 4 a node refuses to approve what the folder's token asked for before that time.
 Letting the ledger notice a new token by itself was considered and dropped: it knows no first token, since hosts may differ in it.
 
-**Cost.** That time is the operator's clock. If it runs ahead, the new token's first requests must be made again.
+Going by that time alone [was wrong](a-rotation-went-by-the-operators-clock.md).
 
 **Still open.**
 
 - A declaration of loss waits for the log in memory only. `OperationsTest.soTheyAreIfAllNodesRestartBeforeThat` shows that.
-- In format 4, a reset is not listed. What the old token asks for between the rotation and the new file's arrival can be approved.
+- In format 4, a reset is not listed.
 - Restoring a backup of format 4 ends its sessions with no item. Its ledger must be the one that 0.2.0 makes of it, which has forgotten them. `SessionsTest.soItHasIfTheBackupIsOfTheLastRelease` shows that.
 
 **Tests.** `OperationsTest`, and the end of `ClocksTest.anOperatorResetsStampsThatStandAYearAheadAndThatOutlastsARestart`.

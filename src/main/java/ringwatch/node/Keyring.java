@@ -14,6 +14,7 @@ final class Keyring {
     private final Ledger ledger;
     private final Outbox outbox;
     private volatile FolderSecrets secrets;
+    private boolean hasReadFolder;
 
     Keyring(Ledger ledger, Outbox outbox, String adminTokenHash) {
         this.ledger = ledger;
@@ -29,8 +30,16 @@ final class Keyring {
         return secrets;
     }
 
-    void setSecrets(FolderSecrets read) {
-        secrets = read;
+    /** The file's time is by the operator's clock, and 0.2.0 writes none. It counts only for a rotation before this start. */
+    synchronized void setSecrets(FolderSecrets read, long nowMicros) {
+        long rotatedMicros;
+        if (hasReadFolder) {
+            rotatedMicros = read.adminTokenHash().equals(adminTokenHash()) ? secrets.rotatedMicros() : nowMicros;
+        } else {
+            rotatedMicros = Math.min(read.rotatedMicros(), nowMicros);
+        }
+        hasReadFolder = true;
+        secrets = new FolderSecrets(read.adminTokenHash(), rotatedMicros, read.sealingKey());
     }
 
     Read<Grant> grant(String tokenHash) {

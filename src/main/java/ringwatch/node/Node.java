@@ -61,7 +61,7 @@ public final class Node implements Service {
 
     /** From any thread. Replaces the admin token that the cluster's settings named. */
     public void setFolderSecrets(FolderSecrets secrets) {
-        parts.keyring.setSecrets(secrets);
+        parts.keyring.setSecrets(secrets, nowMicros());
     }
 
     @Override

@@ -89,7 +89,8 @@ public record ApprovalAnswer(
 
     private CompletableFuture<Fate> weigh(ApprovalRequest request, int triesLeft, IfSound then) {
         // In format 4 the ledger hears of no rotation.
-        if (request.signature().isOfFolderBefore(service.folderSecrets().rotatedMicros())) {
+        if (service.format() < 5
+                && request.signature().isOfFolderBefore(service.folderSecrets().rotatedMicros())) {
             return completedFuture(new Fate.Refused("the token that asked for it has been rotated"));
         }
         return switch (request.change()) {

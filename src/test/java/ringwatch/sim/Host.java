@@ -243,7 +243,11 @@ final class Host {
     }
 
     void rotateAdminToken(String hash) {
-        Objects.requireNonNull(service).setFolderSecrets(new FolderSecrets(hash, wallMicros(), null));
+        rotateAdminToken(hash, wallMicros());
+    }
+
+    void rotateAdminToken(String hash, long writtenMicros) {
+        Objects.requireNonNull(service).setFolderSecrets(new FolderSecrets(hash, writtenMicros, null));
     }
 
     Optional<NodeStatus> status() {

@@ -5,7 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
@@ -76,6 +79,31 @@ class OperationsTest {
         cluster.runFor(ofSeconds(3));
         assertThat(staff.waiting()).isEmpty();
         assertThat(operationsIn(staff)).hasSize(2);
+    }
+
+    /** The command of 0.2.0 writes no time. */
+    @ParameterizedTest
+    @CsvSource({"4, 0", "4, 1", "4, 4000000000000000", "5, 4000000000000000"})
+    void aRotationEndsJustTheOldTokensRequestsWhateverTimeItsCommandWrote(int format, long writtenMicros) {
+        var cluster = SimulatedCluster.inFormat(format, 1);
+        var staff = new Staff(cluster);
+        var ada = staff.hire("ada", Grant.Role.ADMIN);
+        staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+
+        var requests = Stream.of("old", "new")
+                .map(hash -> {
+                    cluster.hosts.forEach(host -> host.rotateAdminToken(hash, writtenMicros));
+                    cluster.runFor(ofSeconds(1));
+                    var asked = staff.save(
+                            new Grant(hash, Signature.FOLDER, Grant.Role.ADMIN),
+                            new Event.TokenGranted(new Grant("by " + hash, "cy", Grant.Role.ANALYST)));
+                    cluster.runFor(ofSeconds(1));
+                    return ((Receipt.Requested) asked).requests().getFirst();
+                })
+                .toList();
+
+        assertThat(staff.answer(ada, requests.getFirst(), true)).isInstanceOf(Fate.Refused.class);
+        assertThat(staff.answer(ada, requests.getLast(), true)).isInstanceOf(Fate.Counted.class);
     }
 
     private static List<SignedChange> operationsIn(Staff staff) {

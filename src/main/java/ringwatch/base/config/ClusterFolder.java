@@ -110,7 +110,7 @@ public final class ClusterFolder {
 
     /** Comes last, so that a crash leaves either a whole cluster or none. */
     public void complete(ClusterConfig config, boolean tls) {
-        write(new ConfigFile.Settings(tls, config, null, Tokens.random()));
+        write(new ConfigFile.Settings(tls, config, null, config.firstFormat() >= 5 ? Tokens.random() : null));
     }
 
     private void write(ConfigFile.Settings next) {

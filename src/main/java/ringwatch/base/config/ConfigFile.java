@@ -25,18 +25,23 @@ final class ConfigFile {
     static byte[] encode(Object content) {
         JsonNode settings = JSON.valueToTree(content);
         // An earlier release must not start a cluster that was created for a later format.
-        int format = content instanceof Settings all ? all.cluster.firstFormat() : 1;
+        int format = content instanceof Settings all ? all.format() : 1;
         var file = JSON.createObjectNode().put("format", format).put("checksum", checksum(settings));
         file.set("settings", settings);
         return (file.toPrettyString() + "\n").getBytes(UTF_8);
     }
 
-    /** What the file holds. Releases before format 5 lack the last two, which are {@link FolderSecrets}, and pass over them. */
+    /** What the file holds. Releases before format 5 lack the last two, which are {@link FolderSecrets}. */
     record Settings(
             boolean tls,
             ClusterConfig cluster,
             @Nullable Long rotatedMicros,
-            @Nullable String sealingKey) {}
+            @Nullable String sealingKey) {
+        /** An earlier release would drop the key when it writes the file anew. */
+        private int format() {
+            return Math.max(cluster.firstFormat(), sealingKey == null ? 1 : 5);
+        }
+    }
 
     /** The members, when they are no longer those of the settings. Earlier releases named no cluster. */
     record Roster(@Nullable UUID cluster, List<Member> members) {}

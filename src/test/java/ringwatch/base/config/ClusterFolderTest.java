@@ -45,6 +45,33 @@ class ClusterFolderTest {
     }
 
     @Test
+    void onlySettingsWithASealingKeyAreClosedToTheLastRelease() {
+        var folder = new ClusterFolder(dir);
+        var made = folder.prepare(spread("EUR"), 1, 1, null);
+        folder.complete(
+                new ClusterConfig(
+                        made.id(),
+                        1,
+                        1,
+                        made.currency(),
+                        made.zone(),
+                        made.members(),
+                        made.adminTokenHash(),
+                        made.rebuildAfter(),
+                        null,
+                        true,
+                        true,
+                        Lineage.NONE,
+                        4),
+                false);
+        assertThat(dir.resolve("cluster.json")).content().contains("\"format\" : 4");
+
+        assertThat(folder.addSealingKey()).isTrue();
+
+        assertThat(dir.resolve("cluster.json")).content().contains("\"format\" : 5");
+    }
+
+    @Test
     void theRosterOfAnotherClusterNamesNobodyAndShutsNobodyOut() throws IOException {
         var old = new ClusterFolder(dir.resolve("old"));
         old.setMembers(old.create(spread("EUR")).members().subList(1, 8));
