@@ -6,7 +6,7 @@
 
 **Cause.** Only the CSV reader knew such names.
 
-**Fix.** Its pattern became two kinds of `Qualifier`, which both readers use. A node reads such a field if `payee_country` is absent, and refuses a value that names no country. The JDK gives the longer codes and the English names.
+**Fix.** Its pattern became two kinds of `Qualifier`, which both readers use. A node reads such a field if `payee_country` is absent, and refuses a value that names no country. The JDK gave the longer codes and the English names, which were [too few](english-names-of-countries-were-refused.md).
 A resend matches a first copy that was saved with no country, as 0.2.0 saved it. The field is read only from format 5, since a node of 0.2.0 would give the resend 409.
 
 **Tests.** The three on countries in `InferencesTest`. Two failed before, and the third guards the resend.

@@ -1,7 +1,6 @@
 package ringwatch.base.input;
 
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -38,12 +37,12 @@ public final class CountryCodes {
         return code;
     }
 
-    /** Takes a code of two or three letters, or the English name. */
+    /** Takes a code of two or three letters, or an English name. */
     static Optional<String> meantBy(String text) {
         var given = text.strip().toUpperCase(Locale.ROOT);
         return given.length() == 2
                 ? Optional.of(MEANT.getOrDefault(given, given)).filter(code -> startsAt(code, 0))
-                : Optional.ofNullable(LongerNames.CODES.get(given));
+                : CountryNames.codeOf(given);
     }
 
     /** Any two letters, as an earlier release may have stored them. */
@@ -63,18 +62,5 @@ public final class CountryCodes {
         int first = text.charAt(start) - 'A';
         int second = text.charAt(start + 1) - 'A';
         return first >= 0 && first < LETTERS && second >= 0 && second < LETTERS ? first * LETTERS + second : -1;
-    }
-
-    /** Loaded only if one comes. */
-    private static final class LongerNames {
-        static final Map<String, String> CODES = new HashMap<>();
-
-        static {
-            for (var code : Locale.getISOCountries()) {
-                var place = Locale.of("", code);
-                CODES.put(place.getISO3Country(), code);
-                CODES.put(place.getDisplayCountry(Locale.ENGLISH).toUpperCase(Locale.ROOT), code);
-            }
-        }
     }
 }

@@ -190,7 +190,7 @@ public record Qualifier(String name, Kind kind) {
         };
         return Optional.of(new Qualifier(name, cautious))
                 .filter(_ -> !kind.isZone() || Zones.isOne(value) || Zones.isAbbreviation(value))
-                .filter(_ -> !kind.isCountry() || CountryCodes.meantBy(value).isPresent());
+                .filter(_ -> !kind.isCountry() || value.chars().anyMatch(Character::isLetter));
     }
 
     static boolean isOfAnotherThing(String name) {

@@ -6,10 +6,12 @@ import static ringwatch.serve.api.Caller.transfer;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.Times;
@@ -93,6 +95,48 @@ class InferencesTest {
             })
     void thePayeesCountryIsReadUnderAnotherName(String fields) {
         assertThat(send(fields).payeeCountry()).isEqualTo("IR");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TR | Turkey
+            TR | turkiye
+            CZ | Czech Republic
+            HK | Hong Kong
+            MM | Myanmar
+            MM | Myanmar (Burma)
+            US | United States of America
+            US | U.S.A.
+            RU | Russian Federation (the)
+            BA | Bosnia and Herzegovina
+            VC | St Vincent and the Grenadines
+            LC | Saint Lucia
+            CI | Cote d’Ivoire
+            KP | Korea (Democratic People’s Republic of)
+            KR | Republic of Korea
+            CD | Democratic Republic of the Congo
+            CG | Republic of the Congo
+            XK | Kosovo
+            """)
+    void aCountryHasSeveralEnglishNames(String code, String name) {
+        assertThat(send("'beneficiary_country':'" + name + "'").payeeCountry()).isEqualTo(code);
+        assertThat(send("'creditor':{'country':'" + name + "'}").payeeCountry()).isEqualTo(code);
+    }
+
+    @Test
+    void noCountryIsTakenForAnother() {
+        for (var code : Locale.getISOCountries()) {
+            var place = Locale.of("", code);
+            var fields = "'to_country':'%s','beneficiary_country':'%s'"
+                    .formatted(place.getISO3Country(), place.getDisplayCountry(Locale.ENGLISH));
+            assertThat(send(fields).payeeCountry()).isEqualTo(code);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Persien", "Korea", "Virgin Islands", "Иран"})
+    void anUnknownNameIsRefusedEvenIfNested(String name) {
+        post("'creditor':{'country':'" + name + "'}").isProblem(400, "creditor.country");
     }
 
     @Test
