@@ -11,4 +11,4 @@ The message is not read, since it may be only a quoted copy.
 
 **Test.** `ClearingFilesTest.soIsOneThatTheEnvelopeHoldsAsText`, which fails without the fix.
 
-**Cost.** An envelope that also carries a copy of its message as text now gets that line too. A packed or encrypted message is still not noticed.
+**Cost.** An envelope that also carries a copy of its message as text now gets that line too. It missed [packed and encrypted messages](a-packed-message-vanished.md).

@@ -8,12 +8,23 @@ import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
 import static ringwatch.serve.iso.Pacs008ReaderTest.transactions;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Times;
 
 class ClearingFilesTest {
@@ -56,17 +67,55 @@ class ClearingFilesTest {
                 "<![CDATA[<p:CdtTrf]]><![CDATA[TxInf/>]]>",
                 FIRST.replace("<", "&lt;"),
                 "  " + Base64.getEncoder().encodeToString(FIRST.getBytes(UTF_8)))) {
-            var items = transactions("<File><Body>" + text + "</Body>" + FIRST + "</File>");
-
-            assertThat(items).as(text).hasSize(3);
-            assertThatThrownBy(() -> items.getLast().get("id")).hasMessageStartingWith("Body at line 1: not read");
+            assertIsNamed(text);
         }
+    }
+
+    @Test
+    void soIsOneThatIsPacked() throws IOException {
+        var gzipped = new ByteArrayOutputStream();
+        var zipped = new ByteArrayOutputStream();
+        try (var gzip = new GZIPOutputStream(gzipped);
+                var zip = new ZipOutputStream(zipped)) {
+            gzip.write(FIRST.getBytes(UTF_8));
+            zip.putNextEntry(new ZipEntry("payments.xml"));
+            zip.write(FIRST.getBytes(UTF_8));
+        }
+
+        assertIsNamed(Base64.getMimeEncoder().encodeToString(gzipped.toByteArray()));
+        assertIsNamed(Base64.getMimeEncoder().encodeToString(zipped.toByteArray()));
+    }
+
+    @Test
+    @KnownBug("An encrypted message in an envelope gets no line")
+    void soIsOneThatIsEncrypted() throws GeneralSecurityException {
+        var cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        cipher.init(
+                Cipher.ENCRYPT_MODE, new SecretKeySpec(new byte[16], "AES"), new GCMParameterSpec(128, new byte[12]));
+
+        assertIsNamed(Base64.getEncoder().encodeToString(cipher.doFinal(FIRST.getBytes(UTF_8))));
+    }
+
+    private static void assertIsNamed(String body) {
+        var items = transactions("<File><Body>" + body + "</Body>" + FIRST + "</File>");
+
+        assertThat(items).as(body).hasSize(3);
+        assertThatThrownBy(() -> items.getLast().get("id")).hasMessageStartingWith("Body at line 1: not read");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<NbOfTxs>3</NbOfTxs>", "<NbOfTxs>2</NbOfTxs><CtrlSum>30</CtrlSum>"})
+    @KnownBug("A pacs.008's count and control sum are not checked")
+    void aMessageWithLessThanItsHeaderStatesDoesNotPassInSilence(String totals) {
+        assertThatThrownBy(() -> read(FIRST.replace("<NbOfTxs>2</NbOfTxs>", totals)))
+                .isInstanceOf(BadInput.class);
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "<File><Note><![CDATA[<b>Each GrpHdr</b> is signed]]></Note><Sgntr>MIIBPD94bWw=</Sgntr>%s</File>",
+                "<File><Sgntr>H4sIrRXbxvyHCLrUHdyN</Sgntr><Dgst>UEsDBRXbxvyHCLrUHdyN</Dgst><Ref>H4sI</Ref>%s</File>",
                 "<File><GrpHdr><MsgId>F</MsgId></GrpHdr>%s</File>",
                 "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:head.002.001.01'><Xchg><Pyld>%s</Pyld></Xchg></Document>",
                 "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><AppHdr/><Body>%s</Body><Sgntr/></Document>"

@@ -1,0 +1,17 @@
+# A packed message vanished
+
+**Found by** a developer (a model), by reading the fix for [a message in CDATA](a-message-in-cdata-vanished.md).
+
+**How it showed.** In a unit test, an envelope held a plain pacs.008 and a gzipped one in Base64. The packed one got no line.
+
+**Cause.** `MessageAsText` knew only how XML starts in Base64.
+
+**Fix.** It also knows the first ten bytes of gzip and zip. Such an element gets a line with status 400. Nothing is unpacked.
+
+**Turned down.** Looking only for `H4sI`, gzip's first three bytes. One signature in 16 million starts so, which is one in ten minutes at 30,000 a second.
+
+**Test.** `ClearingFilesTest.soIsOneThatIsPacked`, which failed before.
+
+**Cost.** A packed attachment in the envelope gets that line too, unlike one inside a pacs.008. So does a signature that starts like gzip, as about one in 2^41 does.
+
+**Still open.** Other kinds of packing get no line. Nor does an encrypted message, whose bytes look like a signature's. `soIsOneThatIsEncrypted` is expected to fail.
