@@ -12,3 +12,5 @@ The JDK's cache of stale addresses was not tried, since a request still waits ea
 **Tests.** `ChangedAuthorityTest.bothConnectAgainOnceTheNameServerIsLost`, which fails if `NodeUrl` asks the JVM for each request, and `SingleCallsTest`.
 
 **Cost.** Names now go through the JVM's resolver and its cache of 30 s, and one more call goes to the old address after a change. `StatusPoll`, the drivers of export targets and sign-in's link to its provider still resolve for themselves.
+
+`StatusPollTest.nodesAreStillAskedOnceTheNameServerIsLost` shows the first of those three, and is expected to fail. It waits 30 s for that cache.

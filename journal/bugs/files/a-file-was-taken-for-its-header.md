@@ -13,3 +13,5 @@
 **Tests.** `UnseenLineEndsTest` and `RecordsTest.aFileWithUnknownLineEndsIsNotTakenForAHeaderWithNoRows`, which fail without the fix. The tester's script now sees status 1.
 
 **Cost.** A file with no row is also refused if a column has a name such as `2024`. One or two rows of plain words, in a list of accounts or countries, still pass for names if only a printable character parts them from the header.
+
+`UnseenLineEndsTest.rowsOfPlainWordsOnTheHeadersLineAreRefused` shows what is left, and is expected to fail.

@@ -12,3 +12,5 @@ A line feed and a comma among the bytes are not enough, since the place name 上
 **Tests.** `UnseenLineEndsTest.aRowOfUtf16ThatUtf8WasAppendedToIsRefused`, which fails without the fix, and `otherScriptsAreSound`.
 
 **Cost.** A look at each row's last character, and two encodings of the cell's end if that is beyond Latin-1. An appended row of accounts shows only if its account has two digits in a row.
+
+`UnseenLineEndsTest.appendedAccountsWithNoDigitsAreReadOrRefused` shows what is left, and is expected to fail.

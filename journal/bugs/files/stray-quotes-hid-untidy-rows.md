@@ -15,3 +15,5 @@ At first that missed a first line that was too short. It now counts too if it ha
 **Cost.** A true note of that shape needs `--quotes csv`.
 
 **What cannot be told.** If the second of two neighbours is the bad row, it can look like the last line of a note. A first one that is short and has no such value looks like the start of one. The file is then valid CSV with one row, and is read so.
+
+`RecordsTest.aSoundRowSwallowsNoBadOne` shows what is left, and is expected to fail.

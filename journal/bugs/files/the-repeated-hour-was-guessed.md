@@ -24,3 +24,5 @@ We had turned down the node's clock, since a resend could then differ from its f
 **Cost.** In a cluster whose zone is a region, a live time is parsed twice. We did not time that. A payment of the first hour that first comes 50 to 70 minutes late is now dated an hour late.
 
 **What cannot be told.** A backlog that comes the next day has the same bytes for both hours. It gets the earlier instant, as the manual says.
+
+`InferencesTest.aLateOneKeepsItsHour` shows what is left, and is expected to fail.

@@ -18,3 +18,15 @@ In each, any other answer is wrong for another sender of the same bytes. The man
 
 Two more are bounds, which refuse with their cause and lose nothing. A check reads all of a transfer's outcomes, so after 100 only the whole rest can be returned.
 Each stray quote makes the reader start the file again, so it stops after 100 and asks for `--quotes none`.
+
+## Tests that are expected to fail
+
+Each takes the side of the sender whom today's answer fails. Other tests hold today's answer, so a cure needs something more to tell the two apart.
+
+| The limit | Test |
+| --- | --- |
+| A short mask | `LabelsAndMasksTest.norDoesAShortMask` |
+| A currency beside an IBAN | `LabelsAndMasksTest.theCurrenciesOfOneIbanAreTwoAccounts` |
+| A count or control sum | `ClearingFilesTest.aMessageWithLessThanItsHeaderStatesDoesNotPassInSilence` |
+| A `TxId` alone under a new `MsgId` | `ResendsTest.aResendWithOnlyATxIdGetsItsRowUnderANewMsgId` |
+| A doubtful title | `RecordsTest.soundRowsBelowATitleThatNamesAColumnAreRead` |

@@ -10,7 +10,7 @@
 | `durum=reddedildi` | A state: "declined" | Any unknown column, such as `kanal=mobil` | Ignores it. For a CSV file it lists the column |
 | The line `Asiakas,Tili` right below `BEA,bea` | A second header | An account and its customer | Reads it as a row |
 
-One more word in a list would pass each example, and fail the next. Refusing all unknown columns would break the rule that they are ignored, on which 0.2.0's clients rely. The last three have tests that are expected to fail.
+One more word in a list would pass each example, and fail the next. Refusing all unknown columns would break the rule that they are ignored, on which 0.2.0's clients rely. The first and the last three have tests that are expected to fail.
 
 ## `NbOfTxs` and control sums
 

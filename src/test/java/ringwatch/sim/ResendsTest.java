@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
@@ -48,6 +49,17 @@ class ResendsTest {
 
         assertThat(cluster.submit(cluster.leader(), later)).isInstanceOf(Outcome.PossibleDuplicate.class);
         assertThat(sendAtOnce(cluster.leader(), payment)).containsExactly(new Outcome.Decided(row));
+    }
+
+    @Test
+    @KnownBug("A true resend with only a TxId and a new MsgId gets 409")
+    void aResendWithOnlyATxIdGetsItsRowUnderANewMsgId() {
+        var transaction = Messages.transaction("T1", "5");
+        var first = Messages.transfers(Messages.document("M1", transaction)).getFirst();
+        var again = Messages.transfers(Messages.document("M2", transaction)).getFirst();
+        var row = cluster.decide(cluster.leader(), first);
+
+        assertThat(sendAtOnce(cluster.leader(), again)).containsExactly(new Outcome.Decided(row));
     }
 
     @Test

@@ -162,6 +162,19 @@ class LabelsAndMasksTest {
         assertNamesNobody(id, "masked");
     }
 
+    /** A ledger's own number has the same form, and {@link #anOrdinaryIdStays} keeps it. */
+    @Test
+    @KnownBug("A short mask is taken for an account")
+    void norDoesAShortMask() {
+        assertNamesNobody("X4417", "masked");
+    }
+
+    @Test
+    @KnownBug("Two accounts that differ only by a currency beside their IBAN are taken for one")
+    void theCurrenciesOfOneIbanAreTwoAccounts() {
+        assertThat(Names.account("payee", IBAN + "EUR")).isNotEqualTo(Names.account("payee", IBAN + "USD"));
+    }
+
     @Test
     void underscoresBeforeAWholeNumberAreOnlyPadding() {
         assertThat(Names.account("payee", "M9____0000000000000696")).isEqualTo("M9____0000000000000696");

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Transfer;
@@ -69,6 +70,15 @@ class InferencesTest {
             now = other;
             assertThat(timeOf("")).isEqualTo(FIRST);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({SECOND + ", 2026-10-25T01:45:00Z", FIRST + ", 2026-10-25T01:25:00Z"})
+    @KnownBug("A payment from the repeated hour that has no offset and comes late can be dated an hour off")
+    void aLateOneKeepsItsHour(String made, String comes) {
+        now = comes;
+
+        assertThat(timeOf("")).isEqualTo(made);
     }
 
     @Test

@@ -2,6 +2,7 @@ package ringwatch.tools.dataset;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static ringwatch.tools.dataset.TransferReaderTest.PARSER;
 
 import java.io.IOException;
@@ -107,6 +108,14 @@ class RecordsTest {
         var text = "id,payer,payee,amount,memo,ref\nT1,A,B,5,\"Rent\nT2,C,D,7,TV 55\",r\n";
 
         assertThat(readUnchecked(FileKind.LIVE, text)).hasSize(2).allMatch(it -> it.contains("lines 2 to 3"));
+    }
+
+    @Test
+    @KnownBug("Stray quotes in two neighbouring rows, of which one is bad, pass for one row with a note of two lines")
+    void aSoundRowSwallowsNoBadOne() throws IOException {
+        var text = "id,payer,payee,amount,memo\nT1,A,B,5,\"Rent\nT2,C,D,TV 55\"\n";
+
+        assertThat(read(FileKind.LIVE, text, Optional.empty())).hasSize(2);
     }
 
     @Test
@@ -217,6 +226,17 @@ class RecordsTest {
         assertThatThrownBy(() -> readUnchecked(kind, text)).hasMessageContaining("--header-line file.csv=" + header);
         assertThat(read(kind, text, Optional.empty(), Map.of("file.csv", header)))
                 .containsExactly("A");
+    }
+
+    @Test
+    @KnownBug("A doubtful title stops a file, so its sound rows are not loaded")
+    void soundRowsBelowATitleThatNamesAColumnAreRead() {
+        var text = "Subject,Mules\nFrom,Police\nsubject,flag\nA,mule\n";
+        var rows = new ArrayList<String>();
+
+        var stop = catchThrowableOfType(BadInput.class, () -> rows.addAll(readUnchecked(FileKind.FLAGS, text)));
+
+        assertThat(rows).as("stopped by %s", stop).containsExactly("A");
     }
 
     /** Its bytes are also those of two rows with a lone quote each. */

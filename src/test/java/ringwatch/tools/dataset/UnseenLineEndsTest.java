@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
+import ringwatch.base.input.BadInput;
 
 class UnseenLineEndsTest {
     private static final String COUNTRIES = "country,source~IR,FATF~KP,UN~";
@@ -78,6 +80,22 @@ class UnseenLineEndsTest {
 
             assertThatThrownBy(rows.getLast()::event).hasMessageContaining("rows in UTF-8");
         }
+    }
+
+    @Test
+    @KnownBug("One or two rows of plain words on the header's line pass for names of columns")
+    void rowsOfPlainWordsOnTheHeadersLineAreRefused() throws IOException {
+        var file = file(COUNTRIES, UTF_8);
+
+        assertThatThrownBy(() -> rows(FileKind.HIGH_RISK, file)).isInstanceOf(BadInput.class);
+    }
+
+    @Test
+    @KnownBug("Accounts in UTF-8 that are appended to UTF-16 go unnoticed, unless one has two digits in a row")
+    void appendedAccountsWithNoDigitsAreReadOrRefused() throws IOException {
+        var file = Files.writeString(file("\uFEFFaccount,name\nANN,Ann", UTF_16LE), "\nBOB,Bob", APPEND);
+
+        assertThat(rows(FileKind.ACCOUNTS, file)).map(TableRow::isValid).isNotEqualTo(List.of(true));
     }
 
     /** The bytes of these hold line feeds and commas. */
