@@ -1,22 +1,28 @@
 package ringwatch.sim;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 
 /** Stories of overload, on seeds on which they have failed: see journal/bugs/overload/overload-stories-turn-on-their-seeds.md. */
 class OtherSeedsTest {
     @ParameterizedTest
-    @CsvSource({
-        "WRITERS, 1054", "WRITERS, 2054", "WRITERS, 3054", "WRITERS, 4054",
-        "CHECKS, 5054", "WRITERS, 5054", "WRITERS, 8054", "WRITERS, 9054",
-        "WRITERS, 10054", "WRITERS, 13054", "WRITERS, 15054", "WRITERS, 16054"
-    })
+    @MethodSource
     void noisyHosts(Bottleneck bottleneck, long seed) {
         SurgeTest.assertThatNoisyHostsRefuseNothingNeedlessly(bottleneck, seed);
+    }
+
+    static Stream<Arguments> noisyHosts() {
+        return Stream.concat(
+                LongStream.rangeClosed(1, 20).mapToObj(shift -> Arguments.of(Bottleneck.WRITERS, 1000 * shift + 54)),
+                Stream.of(Arguments.of(Bottleneck.CHECKS, 5054L)));
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 
 /** One shard is much larger than the average, by which nodes judge their room. */
 class LargeShardsTest {
@@ -37,11 +38,24 @@ class LargeShardsTest {
 
     @Test
     void aNewNodeGetsItsShareThoughTheFirstShardDoesNotFit() {
+        assertThatANewNodeGetsItsShare(1);
+    }
+
+    @Test
+    @KnownBug("A new node stays below its share if none of the fullest nodes' shards fits")
+    void orNoneOfTheFirst() {
+        assertThatANewNodeGetsItsShare(Integer.MAX_VALUE);
+    }
+
+    private void assertThatANewNodeGetsItsShare(int mostTooLarge) {
         cluster.fits = (node, _) -> node != 9;
         cluster.resize(new Resize.Add(PaperCluster.member(9, 'a')));
         cluster.round();
-        int offeredFirst = cluster.placement.shardsOf(9).nextSetBit(0);
-        cluster.fits = (_, shard) -> shard != offeredFirst;
+        var tooLarge = cluster.placement.shardsOf(9).stream()
+                .limit(mostTooLarge)
+                .boxed()
+                .toList();
+        cluster.fits = (_, shard) -> !tooLarge.contains(shard);
 
         cluster.settle();
 

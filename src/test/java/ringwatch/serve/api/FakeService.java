@@ -61,6 +61,7 @@ import ringwatch.tools.audit.Totals;
 
 /** A node that keeps what it is sent and approves it, unless a test sets another outcome. */
 class FakeService implements Service, Intake, Results, Imports {
+    volatile boolean hasSecondApprovals;
     volatile FolderSecrets secrets = new FolderSecrets("", 0, new SealingKey("of this cluster"));
     final List<Event> saved = new ArrayList<>();
     final Map<String, Grant> knownHere = new ConcurrentHashMap<>();
@@ -180,7 +181,7 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public boolean isSupervised(String adminTokenHash) {
-        return true;
+        return hasSecondApprovals;
     }
 
     @Override

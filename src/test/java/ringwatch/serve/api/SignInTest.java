@@ -73,6 +73,7 @@ class SignInTest {
 
     @Test
     void underSecondApprovalsAnAdminWhoHasSignedInPadsNoAccount() {
+        served.node.hasSecondApprovals = true;
         var ben = LocalProvider.signIn(admin, "s2", claims("ben", "ops"));
 
         ben.submit(Caller.transfer("padding", "P", "Q", "50")).isProblem(403, "not a sign-in");

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.cluster.log.ReplicatedLog;
 
 class BadDisksTest extends OnMembers {
@@ -227,6 +228,22 @@ class BadDisksTest extends OnMembers {
 
         assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved", "more", "after more");
         assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+    }
+
+    @Test
+    @KnownBug("A member sets its whole log aside unless one other has both its missing entries and those around them")
+    void neighbouringGapsAreFilled() throws IOException {
+        closeSegments("kept");
+        var segments = List.of(closeSegments("saved"), closeSegments("more"));
+        members.stop(FIVE);
+        for (int node : FIVE) {
+            Files.delete(segments.get(node % 2).get(node));
+        }
+        members.start(FIVE);
+        Members.pause(Duration.ofSeconds(10));
+
+        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+        assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved", "more", "after more");
     }
 
     @Test
