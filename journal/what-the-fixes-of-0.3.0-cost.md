@@ -42,3 +42,13 @@ The same command then timed `cf360f68` against `a91bbf73`, which adds the index 
 | p99 at 15,000, in ms | 44.5, 37.6, 38.8 | 38.5, 39.7, 37.5 |
 
 That median is 12 percent higher, but within the range of the runs before.
+
+It then timed `fb3a680f` against `4f01bf34`, which adds the mended admission, the position of a batch's look-up, hubs that are read ahead, and the compilers' new priorities. No run had a wrong answer.
+
+| | Before | After |
+| --- | --- | --- |
+| The nodes' cores at 3,000 a second | 4.44, 3.23, 3.40 | 3.70, 2.96, 3.49 |
+| At 15,000 a second | 11.61, 6.94, 6.91 | 7.00, 7.50, 6.98 |
+| p99 at 15,000, in ms | 106.0, 38.3, 38.1 | 37.8, 38.3, 37.7 |
+
+That median is 1 percent higher. In the very first run the machine waited 1,161 s for its host, and only that run had timeouts.

@@ -14,7 +14,7 @@ Another model judged all 50 against the manual of 0.3.0, and read the code where
 | After a stall, an answer can take seconds, and need not be a timeout | Open | It is right, but late |
 | The deadline runs from reading the request, but not for a large one | Reworded | Its lines are meant to arrive as they are let in. The guarantees now say so too |
 | Full size failed at 30,000 a second | Open | [The likely cause is fixed](bugs/checks/a-full-mule-filter-made-every-check-dearer.md), but the run was not repeated |
-| Payments to a hub can time out | Open | No longer after a restart. Still at its first reading, and always if it outgrows the heap |
+| Payments to a hub can time out | Open | Only in the first moments after its import or a change of shards, and always if it outgrows the heap |
 | A stall of all of a shard's writers brings timeouts and refusals | Open | Those are allowed. An alert that then takes over 5 s is not |
 | A true ring can be approved, with a weak alert | Sound | Every ring owes an alert, and gets it. Grading is intended, and `strict` turns it off |
 | A retention narrows the promises | Sound | It is off until an operator asks to forget |
@@ -30,20 +30,20 @@ Another model judged all 50 against the manual of 0.3.0, and read the code where
 | A full disk refuses an admin, but takes a retention | Reworded | It takes one. The guarantees lacked that |
 | A full-size node has 16 GiB, or 32 | Reworded | 16 was measured, and 32 is advised |
 | No test runs two releases together, and the times of faults are old | Fixed | `LastReleaseIT` does. The times are still old, and marked so |
-| A UETR that was saved with capitals needs its stored spelling | Open | A pacs.008 or a status report finds it in any. A path needs the stored one |
+| A UETR that was saved with capitals needs its stored spelling | Fixed | From format 5, every path takes any spelling |
 | An equal resend can get 409 | Open | Another end-to-end id or key is other content. But a true resend gets 409 too, under a new `MsgId` or if it was only presumed and its payee has become suspect |
-| An action with no `seen` is not checked | Open | Fixed for [flags](bugs/casework/a-late-action-cleared-a-new-flag.md) and [releases](bugs/casework/a-release-with-no-view-passed-everything.md). On a case it can still undo its author's own later action |
+| An action with no `seen` is not checked | Fixed | For [flags](bugs/casework/a-late-action-cleared-a-new-flag.md), [releases](bugs/casework/a-release-with-no-view-passed-everything.md) and [cases](bugs/casework/a-late-action-undid-its-authors-own.md) |
 | A late change undoes nothing, but the Java client fears that it could | Reworded | The client sends a position, so it cannot. It reports the change because that may be saved |
 | A partial return with no `RtrId` can count twice | Fixed | The second gets 409 |
-| Some outcomes of a saved payment are refused | Open | A bare `TxId`, a payment with no id of its own, and a partial return after 100 outcomes |
-| A trace is complete at an exempt account, and has further limits | Open | It should say incomplete there, and reach 10,000 legs |
-| An empty page of a bank's alerts need not be the end | Open | A reader that stops there gets the rest late |
+| Some outcomes of a saved payment are refused | Open | A bare `TxId`, and a partial return after 100 outcomes |
+| A trace is complete at an exempt account, and has further limits | Open | [It is now incomplete there](bugs/casework/a-trace-was-complete-at-an-exempt-account.md). Its bounds on reading stay |
+| An empty page of a bank's alerts need not be the end | Fixed | [It gives 503 instead](bugs/casework/an-empty-page-of-a-banks-alerts-was-not-the-end.md) |
 | That feed's cursor shows the cluster's count of alerts | Sound | The limit is on what an item shows. The count names no account or transfer |
-| The feed of changes leaves some out | Open | Outcomes have their own feed. A rotation, a lost node and a reset of the clock are in none |
+| The feed of changes leaves some out | Open | [Operations are listed now](bugs/api/the-feed-lacked-operations.md). Outcomes have their own feed |
 | Cases from weak alerts are in no feed | Fixed | [From format 5 on](bugs/casework/the-feed-lacks-cases-from-weak-alerts.md) |
 | Holds do not expire while clocks disagree | Sound | The cluster cannot know then that their time is up. They expire afterwards |
 | An analyst may report fraud, but not send outcomes | Sound | Outcomes come from the paying bank or the hub. An analyst reports by the transfer's own call |
-| A node that is cut off answers `/v1/overview` unchecked | Open | It tells which nodes are not ready, and why, where 503 is due |
+| A node that is cut off answers `/v1/overview` unchecked | Open | [It goes by the tokens that it last knew](bugs/api/a-cut-off-node-checked-no-token.md) |
 | `/v1/sign-in` needs a token | Reworded | It needs none |
 | A request for approval ends with its token, but not with its session | Reworded | Both hold, and the page on oversight now says so |
 | One run had 4 percent timeouts at a low rate | Open | [Mostly a slow shared disk](following-the-money.md#the-stall). A second of them beside wide traces is unexplained |

@@ -7,35 +7,48 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A bank's token read other banks' hard searches](api/a-bank-saw-other-banks-searches.md)
 - [A caller in a port's first moment could end its node](api/a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](api/a-change-held-up-in-the-network.md)
+- [A node that was cut off answered `/v1/overview` to any token](api/a-cut-off-node-checked-no-token.md)
 - [After a restore, a disabled token's request could be approved](api/a-disabled-tokens-request-was-approved.md)
+- [A field that repeats its outcome gets 400](api/a-field-that-repeats-its-outcome.md)
 - [A handshake outlived its authority](api/a-handshake-outlived-its-authority.md)
 - [A change that got 504 was saved however late, and undid newer ones](api/a-late-copy-undid-newer-changes.md)
+- [A sign-in got 401 if the provider began a new key at that moment](api/a-new-key-refused-a-sign-in.md)
+- [A passed check refused a settlement](api/a-passed-check-refused-a-settlement.md)
 - [A position from before a restore guarded nothing](api/a-position-from-before-a-restore.md)
+- [A renewed intermediate authority was taken for its forerunner](api/a-renewed-intermediate-was-taken-for-its-forerunner.md)
 - [A request outlived the sign-in or token that it rested on](api/a-request-outlived-its-authority.md)
 - [A restore revived an admin token that had been rotated](api/a-restore-revived-a-rotated-admin-token.md)
 - [A restore brought back revoked tokens, and did not say so](api/a-restore-revived-tokens-unsaid.md)
 - [A restore revived revoked tokens, and the metrics named banks](api/a-restore-revived-tokens.md)
 - [A request was carried out after its token's revocation had answered](api/a-revoked-token-ended-its-request.md)
+- [A rotation went by the operator's clock](api/a-rotation-went-by-the-operators-clock.md)
 - [A cut of under a second hid a hang-up](api/a-short-cut-hid-a-hang-up.md)
 - [A rejection that only waited got a settlement refused](api/a-waiting-rejection-barred-a-settlement.md)
 - [An ID token for another client, or for nobody, signed in](api/an-id-token-for-another-client-signed-in.md)
+- [`token rotate` of 0.2.0 dropped the sealing key](api/an-older-command-dropped-the-sealing-key.md)
 - [An upgrade to HTTP/2 with a body hung](api/an-upgrade-that-expects-to-continue.md)
-- [Backups hold the sign-in provider's secret](api/backups-hold-the-providers-secret.md)
+- [Backups held the sign-in provider's secret](api/backups-hold-the-providers-secret.md)
 - [A connection that broke in its first head wrote an error into the log](api/broken-connections-filled-the-log.md)
 - [A caller with no token could end a node, or keep everybody out](api/callers-with-no-token.md)
 - [The install recipe put every key on every host](api/every-host-got-every-key.md)
 - [Lines that need a second approval spoiled their neighbours](api/lines-that-wait-spoiled-their-neighbours.md)
+- [A flood of made-up codes kept people from signing in](api/made-up-codes-kept-people-out.md)
 - [Under second approvals, one admin could get a held payment approved](api/one-admin-took-facts-from-the-checks.md)
 - [Under second approvals, one admin could undo a leg](api/one-admin-undid-a-leg.md)
+- [Under second approvals, one admin could weaken a finding](api/one-admin-weakened-a-finding.md)
 - [One bank's connections shut out the others](api/one-banks-connections-shut-out-the-others.md)
+- [Pairs of outcomes took a trip through the log each](api/pairs-of-outcomes-took-a-trip-each.md)
 - [One ping for each change ended HTTP/2 sessions](api/pings-ended-http2-sessions.md)
 - [`token rotate` ended no request of the old token](api/requests-outlived-a-rotation.md)
 - [`token revoke` reported 404 for the token that it had revoked](api/revoke-reported-404.md)
 - [`token rotate` as root left the old token working, and the nodes unable to start](api/rotate-as-root-locked-nodes-out.md)
+- [The feed of changes lacked rotations, lost nodes and resets of the clock](api/the-feed-lacked-operations.md)
+- [Sign-in could not use EdDSA, a signed UserInfo or over 200 groups](api/three-kinds-of-provider-could-not-be-used.md)
 - [Two changes of the retention at once undid each other](api/two-changes-of-retention-undid-each-other.md)
 
 ## Casework and the console
 
+- [Opening a case from a forgotten alert made no case, and ended every export](casework/a-case-was-opened-from-a-forgotten-alert.md)
 - [A timeout never expired once a case had been opened from its weak alert](casework/a-cleared-weak-case-never-expired.md)
 - [An action that kept a case as it was got 200, and was not saved](casework/a-correction-was-taken-for-a-resend.md)
 - [A trace that `hops` had cut short said that it was complete](casework/a-cut-trace-said-complete.md)
@@ -43,6 +56,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A mule flag on a customer's email succeeded, and stopped nothing](casework/a-flagged-email-stopped-nothing.md)
 - [A huge open case hid the later cases of its shard](casework/a-huge-case-hid-later-ones.md)
 - [A late action cleared a mule flag that was set after it was sent](casework/a-late-action-cleared-a-new-flag.md)
+- [An action on a case with no `seen` could undo its author's later action](casework/a-late-action-undid-its-authors-own.md)
+- [A late copy of a closing undid its author's taking](casework/a-late-closing-undid-a-taking.md)
 - [A late copy of a request let an approval pass that had got 412](casework/a-late-copy-moved-a-request.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](casework/a-leg-outlived-its-confirmed-alert.md)
 - [A mule that was cleared and flagged anew was paid, with no objection](casework/a-mule-flagged-anew-was-paid.md)
@@ -58,10 +73,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restored cluster released transfers that had been rejected](casework/a-restored-cluster-released-by-itself.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](casework/a-stale-action-undid-a-later-change.md)
 - [A trace missed that a payment dated ahead was forgotten](casework/a-trace-missed-a-payment-dated-ahead.md)
+- [A trace that ended at an exempt account called itself complete](casework/a-trace-was-complete-at-an-exempt-account.md)
 - [A transfer outlived the case that cited it, and was paid as clean](casework/a-transfer-outlived-the-case-that-cited-it.md)
 - [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
 - [An account's page lost the rings that passed through it](casework/an-accounts-page-lost-its-rings.md)
 - [An account's page missed old weak rings](casework/an-accounts-page-missed-old-weak-rings.md)
+- [An analyst's old case left her own queue](casework/an-analysts-old-case-left-her-queue.md)
+- [An empty page of a bank's alerts was not the end](casework/an-empty-page-of-a-banks-alerts-was-not-the-end.md)
 - [After a restore, an export skipped cases that analysts had opened](casework/an-export-skipped-opened-cases-after-a-restore.md)
 - [During an import of flags, an analyst was told that a colleague had acted](casework/an-import-passed-for-a-colleague.md)
 - [A reader missed a forgotten case that an analyst had opened, and got no 410](casework/an-opened-case-was-forgotten-with-no-410.md)
@@ -77,6 +95,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The console said untrue things](casework/console-said-untrue-things.md)
 - [*Release anyway* got 409 during an upgrade](casework/despite-failed-across-releases.md)
 - [The feed of changes lacked the end of three kinds of sign-in](casework/ends-of-sessions-were-not-in-the-feed.md)
+- [Evidence that was back in force showed as withdrawn](casework/evidence-that-was-back-showed-as-withdrawn.md)
 - [Expired tokens of banks slowed every search, until it got 503](casework/expired-bank-tokens-stopped-searches.md)
 - [Expiry of much-cited holds halted each leader in turn](casework/expiry-halted-every-leader.md)
 - [Full disks refused the approval that would free them](casework/full-disks-refused-the-approval-that-frees-them.md)
@@ -91,10 +110,14 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Pages promised flags, passed over news, and hid transfers](casework/pages-that-hid-or-promised-things.md)
 - [Pages counted a colleague's warning as seen without showing it](casework/pages-vouched-for-unshown-warnings.md)
 - [Putting a case back hid its reopening from a release with no `seen`](casework/putting-back-hid-a-reopening.md)
+- [*Reject all* with no `seen` was refused for a change that came before its transfer](casework/reject-all-with-no-view-was-refused.md)
+- [A mule's rejected tries ended a trace](casework/rejected-tries-ended-a-trace.md)
+- [*Release all* vouched for a flag that it never showed](casework/release-all-vouched-for-an-unseen-flag.md)
 - [*Release anyway* counted above a later confirmation of fraud](casework/release-counted-above-a-confirmation.md)
 - [Under a retention, a reused id took resolutions out of their feed](casework/reused-id-hid-resolutions.md)
 - [The answer to `take` vouched for a release that its author had not seen](casework/taking-a-case-vouches-for-a-release.md)
 - [The console did not show that a restore had paused expiry](casework/the-console-hid-a-pause-of-expiry.md)
+- [The cursor that a restored cluster named repeated opened cases](casework/the-cursor-after-a-restore-repeated-opened-cases.md)
 - [The feed of cases lacks those that were opened from weak alerts](casework/the-feed-lacks-cases-from-weak-alerts.md)
 - [On a case, the header did not stand in for `seen`](casework/the-header-was-no-seen-on-a-case.md)
 - [A trace took a forgotten payment for none, and ignored partial returns](casework/trace-took-forgotten-for-absent.md)
@@ -118,6 +141,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A node that got ready quickly inherited no checks](checks/a-rebuilt-node-inherited-no-checks.md)
 - [After a restart, payments to a large hub timed out](checks/a-restart-forgot-the-hubs.md)
 - [A search that is itself too large (open)](checks/a-search-that-is-too-large.md)
+- [The first payments to a large hub timed out on a node that had never read it](checks/a-stand-in-had-never-read-the-hub.md)
 - [`HardSearchesIT` failed on a busy machine](checks/a-test-of-hard-searches-turned-on-noise.md)
 - [A very large search waited for two other banks' to end](checks/a-very-large-search-waited-for-two-others.md)
 - [A transfer's alerts waited for its slowest check](checks/alerts-waited-for-the-slowest-check.md)
@@ -125,6 +149,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A payment that closed a ring was approved, when a cached list changed during its search](checks/an-empty-plan-counted-as-no-ring.md)
 - [A hub's older sketch replaced a newer one, and `near_mule` was missed](checks/an-older-sketch-replaced-a-newer.md)
 - [On a small heap, payments to a hub ended every copy of its shard](checks/caches-outgrew-a-small-heap.md)
+- [Edges that a retention had forgotten kept other hubs out of memory](checks/forgotten-edges-kept-hubs-out.md)
 - [On two cores, hard searches made another bank's alert late](checks/hard-searches-on-two-cores.md)
 - [Flagging many busy accounts ended nodes, and again at each start](checks/many-busy-mules-ended-every-node.md)
 - [Searches of middling size are charged to nobody (open)](checks/middling-searches-are-charged-to-nobody.md)
@@ -143,6 +168,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## The Java client
 
+- [A lost name server stopped the archiver](client/a-lost-name-server-stopped-the-archiver.md)
 - [A proxy's 503 hid a change that was saved](client/a-proxys-503-hid-a-saved-change.md)
 - [Behind a proxy, the console hid that a release may have been done](client/a-proxys-page-hid-the-doubt.md)
 - [`bench` missed the first refusals of a run](client/bench-missed-the-first-refusals.md)
@@ -160,12 +186,15 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 - [A bridged partition timed transfers out](cluster/a-bridged-partition-timed-out.md)
 - [A node that had been cut off saved a transfer a second time](cluster/a-cut-off-node-saved-a-transfer-again.md)
+- [An `upgrade --finish` that failed could take effect later](cluster/a-failed-finish-could-take-effect-later.md)
 - [A node that gave up its seat kept its whole log for good](cluster/a-former-member-kept-its-log.md)
+- [A healed disk kept a declared loss that had ended, and acknowledged transfers were lost](cluster/a-healed-disk-kept-an-ended-loss.md)
 - [`init` took host names that no node could call](cluster/a-host-that-no-node-could-call.md)
 - [A link of the log connected to itself, and a killed node could not start again](cluster/a-link-connected-to-itself.md)
 - [A link held a stopped node's port](cluster/a-link-held-a-stopped-nodes-port.md)
 - [A log-only node never regained its seat](cluster/a-log-only-node-never-regained-its-seat.md)
 - [A lost name server froze all sites](cluster/a-lost-name-server-froze-all-sites.md)
+- [A lost site leaves no member to spare (open)](cluster/a-lost-site-leaves-no-member-to-spare.md)
 - [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
 - [A one-way firewall hid alerts](cluster/a-one-way-firewall-hid-alerts.md)
 - [A proposal that met its leader stepping down could end the node](cluster/a-proposal-met-a-leader-stepping-down.md)
@@ -182,20 +211,25 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`down` depended on the folder's lock, and did not hold it](cluster/down-and-the-folders-lock.md)
 - [Former members started a second log](cluster/former-members-started-a-second-log.md)
 - [`nodes add` started a node that was declared lost](cluster/nodes-add-started-a-lost-node.md)
+- [`nodes lost` could halt a node whose disk was full](cluster/nodes-lost-on-a-full-disk.md)
 - [`nodes lost` skipped running nodes](cluster/nodes-lost-skipped-running-nodes.md)
-- [`nodes lost` exits with 0 while the log still waits (open)](cluster/nodes-lost-trusts-a-stored-declaration.md)
+- [`nodes lost` exited with 0 while the log still waited](cluster/nodes-lost-trusts-a-stored-declaration.md)
 - [Nodes that joined together got too few shards](cluster/nodes-that-joined-together-got-too-few-shards.md)
+- [While a site is away, a restart of one of the last three members stops the log (open)](cluster/one-of-the-last-three-restarts.md)
+- [Nodes were ready before their code was compiled (open in part)](cluster/ready-before-compiled.md)
 - [A node that reached only a copy which was cut off from the log stayed ready](cluster/ready-beside-a-stale-copy.md)
 - [Removing all five members of the log never ended](cluster/removing-all-members-never-ended.md)
 - [A graph node that returned after a loan was ready with no shards](cluster/returned-node-held-nothing.md)
 - [An old cluster's `nodes.json` locked a restored node out](cluster/roster-of-another-cluster.md)
 - [A node that could not be seated held up every replacement](cluster/seat-offered-to-a-node-out-of-reach.md)
 - [The simulator missed long rebuilds, and two planted bugs](cluster/simulator-missed-rebuilds.md)
-- [Members that answer slowly elect nobody (open)](cluster/slow-answers-elect-nobody.md)
+- [Members that answered slowly elected nobody](cluster/slow-answers-elect-nobody.md)
 - [Five small mismatches with libraries and standards](cluster/small-mismatches-with-standards.md)
+- [Some members came to lead without a drill](cluster/some-leaders-had-no-drill.md)
 - [`status` called a sound cluster down](cluster/status-called-a-sound-cluster-down.md)
 - [The archiver kept the old authority](cluster/the-archiver-kept-the-old-authority.md)
 - [After three nodes were killed, the log came back before the shards](cluster/the-log-came-back-before-the-shards.md)
+- [At a later start, the log waits again for a lost member (open)](cluster/the-log-waited-again-for-a-lost-member.md)
 - [The only member that all could reach went unelected](cluster/the-only-reachable-member-went-unelected.md)
 - [Two commands created one cluster, and it refused its own admin token](cluster/two-commands-created-one-cluster.md)
 - [`up` waited for a node that had left](cluster/up-waited-for-a-node-that-had-left.md)
@@ -203,6 +237,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## Exports and feeds
 
 - [A bank's feed skipped a report of fraud](exports/a-banks-feed-skipped-a-report.md)
+- [A case that was forgotten in mid-read was skipped](exports/a-case-was-forgotten-in-mid-read.md)
 - [A feed's cursor from before a restore skipped items](exports/a-cursor-from-before-a-restore.md)
 - [A half-copied `nodes.json` ended an exporter](exports/a-half-copied-roster-ended-the-export.md)
 - [A NUL in the provider's settings stopped the export of changes](exports/a-nul-stopped-the-export.md)
@@ -225,13 +260,19 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A rejection with a bare `OrgnlTxId` undid another bank's payment](files/a-bare-txid-matched-another-payment.md)
 - [A changed file undid later changes](files/a-changed-file-undid-later-changes.md)
 - [A chunk of valid rows ended an import with 413](files/a-chunk-grew-past-its-limit.md)
+- [JSON's `beneficiary_country` was ignored](files/a-country-under-another-name.md)
 - [A damaged `.gz` saved altered rows, and what followed a member vanished](files/a-damaged-archive-was-saved.md)
+- [A declined `credit_transfer` was saved](files/a-declined-credit-transfer-was-saved.md)
 - [A duplicate's rejection under a scheme's own code undid the payment](files/a-duplicate-under-a-schemes-own-code.md)
 - [A file that was replaced during its import was read as the old one](files/a-file-replaced-during-its-import.md)
+- [A file was taken for its header](files/a-file-was-taken-for-its-header.md)
 - [A status report did not find a UETR that was saved in mixed case](files/a-follow-up-missed-a-uetr-in-mixed-case.md)
 - [A state, zone or currency under an unknown name was ignored](files/a-meaning-under-an-unknown-name.md)
+- [A message in CDATA vanished](files/a-message-in-cdata-vanished.md)
 - [A name was taken for a duplicate's code](files/a-name-was-taken-for-a-duplicates-code.md)
+- [A packed message vanished](files/a-packed-message-vanished.md)
 - [A return that was only pending undid its payment](files/a-pending-return-was-booked.md)
+- [A flag's reason, or another payment's state, refused a sound row](files/a-reason-or-another-payment-refused-a-row.md)
 - [A refused row decided how a whole file was read](files/a-refused-row-settled-the-spelling.md)
 - [A rejected group in a pacs.002 got no line](files/a-rejected-group-got-no-line.md)
 - [An import counted rows as saved because their chunk was](files/a-remembered-chunk-passed-for-its-rows.md)
@@ -242,10 +283,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A `TxId` led to a payment that never had it](files/a-txid-led-to-a-payment-that-never-had-it.md)
 - [An import undid changes that were made meanwhile](files/an-import-undid-changes-made-meanwhile.md)
 - [The files that an earlier release's import had not reached undid later changes](files/an-old-imports-unreached-files.md)
+- [A message's outcome missed a payment with no id of its own](files/an-outcome-missed-a-payment-with-no-id.md)
 - [An outcome undid another payment, or one that stands](files/an-outcome-undid-a-payment-that-stands.md)
 - [A rerun with an option called unsaved rows saved](files/another-reading-hid-rows.md)
+- [Rows that were appended to UTF-16 vanished](files/appended-rows-vanished-in-utf-16.md)
 - [A currency, state or zone in another column was ignored](files/columns-that-change-a-rows-meaning.md)
 - [A file's credits, tests and payees' countries were ignored](files/credits-tests-and-countries-were-ignored.md)
+- [Plain English names of countries were refused or dropped](files/english-names-of-countries-were-refused.md)
 - [An import that went back to a file's first dialect saved nothing](files/going-back-to-a-dialect-saved-nothing.md)
 - [`import` misjudged how earlier releases had learnt a file's spellings](files/import-and-how-earlier-releases-learnt.md)
 - [After an upgrade, `import` called unsaved rows saved, and known files new](files/import-counts-across-an-upgrade.md)
@@ -256,11 +300,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A currency, state or zone in a nested object was ignored](files/nested-fields-were-ignored.md)
 - [One byte that was not UTF-8 stopped a file of outcomes](files/one-byte-stopped-a-file-of-outcomes.md)
 - [Under second approvals, one changed account ended a whole import](files/one-guarded-row-ended-an-import.md)
+- [One UUID in another letter case stopped `backtest --fraud`](files/one-id-stopped-a-backtest.md)
 - [`--overwrite` did nothing for a file that was known](files/overwrite-skipped-a-known-file.md)
 - [`+3.000` was saved as 3.00, and `06.03.2026` ignored `--date-order`](files/signed-amounts-and-dotted-dates.md)
 - [`--skip-state` dropped sound rows by their free text](files/skip-state-dropped-rows-by-their-memo.md)
 - [Accounts above their header were skipped as a title](files/sorted-accounts-taken-for-a-title.md)
 - [Returns with a reference, a date or an exponent were refused](files/sound-returns-were-refused.md)
+- [Stray quotes still hid untidy rows](files/stray-quotes-hid-untidy-rows.md)
 - [`submit` printed 429, "Not saved", for saved transfers](files/submit-called-saved-transfers-refused.md)
 - [`submit` ran out of heap on a pacs.008 of a million payments](files/submit-held-a-whole-message.md)
 - [`submit` ignored its options for NDJSON and XML](files/submit-ignored-its-options.md)
@@ -270,16 +316,19 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## Names and resends
 
 - [A bank's id that had lost its zeros got only a warning](names/a-bank-that-lost-its-zeros.md)
+- [A late copy of a UETR was saved a second time](names/a-late-copy-of-a-uetr.md)
 - [The mark "no resend" rejected saved payments](names/a-mark-for-no-resend.md)
 - [A presumed resend with a masked account got half a check](names/a-masked-resend-got-half-a-check.md)
 - [A presumed resend got another payment's approval](names/a-presumed-resend-was-approved.md)
 - [A resend under a former name got 409 once its edges were forgotten](names/a-resend-under-a-former-name.md)
 - [A second payment under one UETR got `ACCP`, unsaved](names/a-second-payment-under-one-uetr.md)
 - [A second payment under one `TxId` got `ACCP` if only the first had its own time](names/a-twin-with-its-own-time.md)
+- [A wrong `Issr` in a payment to an account gets that account's own payments refused](names/a-wrong-issuer-claims-a-name.md)
 - [An acknowledged UETR got 404](names/an-acknowledged-uetr-got-404.md)
 - [The upgrade kept phones that name nothing](names/an-upgrade-kept-phones-that-name-nothing.md)
 - [Joined empty values linked strangers, and quotes became part of an account](names/joined-empty-values-and-quoted-names.md)
 - [A label split one account, and masks and fillers joined strangers](names/labels-masks-and-fillers.md)
+- [Limits where the input cannot tell](names/limits-where-the-input-cannot-tell.md)
 - [One local number in 97 was taken for an IBAN](names/local-numbers-taken-for-ibans.md)
 - [Long text in a pacs.008 held a node's workers, or got the whole message refused](names/long-text-in-a-pacs008.md)
 - [An upgrade with a million respelt phones ran out of heap](names/many-phones-ended-the-upgrade.md)
@@ -297,19 +346,27 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## Overload and timeouts
 
+- [A bank of large requests lost its share (open for a bank near its share)](overload/a-bank-of-large-requests-lost-its-share.md)
 - [The burst after a pause timed itself out (open in part)](overload/a-burst-timed-itself-out.md)
+- [A first guess kept the limits too low, and a new load was refused](overload/a-first-guess-kept-the-limits-low.md)
 - [One bank's flood timed out a calm bank for as long as it lasted](overload/a-flood-timed-out-a-calm-bank.md)
+- [A flood was spared as if it had sat out a stall](overload/a-flood-was-spared-as-a-stall.md)
 - [A restored cluster refused banks for the checks that it had inherited](overload/a-restored-cluster-refused.md)
 - [A calm bank was shed for what it seemed as a flood began](overload/a-share-was-judged-too-early.md)
 - [A cluster that started under load timed out hundreds of transfers](overload/a-start-under-load-timed-out.md)
+- [An admin's token was charged for no searches](overload/an-admins-token-paid-for-no-searches.md)
 - [A short stall early in a load passed for a surge](overload/an-early-stall-passed-for-a-surge.md)
 - [One line with the payee `N/A` timed out the good lines of its request](overload/bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](overload/bad-lines-stall-other-banks.md)
+- [A stall's late checks kept new transfers out (open in part)](overload/late-checks-kept-out-new-transfers.md)
 - [One node stayed open in an overload, and let in what the others refused](overload/one-node-stayed-open-in-an-overload.md)
 - [Some overload stories fail on other seeds (open)](overload/overload-stories-turn-on-their-seeds.md)
 - [Promises of time that still miss (open)](overload/promises-of-time-that-still-miss.md)
 - [Refusals outlast a stall of all writers (open)](overload/refusals-outlast-a-stall.md)
+- [On noisy hosts, refusals came seconds after a flood](overload/refusals-outlasted-a-flood.md)
+- [Three ways in which a reply comes late (open)](overload/replies-that-come-late.md)
 - [A dozen status reports from the hub ended a node](overload/status-reports-filled-the-heap.md)
+- [Which timed checks fail, and why (open)](overload/the-timed-suites-fail.md)
 - [After a stall, two waits added up to a late alert](overload/two-waits-made-an-alert-late.md)
 
 ## Disks, backups and upgrades
@@ -318,15 +375,19 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The index of blocks was outside the heap's account](storage/a-block-index-outside-the-account.md)
 - [A copy of an archive still broke its original](storage/a-copy-of-an-archive-still-broke-its-original.md)
 - [A copy of an archive took its original's progress for its own](storage/a-copy-of-an-archive-took-its-originals-progress.md)
+- [A running node missed a file of its graph only hours later](storage/a-file-of-the-graph-was-missed-late.md)
 - [A flipped bit in the list of seats spread to other members](storage/a-flipped-bit-in-the-seats.md)
 - [A folder was put back under a running node](storage/a-folder-was-put-back-under-a-running-node.md)
 - [An election on a full disk cost a member its whole log](storage/a-full-disk-emptied-the-log.md)
 - [One dead node made a half empty cluster forget edges](storage/a-half-empty-cluster-forgot-edges.md)
 - [A node that healed kept its old edges in memory for good](storage/a-healed-node-kept-its-old-edges.md)
+- [A hung disk filled small disks again before it was given up](storage/a-hung-disk-was-given-up-too-late.md)
+- [One large shard could hold up a rebuild for good](storage/a-large-shard-held-up-a-rebuild.md)
 - [A late merge failed a test of files that are set aside](storage/a-late-merge-failed-a-test.md)
 - [A limit on records took old history out of the graph](storage/a-limit-on-records-forgot-old-history.md)
 - [A log that could not be read was deleted, and so was the copy of a damaged one](storage/a-log-that-was-out-of-reach-was-deleted.md)
 - [Under format 4, a lost keeper of parcels left too soon](storage/a-lost-keeper-left-too-soon-under-format-4.md)
+- [A missing or emptied segment still cost a member its whole log](storage/a-missing-segment-cost-the-whole-log.md)
 - [On a nearly full cluster, a new floor forgot edges with no confirmation](storage/a-new-floor-forgot-edges-unasked.md)
 - [A node that the log had outrun gave up its data without looking for another copy](storage/a-node-gave-up-its-last-copy.md)
 - [A read that met a parcel's deletion stopped the node](storage/a-read-met-a-parcels-deletion.md)
@@ -356,6 +417,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A member whose log volume hung stayed ready, and kept its seat](storage/hung-log-volume-kept-its-seat.md)
 - [Lost keepers of parcels were never replaced](storage/lost-keepers-were-never-replaced.md)
 - [A node that was given another's data folder dropped its shards](storage/mixed-up-folders-lost-shards.md)
+- [Neighbouring gaps cost all five members their logs (open)](storage/neighbouring-gaps-cost-all-logs.md)
 - [A lost node's copies went nowhere, or where they did not fit](storage/no-room-for-a-third-copy.md)
 - [One old `facts/` folder gave wrong answers, and made three copies delete themselves](storage/old-facts-wiped-three-copies.md)
 - [Only the edges' volume was watched, so a damaged node never healed](storage/only-the-edges-volume-was-watched.md)
