@@ -47,7 +47,7 @@ class TwoNamesIT extends CaseworkStory {
     @KnownBug("Under second approvals, an admin's token alone can weaken a finding by adding transfers")
     void oneAdminPadsNoAccount() {
         assertThat(eve.submit(Caller.transfer("padding", "P", "Q", "50")).status())
-                .isNotEqualTo(200);
+                .isEqualTo(403);
     }
 
     @Test
