@@ -17,10 +17,10 @@ final class Timers implements DivisionProperties {
     /** An election and the winner's first word take about so many. */
     private static final int ROUND_TRIPS_PER_ELECTION = 4;
 
-    private static final long MOST_STRETCH = Math.max(1, 8 / Settings.NODES_PER_CORE);
-
     /** No member counts a vote for longer, and the {@link Guard} relies on that. A longer time needs a new format. */
-    static final Duration LONGEST_ELECTION = Settings.ELECTION_MAX.multipliedBy(MOST_STRETCH);
+    static final Duration LONGEST_ELECTION = Duration.ofMillis(2400);
+
+    private static final long MOST_STRETCH = Math.max(1, LONGEST_ELECTION.dividedBy(Settings.ELECTION_MAX));
 
     private volatile long stretch = 1;
 
