@@ -54,7 +54,8 @@ final class LogRepair {
      * Another member's entry is the lost one if its log agrees with this one at a later entry. It also is if it has the term of a later
      * entry here, or of one in the same segment, since one leader made both (Raft, section 5.3).
      *
-     * <p>A gap may instead follow stale entries, from before a trim point that was lost. So there the logs must agree at both ends.
+     * <p>A gap may instead follow stale entries, from before a trim point that was lost. So there the logs must agree at both ends,
+     * or both ends have that term.
      */
     private @Nullable SegmentFetch fetchOf(Segment.Rot rot) throws IOException {
         var segment = rot.segment;
@@ -63,12 +64,14 @@ final class LogRepair {
         var terms = new HashSet<Long>();
         if (Files.exists(segment.file())) {
             segment.salvage().values().forEach(entry -> terms.add(entry.getTerm()));
-            around.forEach(later -> terms.add(later.term()));
         } else if (!around.isEmpty()
                 && segment.first()
                         > new TrimPoint(context.folder().trimPoints()).newest().index() + 1) {
             var before = Segment.holding(context.folder(), segment.first() - 1).getFirst();
             around.add(SoundEntries.placeOf(before.salvage().lastEntry().getValue()));
+        }
+        if (!around.isEmpty() && around.getFirst().term() == around.getLast().term()) {
+            terms.add(around.getFirst().term());
         }
         return SegmentFetch.isPossible(context) && !(terms.isEmpty() && around.isEmpty())
                 ? new SegmentFetch(context, peers, rot, around, place -> terms.contains(place.term()))

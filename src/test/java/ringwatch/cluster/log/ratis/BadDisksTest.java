@@ -231,7 +231,58 @@ class BadDisksTest extends OnMembers {
     }
 
     @Test
-    @KnownBug("A member sets its whole log aside unless one other has both its missing entries and those around them")
+    void neighbouringGapsWithinATermAreFilled() throws IOException {
+        long term;
+        do {
+            term = members.log(members.leader(FIVE)).state().term();
+            for (var text : List.of("before", "saved", "more", "after")) {
+                members.commit(text + " in " + term, FIVE);
+            }
+        } while (term != members.log(members.leader(FIVE)).state().term());
+        var texts = members.texts(a);
+        closeSegments("last");
+        members.stop(FIVE);
+        for (int node : FIVE) {
+            loseAsASegment(node, (node % 2 == 0 ? "saved in " : "more in ") + term);
+        }
+        members.start(FIVE);
+
+        members.await(
+                "a log is set aside, or all count",
+                () -> FIVE.stream()
+                                .anyMatch(node ->
+                                        Files.exists(members.folder(node).resolve("damaged")))
+                        || FIVE.stream()
+                                .allMatch(node -> members.log(node).state().counts()));
+        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+        members.commit("mended", FIVE);
+        assertThat(FIVE).allSatisfy(node -> assertThat(members.texts(node)).containsSequence(texts));
+    }
+
+    /** As if that entry had filled a segment, which then went missing. */
+    private void loseAsASegment(int node, String text) throws IOException {
+        for (var file : members.segments(node)) {
+            var entries = new ArrayList<LogEntryProto>();
+            for (var bytes : SegmentContent.of(Files.readAllBytes(file)).entries()) {
+                entries.add(LogEntryProto.parseFrom(bytes));
+            }
+            for (int at = 0; at < entries.size(); at++) {
+                if (entries.get(at).toByteString().toString(ISO_8859_1).contains(text)) {
+                    Files.delete(file);
+                    for (var part : List.of(entries.subList(0, at), entries.subList(at + 1, entries.size()))) {
+                        var name = "log_" + part.getFirst().getIndex() + "-"
+                                + part.getLast().getIndex();
+                        Files.write(file.resolveSibling(name), SegmentContent.encode(part));
+                    }
+                    return;
+                }
+            }
+        }
+        throw new IllegalStateException("No segment has " + text);
+    }
+
+    @Test
+    @KnownBug("Where the leader changed, a gap is filled only by a member that also has the entries around it")
     void neighbouringGapsAreFilled() throws IOException {
         closeSegments("kept");
         var segments = List.of(closeSegments("saved"), closeSegments("more"));
