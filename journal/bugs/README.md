@@ -170,6 +170,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 ## The Java client
 
 - [A lost name server stopped the archiver](client/a-lost-name-server-stopped-the-archiver.md)
+- [A lost name server hid nodes from commands, and targets from exports](client/a-lost-name-server-hid-nodes-and-targets.md)
 - [A proxy's 503 hid a change that was saved](client/a-proxys-503-hid-a-saved-change.md)
 - [Behind a proxy, the console hid that a release may have been done](client/a-proxys-page-hid-the-doubt.md)
 - [`bench` missed the first refusals of a run](client/bench-missed-the-first-refusals.md)
@@ -195,6 +196,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A link held a stopped node's port](cluster/a-link-held-a-stopped-nodes-port.md)
 - [A log-only node never regained its seat](cluster/a-log-only-node-never-regained-its-seat.md)
 - [A lost name server froze all sites](cluster/a-lost-name-server-froze-all-sites.md)
+- [A member on a crowded host could vote again too soon](cluster/a-crowded-member-could-vote-too-soon.md)
 - [A lost site leaves no member to spare (open)](cluster/a-lost-site-leaves-no-member-to-spare.md)
 - [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
 - [A one-way firewall hid alerts](cluster/a-one-way-firewall-hid-alerts.md)
@@ -418,7 +420,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A member whose log volume hung stayed ready, and kept its seat](storage/hung-log-volume-kept-its-seat.md)
 - [Lost keepers of parcels were never replaced](storage/lost-keepers-were-never-replaced.md)
 - [A node that was given another's data folder dropped its shards](storage/mixed-up-folders-lost-shards.md)
-- [Neighbouring gaps cost all five members their logs (open)](storage/neighbouring-gaps-cost-all-logs.md)
+- [Neighbouring gaps cost all five members their logs (partly open)](storage/neighbouring-gaps-cost-all-logs.md)
 - [A lost node's copies went nowhere, or where they did not fit](storage/no-room-for-a-third-copy.md)
 - [One old `facts/` folder gave wrong answers, and made three copies delete themselves](storage/old-facts-wiped-three-copies.md)
 - [Only the edges' volume was watched, so a damaged node never healed](storage/only-the-edges-volume-was-watched.md)

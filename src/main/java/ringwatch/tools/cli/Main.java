@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -66,6 +68,14 @@ import ringwatch.tools.generate.GenerateCommand;
             HelpCommand.class,
         })
 public final class Main {
+    static {
+        // A name server may be lost with a site. The JVM then gives a host's last address, if this is set before its
+        // first look-up.
+        Security.setProperty(
+                "networkaddress.cache.stale.ttl",
+                Long.toString(Duration.ofDays(365).toSeconds()));
+    }
+
     private Main() {}
 
     public static void main(String[] args) {
