@@ -8,7 +8,8 @@
 
 **Fix.** The leader remembers that until the shard has moved (`CallOffs`). Such a shard comes after the others, and goes to the node that has not tried it for longest. Evening out uses the same order.
 
-**Left.** Evening out takes only from the fullest nodes. If none of their shards fits, a new node stays below its share.
+**A second fix.** Evening out still chose the giver first, and then its shard. If none of the fullest nodes' shards fitted, a new node stayed below its share. It now chooses among all givers' shards, those that were called off last.
+With no call-off its choices are as before. `LargeShardsTest.orNoneOfTheFirst` fails without it.
 
 **Test.** `LargeShardsTest`.
 

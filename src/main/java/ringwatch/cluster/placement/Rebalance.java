@@ -298,25 +298,29 @@ final class Rebalance {
         }
     }
 
+    /** A shard that was called off comes after those of less full givers, or it might be the only one that is ever offered. */
     private boolean moveOne(List<Integer> givers, Collection<Integer> takers) {
-        var inTurn = shardsInTurn();
+        record Offer(int from, int shard) {}
+        var best = Comparator.comparing(Offer::shard, callOffs.shardsInTurn())
+                .thenComparingInt(offer -> givers.indexOf(offer.from))
+                .thenComparingInt(offer -> copies.get(offer.shard).size());
         for (int to : takers) {
-            for (int from : givers) {
-                if (loadOf(from) - loadOf(to) <= 1) {
-                    break;
-                }
-                var movable = inTurn.stream()
-                        .map(copies::get)
-                        .filter(nodes -> stays(nodes, from) && !stays(nodes, to))
-                        .filter(nodes -> !sites.crowds(staying(nodes), from, to, usualCopies))
-                        .min(Comparator.comparingInt(List::size));
-                if (movable.isPresent()) {
-                    move(movable.get(), from, to);
-                    return true;
-                }
+            var chosen = givers.stream()
+                    .takeWhile(from -> loadOf(from) - loadOf(to) > 1)
+                    .flatMap(from -> IntStream.range(0, copies.size())
+                            .filter(shard -> canMove(copies.get(shard), from, to))
+                            .mapToObj(shard -> new Offer(from, shard)))
+                    .min(best);
+            if (chosen.isPresent()) {
+                move(copies.get(chosen.get().shard), chosen.get().from, to);
+                return true;
             }
         }
         return false;
+    }
+
+    private boolean canMove(List<Integer> nodes, int from, int to) {
+        return stays(nodes, from) && !stays(nodes, to) && !sites.crowds(staying(nodes), from, to, usualCopies);
     }
 
     private void move(List<Integer> nodes, int from, int to) {

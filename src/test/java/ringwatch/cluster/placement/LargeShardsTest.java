@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 
 /** One shard is much larger than the average, by which nodes judge their room. */
 class LargeShardsTest {
@@ -42,7 +41,6 @@ class LargeShardsTest {
     }
 
     @Test
-    @KnownBug("A new node stays below its share if none of the fullest nodes' shards fits")
     void orNoneOfTheFirst() {
         assertThatANewNodeGetsItsShare(Integer.MAX_VALUE);
     }
