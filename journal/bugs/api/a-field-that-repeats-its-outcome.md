@@ -1,11 +1,15 @@
-# A field that repeats its outcome gets 400
+# A field that repeated its outcome got 400
 
-**Found by** an independent tester (a model) of clients and connectors. It is still open.
+**Found by** an independent tester (a model) of clients and connectors.
 
-**How it shows.** A JSON rejection with `"status":"RJCT"` or a `reject_reason` gets 400, and so does a return with `"status":"returned"`. The answer names the field to leave out.
+**How it showed.** A settlement with `"status":"confirmed"` or `"event_type":"outcome.created"` got 400, though 0.2.0 took it. A rejection with `"status":"RJCT"` or a `reject_reason` got 400 in both releases.
 
-**Cause.** An outcome's further fields are judged like those of a payment, which must stand.
+**Cause.** An outcome's further fields were judged like those of a payment, which must stand, and for which `confirmed` is a stage.
 
-**Why it stays.** We suspected a new refusal, but a cluster of 0.2.0 gave 400 for all eleven such fields that we sent. So no working client breaks, and we tried no fix.
+**Fix.** `OutcomeEchoes` first sets aside the fields that only say the same outcome again. One that says more, such as `returned 30.00` or `return.created`, is judged as before.
 
-**Test.** `FinalOutcomesTest.aFieldMayRepeatTheOutcome`, which is expected to fail.
+**What failed.** On real nodes, the first version booked `"status":"RJCT"` beside `"status_reason":"AM05"`, which rejects only a duplicate. So a duplicate's code now gets 409 under such names too. 0.2.0 booked one in `reason_code`.
+
+**Tests.** `FinalOutcomesTest.aFieldMayRepeatTheOutcome` failed before. `oneThatSaysMoreIsRefused` guards it, and so do `aDuplicatesCodeCountsUnderAnotherNameThanReason` and `aReasonThatIsNoCodeRefusesARejection` in `QualifiedRowsTest`.
+
+**Cost.** A `reject_reason` is not saved as the outcome's `reason`, and one in prose still gets 400.

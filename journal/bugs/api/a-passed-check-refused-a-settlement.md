@@ -10,4 +10,4 @@
 
 **Test.** `FinalOutcomesTest`, which fails without the fix.
 
-**Cost.** None. Other such values, as in `"event_type":"outcome.created"`, still get 400, which names the field to leave out.
+**Cost.** None. Other such values, as in `"event_type":"return.created"`, still get 400, which names the field to leave out.

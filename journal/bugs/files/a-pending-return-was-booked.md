@@ -10,4 +10,4 @@
 
 **Test.** `FollowUpsIT.anOutcomeThatIsYetToHappenIsNotBooked`, which failed before.
 
-**Cost.** `"status":"accepted"` and `"confirmed"` get 400 too, as they do in history. The sender leaves the field out.
+**Cost.** `"status":"accepted"` gets 400 too, as it does in history. The sender leaves the field out.

@@ -104,7 +104,10 @@ public final class EventParser {
         var amount = row.get("amount");
         Fields others = name -> name.equals("outcome") ? null : row.anyValue(name);
         var states = kind == PaymentOutcome.Kind.REJECTED ? States.LIVE : States.SETTLED;
-        var qualifiers = row.qualifiers(states);
+        var echoes = OutcomeEchoes.of(kind);
+        var qualifiers = new Qualifiers(row.qualifiers(states).all().stream()
+                .filter(field -> !(field.kind().isState() && echoes.include(field, Qualifiers.valueOf(others, field))))
+                .toList());
         requirePlainMoney(others, qualifiers, amount == null ? "1.0" : amount, states);
         qualifiers.requireFinal(others);
         return amount == null ? 0 : Amounts.parse(amount, currency);

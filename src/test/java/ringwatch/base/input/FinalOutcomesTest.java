@@ -8,7 +8,6 @@ import java.util.Currency;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.PaymentOutcome;
 
 class FinalOutcomesTest {
@@ -45,11 +44,41 @@ class FinalOutcomesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"status, RJCT", "reject_reason, AC04"})
-    @KnownBug("A JSON outcome gets 400 for a field that only repeats it")
-    void aFieldMayRepeatTheOutcome(String name, String value) {
-        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
-        var rejection = new Fields() {
+    @CsvSource(textBlock = """
+            REJECTED, status,        RJCT
+            REJECTED, reject_reason, AC04
+            REJECTED, rejected_at,   2027-01-05
+            REJECTED, event,         payment.rejected
+            RETURNED, status,        Returned
+            RETURNED, status,        confirmed
+            SETTLED,  status,        confirmed
+            SETTLED,  event_type,    outcome.created
+            """)
+    void aFieldMayRepeatTheOutcome(PaymentOutcome.Kind kind, String name, String value) {
+        assertThatCode(() -> parse(kind, name, value)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            SETTLED,  status,        RJCT
+            SETTLED,  reject_reason, AC04
+            SETTLED,  status,        not_confirmed
+            SETTLED,  is_pending,    confirmed
+            REJECTED, status,        returned
+            REJECTED, status,        return_rejected
+            REJECTED, rejected,      pending
+            RETURNED, status,        rejected
+            RETURNED, status,        partly_returned
+            RETURNED, status,        returned 30.00
+            RETURNED, returned,      partly
+            RETURNED, event,         return.created
+            """)
+    void oneThatSaysMoreIsRefused(PaymentOutcome.Kind kind, String name, String value) {
+        assertThatThrownBy(() -> parse(kind, name, value)).hasMessageStartingWith(name);
+    }
+
+    private static void parse(PaymentOutcome.Kind kind, String name, String value) {
+        var outcome = new Fields() {
             @Override
             public String get(String field) {
                 return field.equals(name) ? value : null;
@@ -60,9 +89,7 @@ class FinalOutcomesTest {
                 return Qualifiers.among(List.of(name));
             }
         };
-
-        assertThatCode(() -> parser.amountIfAny(rejection, PaymentOutcome.Kind.REJECTED))
-                .doesNotThrowAnyException();
+        new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC).amountIfAny(outcome, kind);
     }
 
     private static void requireFinal(String name, String value) {

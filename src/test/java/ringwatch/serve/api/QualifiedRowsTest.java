@@ -14,6 +14,7 @@ import ringwatch.KnownBug;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Times;
+import ringwatch.base.model.PaymentOutcome;
 
 /** JSON with fields that are none of a row's own, and change its meaning. */
 class QualifiedRowsTest {
@@ -247,6 +248,24 @@ class QualifiedRowsTest {
     void soIsACountry() {
         assertThatThrownBy(() -> parser.highRisk(row("'country':'DE','high_risk':false")))
                 .hasMessageStartingWith("high_risk");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"['AM05']", "{'value':'AM05'}", "'sent twice'"})
+    void aReasonThatIsNoCodeRefusesARejection(String value) {
+        assertThatThrownBy(() -> parser.amountIfAny(row("'reject_reason':" + value), PaymentOutcome.Kind.REJECTED))
+                .hasMessageStartingWith("reject_reason");
+    }
+
+    @Test
+    void aDuplicatesCodeCountsUnderAnotherNameThanReason() {
+        assertThat(OutcomeRoutes.duplicateIn(row("'status':'RJCT','status_reason':'AM05'")))
+                .contains("AM05");
+        assertThat(OutcomeRoutes.duplicateIn(row("'reject_reason':'AM05'"))).contains("AM05");
+        assertThat(OutcomeRoutes.duplicateIn(row("'rejection':{'code':'DUPL'}")))
+                .contains("DUPL");
+        assertThat(OutcomeRoutes.duplicateIn(row("'reject_reason':'AC04','memo':'Duplo'")))
+                .isEmpty();
     }
 
     @Test
