@@ -1,47 +1,94 @@
 package ringwatch.serve.iso;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
 
 /** Watches an envelope's text, which comes in pieces, for a message that is in CDATA, escaped or in Base64. */
 final class MessageAsText implements Consumer<String> {
-    private static final int KEPT_CHARS = 128;
+    /** XML Encryption's element. It may hide a message, unless it is part of a token. */
+    static final String ENCRYPTED = "EncryptedData";
+
+    /** The namespaces of SAML and WS-Security have this word. */
+    static final String OF_TOKENS = "oasis";
+
+    private static final int MAX_TAG_CHARS = 128;
+
+    /** A security token with its certificates is shorter. */
+    private static final int MAX_DECODED_CHARS = 1 << 16;
+
+    /** So that the work follows the document's length. A message's first tags come well before. */
+    private static final int MAX_GROWTH = 8;
+
+    private static final int MIN_DEFLATED_BYTES = 100;
 
     private static final Pattern TAG = Pattern.compile(
             "<(?:[\\w.-]{1,64}:)?(?:GrpHdr|Assgnmt|CdtTrfTxInf|TxInf|TxInfAndSts|OrgnlGrpInfAndSts)[\\s/>]");
 
-    /** {@code <?xml} and {@code <Document}. */
-    private static final Pattern BASE64 = Pattern.compile("(?:77u/)?(?:PD94bW|PERvY3VtZW50)");
+    /** Some messages have neither a header nor a transaction. */
+    private static final Pattern DOCUMENT = Pattern.compile("<(?:[\\w.-]{1,64}:)?Document[\\s>]");
 
-    private static final Pattern FIRST_BYTES = Pattern.compile("[A-Za-z0-9+/]{16}");
+    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]{16}[A-Za-z0-9+/\\s]*+");
 
     /** Ten bytes of a header of gzip or zip. One signature in 16 million starts with gzip's first three. */
     private static final Pattern PACKED = Pattern.compile("1f8b080[08].{8}0[024](?:0.|13|ff)|504b0304..0.{5}0[08]00");
 
-    private String start = "";
+    private final StringBuilder start = new StringBuilder();
     private String end = "";
     private boolean hasTag;
 
     @Override
     public void accept(String piece) {
-        var text = (end + piece).stripLeading();
+        var text = end + piece;
         hasTag = hasTag || TAG.matcher(text).find();
-        if (start.length() < KEPT_CHARS) {
-            start = text.substring(0, Math.min(text.length(), KEPT_CHARS));
-        }
-        end = text.substring(Math.max(0, text.length() - KEPT_CHARS));
+        end = text.substring(Math.max(0, text.length() - MAX_TAG_CHARS));
+        var more = start.isEmpty() ? piece.stripLeading() : piece;
+        start.append(more, 0, Math.min(more.length(), MAX_DECODED_CHARS - start.length()));
     }
 
     boolean isFound() {
-        return hasTag || BASE64.matcher(start).lookingAt() || isPacked();
+        var encoded = BASE64.matcher(start);
+        return hasTag || (encoded.lookingAt() && encodesOne(encoded.group(), encoded.end() == MAX_DECODED_CHARS));
     }
 
-    private boolean isPacked() {
-        var first = FIRST_BYTES.matcher(start);
-        return first.lookingAt()
-                && PACKED.matcher(HexFormat.of().formatHex(Base64.getDecoder().decode(first.group())))
-                        .lookingAt();
+    /** XML that {@code isCut} may have its message further on. Other XML, such as a token, must show one. */
+    private static boolean encodesOne(String base64, boolean isCut) {
+        var digits = base64.replaceAll("\\s+", "");
+        var bytes = Base64.getDecoder().decode(digits.substring(0, digits.length() / 4 * 4));
+        var text = asText(bytes, bytes.length);
+        return PACKED.matcher(HexFormat.of().formatHex(bytes, 0, 10)).matches()
+                || showsOne(text)
+                || (bytes.length >= MIN_DEFLATED_BYTES && (inflatesToOne(bytes, false) || inflatesToOne(bytes, true)))
+                || (isCut && text.contains("<?xml"))
+                || BASE64.matcher(text).results().anyMatch(inner -> encodesOne(inner.group(), isCut));
+    }
+
+    private static boolean inflatesToOne(byte[] bytes, boolean isRaw) {
+        try (var inflater = new Inflater(isRaw)) {
+            var plain = new byte[MAX_GROWTH * bytes.length];
+            inflater.setInput(bytes);
+            return showsOne(asText(plain, inflater.inflate(plain)));
+        } catch (DataFormatException _) {
+            return false;
+        }
+    }
+
+    private static boolean showsOne(String text) {
+        return TAG.matcher(text).find()
+                || DOCUMENT.matcher(text).find()
+                || (text.contains(ENCRYPTED) && !text.contains(OF_TOKENS));
+    }
+
+    /** Good enough to find tags, also in UTF-16 or escaped. */
+    private static String asText(byte[] bytes, int length) {
+        return new String(bytes, 0, length, ISO_8859_1)
+                .replace("\0", "")
+                .replace("&lt;", "<")
+                .replace("&gt;", ">");
     }
 }

@@ -50,6 +50,8 @@ final class OtherElement {
         boolean isTyped = parent.equals("Document") && !name.equals("AppHdr") && type.find();
         boolean isOther = MESSAGES.contains(name) || (isTyped && !type.group().startsWith("pacs.008"));
         boolean hasTransactions = false;
+        boolean mayHideOne = !namespace(xml).contains(MessageAsText.OF_TOKENS);
+        boolean isEncrypted = false;
         long before = found.getAsLong();
         Parts header = null;
         var text = new MessageAsText();
@@ -61,11 +63,16 @@ final class OtherElement {
                 hasTransactions = true;
                 xml.skipElement();
             } else {
+                isEncrypted |= mayHideOne && child.equals(MessageAsText.ENCRYPTED);
                 content.read(name);
             }
         }
         var id = header == null ? null : header.first(Part.MESSAGE_ID);
-        return isOther || hasTransactions || text.isFound() || (header != null && found.getAsLong() == before)
+        return isOther
+                        || hasTransactions
+                        || isEncrypted
+                        || text.isFound()
+                        || (header != null && found.getAsLong() == before)
                 ? Optional.of(new Message(isTyped ? type.group() : name, id))
                 : Optional.empty();
     }

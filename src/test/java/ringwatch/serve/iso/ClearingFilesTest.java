@@ -1,5 +1,6 @@
 package ringwatch.serve.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,11 +9,14 @@ import static ringwatch.serve.iso.Messages.transaction;
 import static ringwatch.serve.iso.Pacs008ReaderTest.read;
 import static ringwatch.serve.iso.Pacs008ReaderTest.transactions;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -29,6 +33,8 @@ import ringwatch.base.input.Times;
 
 class ClearingFilesTest {
     private static final String FIRST = document("M1", transaction("", "1"), transaction("", "2"));
+    private static final String ENCRYPTED = "<EncryptedData xmlns='http://www.w3.org/2001/04/xmlenc#'>"
+            + "<CipherData><CipherValue>q83v</CipherValue></CipherData></EncryptedData>";
 
     @Test
     void eachMessageIsReadUnderItsOwnHeader() {
@@ -86,8 +92,53 @@ class ClearingFilesTest {
         assertIsNamed(Base64.getMimeEncoder().encodeToString(zipped.toByteArray()));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatIsDeflated(boolean isRaw) throws IOException {
+        try (var deflater = new Deflater(Deflater.BEST_COMPRESSION, isRaw);
+                var packed = new DeflaterInputStream(new ByteArrayInputStream(FIRST.getBytes(UTF_8)), deflater)) {
+            assertIsNamed(Base64.getMimeEncoder().encodeToString(packed.readAllBytes()));
+        }
+    }
+
     @Test
-    @KnownBug("An encrypted message in an envelope gets no line")
+    void soIsOneInBase64HoweverItStarts() {
+        assertIsNamed(base64("\n<Envelope><AppHdr/>" + FIRST + "</Envelope>"));
+        assertIsNamed(Base64.getEncoder().encodeToString(FIRST.getBytes(UTF_16)));
+    }
+
+    @Test
+    void soIsOneThatIsWrappedTwice() {
+        for (var inner : List.of(base64(FIRST), FIRST.replace("<", "&lt;"), "<Pad/>".repeat(20_000) + FIRST)) {
+            assertIsNamed(base64("<?xml version='1.0'?><Inner>" + inner + "</Inner>"));
+        }
+    }
+
+    @Test
+    void soIsOneUnderXmlEncryption() {
+        assertIsNamed(ENCRYPTED);
+        assertIsNamed(base64(ENCRYPTED));
+    }
+
+    @Test
+    void aTokenIsNoMessage() {
+        var assertion = "<?xml version='1.0'?><Assertion><Issuer>A bank</Issuer><Sig>" + "MIIB".repeat(500)
+                + "</Sig></Assertion>";
+        for (var token : List.of(
+                base64(assertion),
+                "<EncryptedAssertion xmlns='urn:oasis:names:tc:SAML:2.0:assertion'>" + ENCRYPTED
+                        + "</EncryptedAssertion>")) {
+            assertThat(transactions("<File><Token>" + token + "</Token>" + FIRST + "</File>"))
+                    .hasSize(2);
+        }
+    }
+
+    private static String base64(String text) {
+        return Base64.getMimeEncoder().encodeToString(text.getBytes(UTF_8));
+    }
+
+    @Test
+    @KnownBug("A message that an envelope holds as bare encrypted bytes gets no line")
     void soIsOneThatIsEncrypted() throws GeneralSecurityException {
         var cipher = Cipher.getInstance("AES/GCM/NoPadding");
         cipher.init(
