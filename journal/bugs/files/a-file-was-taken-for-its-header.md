@@ -12,6 +12,10 @@
 
 **Tests.** `UnseenLineEndsTest` and `RecordsTest.aFileWithUnknownLineEndsIsNotTakenForAHeaderWithNoRows`, which fail without the fix. The tester's script now sees status 1.
 
-**Cost.** A file with no row is also refused if a column has a name such as `2024`. One or two rows of plain words, in a list of accounts or countries, still pass for names if only a printable character parts them from the header.
+**Cost.** A file with no row is also refused if a column has a name such as `2024`.
 
-`UnseenLineEndsTest.rowsOfPlainWordsOnTheHeadersLineAreRefused` shows what is left, and is expected to fail.
+## Rows of plain words
+
+`country,source~IR,FATF~KP,UN~` still passed. A lone header is now also refused if its last character is a sign that cuts it into rows of one width. `rowsOfPlainWordsOnTheHeadersLineAreRefused` failed before.
+
+With no such last sign, `country,source IR,FATF` has the form of `country,risk ID,note`. `soIsOneThatNothingEnds` is expected to fail.

@@ -14,6 +14,9 @@ At first that missed a first line that was too short. It now counts too if it ha
 
 **Cost.** A true note of that shape needs `--quotes csv`.
 
-**What cannot be told.** If the second of two neighbours is the bad row, it can look like the last line of a note. A first one that is short and has no such value looks like the start of one. The file is then valid CSV with one row, and is read so.
+## A bad second row
 
-`RecordsTest.aSoundRowSwallowsNoBadOne` shows what is left, and is expected to fail.
+If the second of two neighbours was the bad row, or both were short, they still passed for one row with a note. Now both are refused if their first three cells have the same lengths and kinds of characters.
+Three cells of one form do not count, since a note may list invoices. `aSoundRowSwallowsNoBadOne` and `norDoTwoShortRowsMakeOne` failed before.
+
+**What cannot be told.** A bad row that begins otherwise looks like the last line of a note. The file is then valid CSV with one row, and is read so. `norOneThatLacksItsId` is expected to fail.

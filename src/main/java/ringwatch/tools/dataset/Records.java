@@ -24,6 +24,9 @@ final class Records implements Closeable {
     /** Banks pass on a few hundred characters of a payer's text. */
     private static final int MAX_ROWS_IN_A_NOTE = 10;
 
+    /** As many as an id, a payer and a payee. */
+    private static final int LEADING_CELLS = 3;
+
     private final SecondTables secondTables;
     private final Header header;
     private final boolean trustsQuotes;
@@ -92,7 +95,7 @@ final class Records implements Closeable {
         long rows = inner.stream()
                 .filter(line -> line.number() == header.line() || looksLikeRow(line))
                 .count();
-        boolean hidesRows = rows > 1 || (rows == 1 && joinsTwoRows(record, inner));
+        boolean hidesRows = rows > 1 || (rows == 1 && joinsTwoRows(record, inner)) || beginsTwice(record, inner);
         if (rows > MAX_ROWS_IN_A_NOTE) {
             refused.add(lines.refuse(record.number()));
         } else if (hidesRows) {
@@ -114,6 +117,30 @@ final class Records implements Closeable {
                         .skip(1)
                         .anyMatch(line -> looksLikeRow(line)
                                 && Stream.of(line.cells()).skip(1).noneMatch(Records::isProse));
+    }
+
+    /** A later line begins as the first does before its quote. A list in a note has items of one form, so it does not. */
+    private static boolean beginsTwice(Line record, List<Line> inner) {
+        if (inner.size() < 2 || Arrays.mismatch(inner.getFirst().cells(), record.cells()) < LEADING_CELLS) {
+            return false;
+        }
+        var first = leadingForms(inner.getFirst());
+        return first.stream().distinct().count() > 1
+                && first.stream().anyMatch(Form::hasDigit)
+                && inner.stream().skip(1).map(Records::leadingForms).anyMatch(first::equals);
+    }
+
+    private record Form(int length, boolean hasDigit, boolean hasLetter, boolean isProse) {}
+
+    private static List<Form> leadingForms(Line line) {
+        return Stream.of(line.cells())
+                .limit(LEADING_CELLS)
+                .map(cell -> new Form(
+                        cell.length(),
+                        cell.chars().anyMatch(Character::isDigit),
+                        cell.chars().anyMatch(Character::isLetter),
+                        isProse(cell)))
+                .toList();
     }
 
     /** The record's lines that are not blank, as if the quotes around its line breaks were text. */

@@ -18,6 +18,9 @@ final class UnseenLineEnds {
     private static final Pattern OTHER_LINE_END = Pattern.compile("[\\p{Cc}\\v&&[^\\t\\r\\n]]");
     private static final Pattern UNICODES_LINE_END = Pattern.compile("[\\x1E\\x85\\u2028\\u2029]");
 
+    /** A name may well end in a dot or a bracket. */
+    private static final Pattern SIGN = Pattern.compile("[\\p{S}\\p{Po}&&[^.]]");
+
     /** As in Latin-1 text whose lines end in NEL. */
     private static final Pattern UNDECODABLE_ENDS = Pattern.compile("(?s)[^\\uFFFD]*\\uFFFD.+\\uFFFD");
 
@@ -51,7 +54,22 @@ final class UnseenLineEnds {
                                 + "\", which may be a row's value" + CURE))
                 .or(() -> Optional.of("the file has no row, and its header holds bytes that are not UTF-8,"
                                 + " which may end lines" + CURE)
-                        .filter(_ -> UNDECODABLE_ENDS.matcher(text).matches()));
+                        .filter(_ -> UNDECODABLE_ENDS.matcher(text).matches()))
+                .or(() -> endOfRowsIn(header).map(UnseenLineEnds::holds));
+    }
+
+    /** Its last character, if that is a sign which cuts it into rows of one width. */
+    private static Optional<String> endOfRowsIn(Header header) {
+        var separator = String.valueOf(header.separator());
+        var text = String.join(separator, header.names());
+        var end = text.substring(text.length() - 1);
+        var rows = Stream.of(text.split(Pattern.quote(end), 0))
+                .map(row -> row.split(Pattern.quote(separator), -1))
+                .toList();
+        return Optional.of(end)
+                .filter(SIGN.asMatchPredicate())
+                .filter(_ -> rows.size() > 1
+                        && rows.stream().allMatch(row -> row.length == rows.getFirst().length && !row[0].isBlank()));
     }
 
     /** UTF-16 makes one character beyond Latin-1 of every two bytes of UTF-8 that are appended, line ends too. */

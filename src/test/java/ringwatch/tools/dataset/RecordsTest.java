@@ -111,11 +111,32 @@ class RecordsTest {
     }
 
     @Test
-    @KnownBug("Stray quotes in two neighbouring rows, of which one is bad, pass for one row with a note of two lines")
     void aSoundRowSwallowsNoBadOne() throws IOException {
         var text = "id,payer,payee,amount,memo\nT1,A,B,5,\"Rent\nT2,C,D,TV 55\"\n";
 
         assertThat(read(FileKind.LIVE, text, Optional.empty())).hasSize(2);
+    }
+
+    @Test
+    void norDoTwoShortRowsMakeOne() {
+        var text = "id,payer,payee,memo,amount,ref\nT1,A,B,\"Rent\nT2,C,D,TV 55\",7,r\n";
+
+        assertThat(readUnchecked(FileKind.LIVE, text)).hasSize(2).allMatch(it -> it.contains("lines 2 to 3"));
+    }
+
+    @Test
+    @KnownBug("Stray quotes in two neighbouring rows pass for a note, if one is bad and begins unlike the other")
+    void norOneThatLacksItsId() throws IOException {
+        var text = "id,payer,payee,amount,memo\nT1,A,B,5,\"Rent\nC,D,7,TV 55\"\n";
+
+        assertThat(read(FileKind.LIVE, text, Optional.empty())).hasSize(2);
+    }
+
+    @Test
+    void aListOfNumbersInANoteIsNoRow() {
+        var text = "id,payer,payee,amount,memo\n1001,2001,3001,5,\"Invoices\n4001,4002,4003\"\n";
+
+        assertThat(readUnchecked(FileKind.LIVE, text)).containsExactly("1001");
     }
 
     @Test

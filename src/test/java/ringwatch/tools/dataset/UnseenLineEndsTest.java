@@ -59,7 +59,15 @@ class UnseenLineEndsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"source\n", "source", "Name,Name,line 1,line 2\r\n", "Libellé\n", "source\u001A"})
+    @ValueSource(
+            strings = {
+                "source\n",
+                "source",
+                "Name,Name,line 1,line 2\r\n",
+                "Libellé\n",
+                "source\u001A",
+                "why (EN),by,why (FR)"
+            })
     void aFileWithNothingToReportIsSound(String rest) throws IOException {
         assertThat(rows(FileKind.FLAGS, file("subject,flag," + rest, ISO_8859_1)))
                 .isEmpty();
@@ -83,9 +91,16 @@ class UnseenLineEndsTest {
     }
 
     @Test
-    @KnownBug("One or two rows of plain words on the header's line pass for names of columns")
     void rowsOfPlainWordsOnTheHeadersLineAreRefused() throws IOException {
         var file = file(COUNTRIES, UTF_8);
+
+        assertThatThrownBy(() -> rows(FileKind.HIGH_RISK, file)).isInstanceOf(BadInput.class);
+    }
+
+    @Test
+    @KnownBug("A row of plain words on the header's line passes for names of columns, if nothing ends it")
+    void soIsOneThatNothingEnds() throws IOException {
+        var file = file("country,source IR,FATF", UTF_8);
 
         assertThatThrownBy(() -> rows(FileKind.HIGH_RISK, file)).isInstanceOf(BadInput.class);
     }
