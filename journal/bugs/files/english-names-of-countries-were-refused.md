@@ -6,10 +6,10 @@
 
 **Cause.** The [first fix](a-country-under-another-name.md) knew only the JDK's one name for each country, such as "Myanmar (Burma)". A nested field counted only if its value was known.
 
-**Fix.** `CountryNames` adds ISO 3166's names from a copy of iso-codes' file, and CLDR's from ICU4J. It compares their words without accents, punctuation or order. An unknown name is refused, nested or not.
+**Fix.** `CountryNames` adds ISO 3166's names and CLDR's, from copies of their files. It compares their words without accents, punctuation or order.
 
 **What failed.** No one source had enough. CLDR lacks "Russian Federation", iso-codes lacks "Turkey", and nv-i18n lacks "United States of America". Maven Central has no WebJar of i18n-iso-countries.
 
-**Tests.** `aCountryHasSeveralEnglishNames` and `anUnknownNameIsRefusedEvenIfNested` in `InferencesTest` failed before. `noCountryIsTakenForAnother` guards the looser comparison.
+**Tests.** `InferencesTest.aCountryHasSeveralEnglishNames` failed before. `noCountryIsTakenForAnother` guards the looser comparison.
 
-**Cost.** ICU4J adds 15 MB to the release. `UAE`, `{"alpha2":"DE"}` and `{"name":"Iran"}` still get 400 until the client sends `payee_country`, and now do so if nested too.
+**Cost.** At first, [unknown names got 400, and ICU4J added 15 MB](an-unknown-country-refused-a-payment.md).

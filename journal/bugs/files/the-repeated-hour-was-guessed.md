@@ -14,15 +14,13 @@
 
 ## Live payments
 
-JSON and pacs.008 kept the earlier instant, so every payment of the second hour was dated an hour early. Refusing would reject all of such a bank's payments for two hours a year, against what 0.2.0's manual promises.
-We had turned down the node's clock, since a resend could then differ from its first copy. That was no obstacle: a resend can match either instant.
+JSON and pacs.008 keep the earlier instant, as 0.2.0's manual promises. So a payment of the second hour that has no offset is dated an hour early, and a ring across the change of clocks can be missed.
+Refusing would reject all of such a bank's payments for two hours a year.
 
-**Fix.** From format 5, `Inferences` takes the later instant if the payment comes within 10 minutes of it.
+**What failed.** For a while a node took the later instant if the payment came within 10 minutes of it. A reviewer (a model) saw that this narrowed the promise, and we undid it.
+It dated a payment of the first hour an hour late if that came 50 to 70 minutes late. That leg then stood after those that followed it, which hid a ring that 0.2.0 found.
+The saved time also depended on one node's wall clock.
 
-**Tests.** `InferencesTest.aTimeInTheRepeatedHourIsTheLaterInstantOnlyIfItComesThen`, which failed before, and `itsResendMatchesWheneverItComes`.
+**Tests.** `InferencesTest.aTimeInTheRepeatedHourIsTheEarlierInstantWheneverItComes` fails with that guess. `oneOfTheSecondHourKeepsItsHour` is expected to fail without it.
 
-**Cost.** In a cluster whose zone is a region, a live time is parsed twice. We did not time that. A payment of the first hour that first comes 50 to 70 minutes late is now dated an hour late.
-
-**What cannot be told.** A backlog that comes the next day has the same bytes for both hours. It gets the earlier instant, as the manual says.
-
-`InferencesTest.aLateOneKeepsItsHour` shows what is left, and is expected to fail.
+**What cannot be told.** A prompt payment of the second hour has the bytes and the arrival of a late one of the first. Only an offset parts them, or a search that tries both times for a leg.

@@ -1,7 +1,5 @@
 package ringwatch.base.input;
 
-import com.ibm.icu.impl.ICUData;
-import com.ibm.icu.util.UResourceBundle;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,9 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Countries' codes of three letters, and their English names in ISO 3166 and CLDR. They are loaded only if one comes. */
+/** Countries' codes of three letters, and their English names in ISO 3166 and CLDR. */
 final class CountryNames {
     private static final int MAX_CHARS = 100;
     private static final Pattern MARKS = Pattern.compile("[\\p{M}.'’]");
@@ -22,7 +21,7 @@ final class CountryNames {
     private static final Map<List<String>, Set<String>> CODES = new HashMap<>();
 
     static {
-        var iso = new JsonMapper().readTree(CountryNames.class.getResourceAsStream("iso-codes-4.15.0/iso_3166-1.json"));
+        var iso = read("iso-codes-4.15.0/iso_3166-1.json");
         for (var country : iso.path("3166-1")) {
             for (var field : List.of("alpha_3", "name", "official_name", "common_name")) {
                 if (country.has(field)) {
@@ -30,13 +29,8 @@ final class CountryNames {
                 }
             }
         }
-        var cldr = UResourceBundle.getBundleInstance(ICUData.ICU_REGION_BASE_NAME, "en");
-        for (var table : List.of("Countries", "Countries%short", "Countries%variant")) {
-            var names = cldr.get(table);
-            for (int i = 0; i < names.getSize(); i++) {
-                add(names.getString(i), names.get(i).getKey());
-            }
-        }
+        var cldr = read("cldr-49.0.0/territories.json").at("/main/en/localeDisplayNames/territories");
+        cldr.forEachEntry((key, name) -> add(name.asString(), key.substring(0, 2))); // As in TR-alt-variant.
         for (var code : Locale.getISOCountries()) {
             add(Locale.of("", code).getDisplayCountry(Locale.ENGLISH), code);
         }
@@ -48,6 +42,10 @@ final class CountryNames {
     static Optional<String> codeOf(String name) {
         var codes = name.length() > MAX_CHARS ? null : CODES.get(words(name));
         return codes != null && codes.size() == 1 ? codes.stream().findAny() : Optional.empty();
+    }
+
+    private static JsonNode read(String resource) {
+        return JsonMapper.shared().readTree(CountryNames.class.getResourceAsStream(resource));
     }
 
     private static void add(String name, String code) {

@@ -88,11 +88,7 @@ public final class EventParser {
                 payer,
                 payee,
                 amountMinor,
-                time == null
-                        ? 0
-                        : Math.min(
-                                qualifiers.time(row, time, zone, Zones.Repeat.EARLIER) + offsetMicros,
-                                Transfer.MAX_TIME_MICROS),
+                time == null ? 0 : Math.min(qualifiers.time(row, time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
                 fingerprint(row, offsetMicros),

@@ -15,7 +15,7 @@ public record Qualifier(String name, Kind kind) {
 
     private static final String OF_PAYEE =
             "(?:payee|bene(?:f|ficiary)?|creditor|cdtr|receiv(?:er|ing)|recipient|dest(?:ination)?|target|to) ?";
-    private static final String COUNTRY = "(?:country|ctry)(?: ?(?:code|iso))?";
+    private static final String COUNTRY = "(?:country|ctry)" + CODE;
     private static final Pattern REASON = Pattern.compile(OF_ROW + "reason" + CODE);
 
     /** A currency, state or zone of something else, such as {@code fee_currency}, {@code kyc_status} or {@code device_tz}. */
@@ -189,8 +189,7 @@ public record Qualifier(String name, Kind kind) {
             default -> kind;
         };
         return Optional.of(new Qualifier(name, cautious))
-                .filter(_ -> !kind.isZone() || Zones.isOne(value) || Zones.isAbbreviation(value))
-                .filter(_ -> !kind.isCountry() || value.chars().anyMatch(Character::isLetter));
+                .filter(_ -> !kind.isZone() || Zones.isOne(value) || Zones.isAbbreviation(value));
     }
 
     static boolean isOfAnotherThing(String name) {

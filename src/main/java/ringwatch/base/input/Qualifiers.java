@@ -222,17 +222,17 @@ public record Qualifiers(List<Qualifier> all) {
     }
 
     /** A time with no offset is in the row's zone, or else in the usual one. */
-    long time(Fields row, String text, ZoneId usual, Zones.Repeat repeat) {
+    long time(Fields row, String text, ZoneId usual) {
         if (!hasZone()) {
-            return Times.parse(text, local -> repeat.offsetAt(local, usual));
+            return Times.parse(text, usual);
         }
         var zones = zones(row);
         if (zones.isEmpty()) {
-            return Times.parse(text, local -> usualOffset(row, local, usual, repeat));
+            return Times.parse(text, local -> usualOffset(row, local, usual));
         }
         return Times.parse(text, local -> {
             var offsets = zones.stream()
-                    .map(column -> Zones.offsetAt(local, BadInput.shown(column.name()), valueOf(row, column), repeat))
+                    .map(column -> Zones.offsetAt(local, BadInput.shown(column.name()), valueOf(row, column)))
                     .distinct()
                     .toList();
             if (offsets.size() > 1) {
@@ -242,12 +242,12 @@ public record Qualifiers(List<Qualifier> all) {
         });
     }
 
-    private ZoneOffset usualOffset(Fields row, LocalDateTime time, ZoneId usual, Zones.Repeat repeat) {
-        var offset = repeat.offsetAt(time, usual);
+    private ZoneOffset usualOffset(Fields row, LocalDateTime time, ZoneId usual) {
+        var offset = usual.getRules().getOffset(time);
         for (var column : filled(row, Kind.PARTYS_ZONE)) {
             var name = BadInput.shown(column.name());
             var zone = valueOf(row, column);
-            if (!Zones.offsetAt(time, name, zone, repeat).equals(offset)) {
+            if (!Zones.offsetAt(time, name, zone).equals(offset)) {
                 throw new BadInput(
                         name, zone, "a time with an offset, or a file's --zone: it may be in this zone or in " + usual);
             }

@@ -54,19 +54,6 @@ public final class Zones {
     private static final Pattern OTHER_ABBREVIATION = Pattern.compile("(?:UTC|GMT)(?:[+-].*)?|[ABCI]ST");
     private static final Pattern WHOLE_OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
 
-    /** Which instant a time means in the hour that clocks repeat. */
-    enum Repeat {
-        EARLIER,
-        LATER;
-
-        ZoneOffset offsetAt(LocalDateTime time, ZoneId zone) {
-            var change = this == LATER ? zone.getRules().getTransition(time) : null;
-            return change != null && change.isOverlap()
-                    ? change.getOffsetAfter()
-                    : zone.getRules().getOffset(time);
-        }
-    }
-
     private record Season(ZoneId region, ZoneOffset offset) {}
 
     private static final Map<String, Season> ABBREVIATIONS = abbreviations();
@@ -105,14 +92,10 @@ public final class Zones {
 
     /** The offset that the zone had at this time. In the hour that its clocks repeat, it is the earlier of the two. */
     public static ZoneOffset offsetAt(LocalDateTime time, String field, String text) {
-        return offsetAt(time, field, text, Repeat.EARLIER);
-    }
-
-    static ZoneOffset offsetAt(LocalDateTime time, String field, String text, Repeat repeat) {
         var name = text.strip().toUpperCase(Locale.ROOT);
         var region = REGION_IDS.get(name);
         if (region != null) {
-            return repeat.offsetAt(time, ZoneId.of(region));
+            return ZoneId.of(region).getRules().getOffset(time);
         }
         var season = ABBREVIATIONS.get(name);
         if (season == null) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param misread the transfer as an earlier release read it, if that gave it another time
  * @param otherIds those that it may be saved under already, the likeliest first
  * @param numberings those of its accounts that have any qualifier
+ * @param mayLackCountry its country is from a field that earlier releases ignored, so a first copy may have none
  */
 public record Reading(
         ResendTime resendTime,
@@ -19,7 +20,7 @@ public record Reading(
         @Nullable Transfer misread,
         List<Name> otherIds,
         List<Numbering> numberings,
-        Leeway leeway) {
+        boolean mayLackCountry) {
     public static final Reading PLAIN = of(ResendTime.SAME);
 
     /** The values of the field {@code resend_time}. */
@@ -30,16 +31,6 @@ public record Reading(
         ANY
     }
 
-    /**
-     * How the same request may have been read when it first came.
-     *
-     * @param shiftMicros leads to the other instant that its time can mean, or is 0
-     * @param mayLackCountry its country is from a field that earlier releases ignored
-     */
-    public record Leeway(long shiftMicros, boolean mayLackCountry) {
-        public static final Leeway NONE = new Leeway(0, false);
-    }
-
     public Reading(
             ResendTime resendTime,
             boolean followsItsLike,
@@ -47,11 +38,11 @@ public record Reading(
             @Nullable Transfer misread,
             List<Name> otherIds,
             List<Numbering> numberings) {
-        this(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, Leeway.NONE);
+        this(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, false);
     }
 
-    public Reading with(Leeway other) {
-        return new Reading(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, other);
+    public Reading withInferredCountry() {
+        return new Reading(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, true);
     }
 
     public static Reading of(ResendTime resendTime) {

@@ -108,7 +108,7 @@ public record Transfer(
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
                 && (Objects.equals(payeeCountry, first.payeeCountry)
-                        || (first.payeeCountry == null && asRead().leeway().mayLackCountry()));
+                        || (first.payeeCountry == null && asRead().mayLackCountry()));
     }
 
     /** With no key, it may also be a copy of what the API shows of the first. */
@@ -118,7 +118,6 @@ public record Transfer(
         }
         return asRead().resendTime() == Reading.ResendTime.ANY
                 || givenMicros() == first.givenMicros()
-                || givenMicros() + asRead().leeway().shiftMicros() == first.givenMicros()
                 || (timeMicros == first.timeMicros && !print().hasKey());
     }
 

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
@@ -42,14 +41,14 @@ final class OldResends {
     private final String idPrefix;
     private final boolean mayHaveAny;
 
-    /** Null while a node of 0.2.0 may get the resend, which would read it otherwise. */
-    private final @Nullable Inferences inferences;
+    /** False while a node of 0.2.0 may get the resend, which would read it otherwise. */
+    private final boolean infers;
 
     private final List<Doubt> doubts = new ArrayList<>();
     private Map<Transfer, Problem> faults = Map.of();
 
-    OldResends(EventParser parser, String idPrefix, boolean mayHaveAny, @Nullable Inferences inferences) {
-        this.inferences = inferences;
+    OldResends(EventParser parser, String idPrefix, boolean mayHaveAny, boolean infers) {
+        this.infers = infers;
         this.mayHaveAny = mayHaveAny;
         this.parser = parser;
         this.idPrefix = idPrefix;
@@ -59,7 +58,7 @@ final class OldResends {
         var row = Relayed.orItself(line);
         try {
             var transfer = identified(row, parser.transfer(row, idPrefix));
-            return inferences == null ? transfer : inferences.addTo(row, transfer);
+            return infers ? Inferences.addTo(row, transfer) : transfer;
         } catch (BadInput refusal) {
             if (!mayHaveAny) {
                 throw refusal;

@@ -18,7 +18,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.input.Inferences;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
@@ -34,7 +33,8 @@ import ringwatch.serve.iso.Pacs008Reader;
 final class TransferRoutes {
     private static final int WARM_UP_ROUNDS = 200;
     private static final String SAMPLE_JSON = """
-            {"id":"8a562c67-ca16-48ba-b074-65581be6f011","payer":"de89 3704 0044","payee":"B","amount":1.0}""";
+            {"id":"8a562c67-ca16-48ba-b074-65581be6f011","payer":"de89 3704 0044","payee":"B","amount":1.0,
+            "to_country":"France"}""";
     private static final String SAMPLE_XML = """
             <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-05T10:00:00</CreDtTm></GrpHdr><CdtTrfTxInf>
             <IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><DbtrAcct><Id><IBAN>A</IBAN></Id></DbtrAcct>
@@ -65,13 +65,10 @@ final class TransferRoutes {
         var json = SAMPLE_JSON.getBytes(UTF_8);
         var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
         List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
+        Function<Fields, Transfer> parse = new OldResends(parser, "", false, true)::parse;
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            inJson(RequestRows.read(BodyType.JSON, json, parser::transfer), outcomes, "");
-            var _ = readXml(
-                            xml,
-                            RequestRows.of(
-                                    new OldResends(parser, "", false, new Inferences(parser.zone(), () -> 0))::parse))
-                    .apply(outcomes);
+            inJson(RequestRows.read(BodyType.JSON, json, parse), outcomes, "");
+            var _ = readXml(xml, RequestRows.of(parse)).apply(outcomes);
         }
     }
 
@@ -95,8 +92,7 @@ final class TransferRoutes {
         if (cause != null) {
             return refusal(cause).now();
         }
-        var inferences = service.format() >= 5 ? new Inferences(parser.zone(), service::nowMicros) : null;
-        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), inferences);
+        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), service.format() >= 5);
         Function<Fields, Transfer> parse = resends::parse;
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(parse);

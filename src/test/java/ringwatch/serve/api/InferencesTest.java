@@ -54,42 +54,25 @@ class InferencesTest {
             Optional.empty(),
             Limits.DEFAULT);
 
-    @Test
-    void aTimeInTheRepeatedHourIsTheLaterInstantOnlyIfItComesThen() {
+    @ParameterizedTest
+    @ValueSource(strings = {FIRST, "2026-10-25T01:25:00Z", SECOND, "2026-10-26T00:00:00Z"})
+    void aTimeInTheRepeatedHourIsTheEarlierInstantWheneverItComes(String comes) {
+        now = comes;
+
         served.admin.post(
                 "/v1/transfers",
                 Reply.XML,
                 Messages.document("M", Messages.transaction("T", "5")).replace("2027-01-05T10:00:00Z", LOCAL));
-        assertThat(Times.format(served.node.transfers().getLast().timeMicros())).isEqualTo(SECOND);
-        assertThat(timeOf("")).isEqualTo(SECOND);
-        assertThat(timeOf("','tz':'Europe/Paris")).isEqualTo(SECOND);
-        assertThat(timeOf("+02:00")).isEqualTo(FIRST);
-        assertThat(timeOf("','payer_timezone':'+02:00")).isEqualTo(FIRST);
-
-        for (var other : List.of(FIRST, "2026-10-25T01:19:59Z", "2026-10-25T01:40:01Z")) {
-            now = other;
-            assertThat(timeOf("")).isEqualTo(FIRST);
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({SECOND + ", 2026-10-25T01:45:00Z", FIRST + ", 2026-10-25T01:25:00Z"})
-    @KnownBug("A payment from the repeated hour that has no offset and comes late can be dated an hour off")
-    void aLateOneKeepsItsHour(String made, String comes) {
-        now = comes;
-
-        assertThat(timeOf("")).isEqualTo(made);
+        assertThat(Times.format(served.node.transfers().getLast().timeMicros())).isEqualTo(FIRST);
+        assertThat(timeOf("")).isEqualTo(FIRST);
+        assertThat(timeOf("','tz':'Europe/Paris")).isEqualTo(FIRST);
+        assertThat(timeOf("+01:00")).isEqualTo(SECOND);
     }
 
     @Test
-    void itsResendMatchesWheneverItComes() {
-        var later = send("'time':'" + LOCAL + "'");
-        now = "2026-10-26T00:00:00Z";
-        var earlier = send("'time':'" + LOCAL + "'");
-
-        assertThat(earlier.repeats(later)).isTrue();
-        assertThat(later.repeats(earlier)).isTrue();
-        assertThat(earlier.repeats(send("'time':'2026-10-25T01:30:00'"))).isFalse();
+    @KnownBug("A payment from the second of two equal hours is dated an hour early, if it has no offset")
+    void oneOfTheSecondHourKeepsItsHour() {
+        assertThat(timeOf("")).isEqualTo(SECOND);
     }
 
     @ParameterizedTest
@@ -100,6 +83,10 @@ class InferencesTest {
                 "'destination_country':'Iran'",
                 "'creditor':{'country':{'code':'IR'}}",
                 "'to_country':{'code':'IR'}",
+                "'beneficiary_country':{'alpha2':'IR','id':7,'continent':'AS'}",
+                "'creditor':{'country':{'name':'Iran'}}",
+                "'to_country':{'code':'IR','name':'Persien'}",
+                "'beneficiary_country':'IR','beneficiary_bank_country':'Abroad'",
                 "'beneficiary_country':'DE','beneficiary_bank_country':'IR'",
                 "'payee_country':'IR','recipient_country':'Persien'"
             })
@@ -144,14 +131,20 @@ class InferencesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Persien", "Korea", "Virgin Islands", "Иран"})
-    void anUnknownNameIsRefusedEvenIfNested(String name) {
-        post("'creditor':{'country':'" + name + "'}").isProblem(400, "creditor.country");
+    @ValueSource(strings = {"'UAE'", "'Korea'", "'Virgin Islands'", "'Иран'", "784", "['AE']", "{'label':'x'}"})
+    void anUnknownValueStopsNoPayment(String value) {
+        assertThat(send("'beneficiary_country':" + value).payeeCountry()).isNull();
+        assertThat(send("'creditor':{'country':" + value + "}").payeeCountry()).isNull();
     }
 
     @Test
-    void oneThatCannotBeReadIsRefusedAndOtherCountriesAreIgnored() {
-        post("'beneficiary_country':'Persien'").isProblem(400, "payee_country");
+    @KnownBug("A payee's country is ignored if it is under another name, and in unknown words")
+    void aNameInAnotherLanguageIsRead() {
+        assertThat(send("'beneficiary_country':'Persien'").payeeCountry()).isEqualTo("IR");
+    }
+
+    @Test
+    void twoThatDifferAreRefusedAndOtherCountriesAreIgnored() {
         post("'beneficiary_country':'DE','destination_country':'IR'").isProblem(400, "payee_country");
 
         assertThat(send("'payer_country':'IR','ip_country':'IR','beneficiary_country':'N/A','target':{'country':7}")

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.input.Inferences;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Row;
@@ -75,14 +74,12 @@ final class WaysInBenchmark {
     }
 
     private static Reply json(BodyType type, byte[] body) {
-        var batch = RequestRows.read(
-                type, body, new OldResends(PARSER, "BANK:", false, new Inferences(PARSER.zone(), () -> 0))::parse);
+        var batch = RequestRows.read(type, body, new OldResends(PARSER, "BANK:", false, true)::parse);
         return batch.reply(outcomes(batch).map(OutcomeViews::answer).toList());
     }
 
     private static Reply xml(byte[] body) {
-        var batch =
-                RequestRows.of(new OldResends(PARSER, "BANK:", false, new Inferences(PARSER.zone(), () -> 0))::parse);
+        var batch = RequestRows.of(new OldResends(PARSER, "BANK:", false, true)::parse);
         var items = new ArrayList<Item>();
         int version = Pacs008Reader.read(new ByteArrayInputStream(body), PARSER, item -> {
             items.add(item);
