@@ -9,7 +9,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A change that the network held up undid a newer one, though its sender did as the manual said](api/a-change-held-up-in-the-network.md)
 - [A node that was cut off answered `/v1/overview` to any token](api/a-cut-off-node-checked-no-token.md)
 - [After a restore, a disabled token's request could be approved](api/a-disabled-tokens-request-was-approved.md)
-- [A field that repeats its outcome gets 400](api/a-field-that-repeats-its-outcome.md)
+- [A field that repeated its outcome got 400](api/a-field-that-repeats-its-outcome.md)
 - [A handshake outlived its authority](api/a-handshake-outlived-its-authority.md)
 - [A change that got 504 was saved however late, and undid newer ones](api/a-late-copy-undid-newer-changes.md)
 - [A sign-in got 401 if the provider began a new key at that moment](api/a-new-key-refused-a-sign-in.md)
@@ -283,11 +283,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A second table was read by the first one's header](files/a-second-table-read-by-the-first-header.md)
 - [`declined` under the name of another file's column became a leg](files/a-state-under-another-rows-field.md)
 - [The chunks of a stopped import landed above the next import](files/a-stopped-import-undid-the-next.md)
+- [A token in an envelope was taken for a message](files/a-token-was-taken-for-a-message.md)
 - [A `TxId` led to a payment that never had it](files/a-txid-led-to-a-payment-that-never-had-it.md)
 - [An import undid changes that were made meanwhile](files/an-import-undid-changes-made-meanwhile.md)
 - [The files that an earlier release's import had not reached undid later changes](files/an-old-imports-unreached-files.md)
 - [A message's outcome missed a payment with no id of its own](files/an-outcome-missed-a-payment-with-no-id.md)
 - [An outcome undid another payment, or one that stands](files/an-outcome-undid-a-payment-that-stands.md)
+- [An unknown country refused a payment that 0.2.0 took](files/an-unknown-country-refused-a-payment.md)
 - [A rerun with an option called unsaved rows saved](files/another-reading-hid-rows.md)
 - [Rows that were appended to UTF-16 vanished](files/appended-rows-vanished-in-utf-16.md)
 - [A currency, state or zone in another column was ignored](files/columns-that-change-a-rows-meaning.md)

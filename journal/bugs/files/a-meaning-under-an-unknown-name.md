@@ -17,4 +17,6 @@
 **Cost.** A memo that is only `refunded` needs `--ignore-column`. At first, [so did names and places](names-were-taken-for-currencies.md).
 A resend of such a transfer that 0.2.0 took is looked up, and gets its row (`OldResendsTest`). Each value of an unknown field is now matched against a few patterns, which we did not time.
 
+**What failed.** In history, we took any one word in small letters under an unknown name for a state. That refused `durum=reddedildi`, and the sound `kanal=mobil` with it.
+
 **Still open.** A state is ignored if both its name and its value are unknown. A second header in unknown words, right below accounts with no digits, has the bytes of a row. Each has a test that is expected to fail.

@@ -13,4 +13,6 @@ A line feed and a comma among the bytes are not enough, since the place name 上
 
 **Cost.** A look at each row's last character, and two encodings of the cell's end if that is beyond Latin-1. An appended row of accounts shows only if its account has two digits in a row.
 
+**What failed.** We also counted an account of three capitals or more. That found `BOB,Bob`, but refused a sound row with the name 上坂本, whose bytes are a line feed and `NBW,g`.
+
 `UnseenLineEndsTest.appendedAccountsWithNoDigitsAreReadOrRefused` shows what is left, and is expected to fail.

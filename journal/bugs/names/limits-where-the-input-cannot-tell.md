@@ -19,6 +19,14 @@ In each, any other answer is wrong for another sender of the same bytes. The man
 Two more are bounds, which refuse with their cause and lose nothing. A check reads all of a transfer's outcomes, so after 100 only the whole rest can be returned.
 Each stray quote makes the reader start the file again, so it stops after 100 and asks for `--quotes none`.
 
+## Cures that we built and took back
+
+| The limit | What we built | How it failed |
+| --- | --- | --- |
+| A count or control sum | A further line with status 400, only if a message holds less than its header states | Two third-party samples got more lines than they have transactions. So would each resend under its first header and without its neighbours, which the manual allows |
+| A currency beside an IBAN | Refusing it, like other text beside an IBAN | `DE89…EUR` got 400, though 0.2.0's manual takes it. All of such a bank's payments would go unchecked |
+| A short mask | Refusing `X` and four digits | An import of accounts numbered from `X0` lost 1,000 sound rows |
+
 ## Tests that are expected to fail
 
 Each takes the side of the sender whom today's answer fails. Other tests hold today's answer, so a cure needs something more to tell the two apart.
