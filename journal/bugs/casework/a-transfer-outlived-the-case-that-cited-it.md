@@ -13,7 +13,9 @@ A cutoff that comes between the read and the save outdates the read.
 
 **Option left.** Keeping those alerts needs a cut with no alert on one side and its transfer on the other. With checks that end out of order there may be none.
 
-**Still open** for marks from before format 5, which do not say how far the log was announced. `ForgottenAlertsTest.soHasOneInFormat4` shows it. Three cures were worked out, and none was built:
+**In format 4** a mark does not say how far the log was announced. We looked for another bound, found the three below wanting, and left the bug open. That overlooked that no bound is needed:
+a forgotten alert's citations [stay on disk](a-leg-outlived-its-confirmed-alert.md) while its transfer is kept. The reader got them, and dropped them because their case was gone. Such a citation now gives the same objection.
+Only those of a case from a weak alert were erased sooner, and now stay as long. Any that a node of 0.2.0 has erased are lost.
 
 | Option | Why not |
 | --- | --- |
@@ -21,8 +23,7 @@ A cutoff that comes between the read and the save outdates the read.
 | Take the first kept alert's or row's `announced_through` | After a quiet time that is a fresh transfer, which would be objected to falsely |
 | Forget no alerts by such a mark | Alerts would stay for up to twice their retention |
 
-**Tests.** `ForgottenAlertsTest`, which failed first, and `StandingsTest.noReleaseIsSavedAfterAlertsThatMayCiteItWereForgotten`. The soak was not run again.
+**Tests.** `ForgottenAlertsTest`, which failed first, and `StandingsTest.noReleaseIsSavedAfterAlertsThatMayCiteItWereForgotten`. For format 4: `ForgottenAlertsTest.soHasOneInFormat4`, `SweepTest` and `StandingsTest.aLegOfAForgottenCaseIsNotCleanThoughTheCutoffDoesNotSayWhatItsAlertsWereAbout`.
+The simulator's `ForgetsWhatIsDue` now lets a citation stay while its alert's transfer is kept, as it did for strong alerts. The soak was not run again.
 
 **Cost.** One more number in each mark and cutoff. Transfers that are past their retention are no longer released in bulk or by expiry, unless no alert was forgotten with them.
-
-**Still open.** Marks from before format 5 lack the position, so the bug remains for alerts of that time.

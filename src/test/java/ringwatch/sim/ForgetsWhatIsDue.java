@@ -8,6 +8,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Saved;
 import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Read;
 import ringwatch.store.FactKey;
@@ -71,8 +72,16 @@ final class ForgetsWhatIsDue implements Checker {
     }
 
     private void requireErased(Host host, int shard, Table table, long through) {
-        host.drive.facts.scan(shard, table, FactKey.NONE, FactKey.NONE, (key, _) -> {
-            require(FactKey.number(key) > through, "What is forgotten gets erased", host.id, shard, table, through);
+        host.drive.facts.scan(shard, table, FactKey.NONE, FactKey.NONE, (key, value) -> {
+            boolean citesWhatIsKept =
+                    table == Table.CITATIONS && Citations.positionIn(value) > witness.cutoff.records();
+            require(
+                    citesWhatIsKept || FactKey.number(key) > through,
+                    "What is forgotten gets erased",
+                    host.id,
+                    shard,
+                    table,
+                    through);
             return true;
         });
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
@@ -31,8 +30,6 @@ class ForgottenAlertsTest {
     }
 
     @Test
-    @KnownBug(
-            "A transfer from before the upgrade was finished passes for clean once the case that cited it is forgotten")
     void soHasOneInFormat4() {
         cluster = SimulatedCluster.inFormat(4, 1);
         staff = new Staff(cluster);

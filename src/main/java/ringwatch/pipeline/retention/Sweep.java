@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import ringwatch.base.model.Cutoff;
 import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.RowSink;
@@ -63,9 +64,10 @@ final class Sweep {
                 eraseResults(shard, table, alert -> AlertSink.alertIn(alert).position());
             case CASE_ALERTS, CITATIONS -> eraseWithAlerts(shard, table);
             case OPENED_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.alerts() + 1));
-            case SELF_PAYERS, STRAY_IDS, ALIASES -> eraseEach(shard, table, key -> FactKey.number(key) <= forgotten);
+            case SELF_PAYERS, STRAY_IDS, ALIASES ->
+                eraseEach(shard, table, fact -> FactKey.number(fact.key()) <= forgotten);
             case WORKLISTS ->
-                eraseEach(shard, table, key -> Indexes.listsAlertThrough(key, cutoff.alerts()))
+                eraseEach(shard, table, fact -> Indexes.listsAlertThrough(fact.key(), cutoff.alerts()))
                         || Arrays.compareUnsigned(from, Mentions.keyBeyond(cutoff.alerts())) >= 0;
             case REFERENCE, ACTIONS, COUNTRIES, RULES, NUMBERINGS, CHANGES -> true;
         };
@@ -114,14 +116,18 @@ final class Sweep {
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
         long erased = Math.min(cutoff.alerts(), firstKept - 1);
-        return eraseEach(shard, table, key -> FactKey.number(key) <= erased);
+        // The alert of a case that an analyst opened is weak, and so not among those.
+        return eraseEach(
+                shard,
+                table,
+                fact -> FactKey.number(fact.key()) <= erased
+                        && (table != Table.CITATIONS || Citations.positionIn(fact.value()) <= cutoff.records()));
     }
 
-    private boolean eraseEach(int shard, Table table, Predicate<byte[]> isForgotten) {
+    private boolean eraseEach(int shard, Table table, Predicate<FactStore.Fact> isForgotten) {
         var page = page(shard, table, from, FACTS_PER_STEP);
         if (!page.isEmpty()) {
-            facts.erase(
-                    page.stream().filter(fact -> isForgotten.test(fact.key())).toList());
+            facts.erase(page.stream().filter(isForgotten).toList());
             from = FactKey.after(page.getLast().key());
         }
         return page.size() < FACTS_PER_STEP;

@@ -53,6 +53,11 @@ public final class Citations {
                 .toList();
     }
 
+    /** The position of the alert's own transfer. Those that it cites are no later. */
+    public static long positionIn(byte[] value) {
+        return POSITIONS.decode(value).position;
+    }
+
     /** One for each of a shard's cases that cites the transfer by an alert through a number, and {@code limit} at most. */
     public List<Citation> of(int shard, Cited transfer, long through, int limit) {
         var prefix = prefix(keys, transfer.id);

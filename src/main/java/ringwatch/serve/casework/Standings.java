@@ -22,6 +22,7 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.Citations.Citation;
 import ringwatch.pipeline.sink.Citations.Cited;
 import ringwatch.pipeline.sink.Indexes.Finding;
+import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.casework.Standing.Flags;
 import ringwatch.serve.casework.Standing.Ground;
@@ -154,7 +155,7 @@ final class Standings {
                 objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
             }
             // No forgotten case could speak against it more than confirmed fraud does.
-            if (file.position() <= cutoff.alertsAbout()
+            if (mayHaveLostACase(file)
                     && objections.stream().noneMatch(each -> each.ground() == Ground.CONFIRMED_FRAUD)) {
                 objections.add(new Objection(
                         Ground.OPEN_CASE,
@@ -170,6 +171,18 @@ final class Standings {
             }
             var named = accountsOf(file).distinct().map(account -> get(flags, account));
             return new Standing(file, inCases, named.toList(), objections, mark);
+        }
+
+        /**
+         * A cutoff of format 4 does not say which transfers its alerts are about, but their citations are stored as long as those.
+         * A shard may know a later cutoff than this reader. Only a case from a weak alert can be gone for another reason.
+         */
+        private boolean mayHaveLostACase(TransferFile file) {
+            return file.position() <= cutoff.alertsAbout()
+                    || citations.getOrDefault(file.asCited(), List.of()).stream()
+                            .anyMatch(citation -> citation.number() <= cutoff.alerts()
+                                    || (get(cases, citation.caseId()).isGone()
+                                            && !OpenedCases.isId(citation.caseId())));
         }
 
         /** By cases other than its own, oldest first. */

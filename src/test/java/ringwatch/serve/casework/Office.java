@@ -46,6 +46,7 @@ final class Office {
     final Readers readers;
     final OneProcessReads reads;
     final Cutoffs cutoffs = new Cutoffs();
+    Cutoff announcedCutoff = Cutoff.NONE;
     long position;
     long alerts;
 
@@ -227,7 +228,7 @@ final class Office {
     }
 
     Inquiries.Moment moment() {
-        return new Inquiries.Moment(position, position, rows, false, alerts, Cutoff.NONE);
+        return new Inquiries.Moment(position, position, rows, false, alerts, announcedCutoff);
     }
 
     private static Checked checked(long through) {

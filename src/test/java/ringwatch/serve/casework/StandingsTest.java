@@ -53,6 +53,24 @@ class StandingsTest {
     }
 
     @Test
+    void aLegOfAForgottenCaseIsNotCleanThoughTheCutoffDoesNotSayWhatItsAlertsWereAbout() {
+        var leg = office.timeout("leg");
+        var weakLeg = office.timeout("weak leg");
+        var other = office.timeout("other");
+        office.ring("A", leg);
+        office.open(office.weakRing(weakLeg));
+        var cutoff = new Cutoff(++office.position, 0, 0, 0, office.alerts, 0, 0);
+
+        office.cutoffs.add(cutoff);
+        assertThat(office.objectionsTo(leg, office.position)).containsExactly(Ground.OPEN_CASE);
+
+        office.announcedCutoff = cutoff;
+        assertThat(office.objectionsTo(leg, office.position)).containsExactly(Ground.OPEN_CASE);
+        assertThat(office.objectionsTo(weakLeg, office.position)).containsExactly(Ground.OPEN_CASE);
+        assertThat(office.objectionsTo(other, office.position)).isEmpty();
+    }
+
+    @Test
     void aTimeoutThatItsBankHasUndoneIsNotClean() {
         var rejected = office.timeout("rejected");
         var returned = office.timeout("returned");
