@@ -51,7 +51,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Pr
                 when(numbered.verb() != Event.Numbered.Verb.CLAIM, new Guarded.Data(numbered));
             case Event.RetentionChanged change ->
                 when(change.retention().isShorterThan(retention), new Guarded.Data(change));
-            // These cannot wait. Nodes take them only from banks and from the folder's token.
+            // These cannot wait. Nodes take them from no sign-in.
             case Event.Live _, Event.History _ -> Optional.empty();
             // These take rights away, or rest on the provider, which is guarded.
             case Event.TokenRevoked _, Event.SignedOut _, Event.SignedIn _ -> Optional.empty();
