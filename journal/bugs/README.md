@@ -21,7 +21,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restore brought back revoked tokens, and did not say so](api/a-restore-revived-tokens-unsaid.md)
 - [A restore revived revoked tokens, and the metrics named banks](api/a-restore-revived-tokens.md)
 - [A request was carried out after its token's revocation had answered](api/a-revoked-token-ended-its-request.md)
-- [In format 4, each node dates a rotation for itself (open)](api/a-rotation-is-dated-by-each-node.md)
+- [In format 4, each node dated a rotation for itself](api/a-rotation-is-dated-by-each-node.md)
 - [A rotation went by the operator's clock](api/a-rotation-went-by-the-operators-clock.md)
 - [A cut of under a second hid a hang-up](api/a-short-cut-hid-a-hang-up.md)
 - [A rejection that only waited got a settlement refused](api/a-waiting-rejection-barred-a-settlement.md)

@@ -8,6 +8,6 @@
 
 **Fix.** A running node dates a rotation by the cluster's time at which it sees the new token. The written time counts only at a start, and never as later than that start. From format 5, approvals go by the ledger alone.
 
-**What stays.** In format 4, a node that starts after the rotation has only the written time.
+**Later.** That [was not enough in format 4](a-rotation-is-dated-by-each-node.md). The time now serves only the feed of changes.
 
 **Test.** `OperationsTest.aRotationEndsJustTheOldTokensRequestsWhateverTimeItsCommandWrote`.

@@ -35,6 +35,8 @@ public record ApprovalAnswer(
         Service service, Grant sender, Author author, boolean approves, ReadMark seen, Executor executor) {
     private static final int MAX_TRIES = 8;
     private static final Fate FORGOTTEN = new Fate.Refused("the transfer has outlived the retention");
+    private static final Fate MAYBE_ROTATED = new Fate.Refused(
+            "until `upgrade --finish`, no node can tell whether the admin.token that asked for it has been rotated. Ask with a token of another name");
 
     /** What came of it. */
     public sealed interface Fate {
@@ -88,10 +90,8 @@ public record ApprovalAnswer(
     }
 
     private CompletableFuture<Fate> weigh(ApprovalRequest request, int triesLeft, IfSound then) {
-        // In format 4 the ledger hears of no rotation.
-        if (service.format() < 5
-                && request.signature().isOfFolderBefore(service.folderSecrets().rotatedMicros())) {
-            return completedFuture(new Fate.Refused("the token that asked for it has been rotated"));
+        if (service.format() < 5 && request.signature().mayBeOfAFolder()) {
+            return completedFuture(MAYBE_ROTATED);
         }
         return switch (request.change()) {
             case Event.Acted(var action) ->

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
@@ -83,9 +83,9 @@ class OperationsTest {
 
     /** The command of 0.2.0 writes no time. */
     @ParameterizedTest
-    @CsvSource({"4, 0", "4, 1", "4, 4000000000000000", "5, 4000000000000000"})
-    void aRotationEndsJustTheOldTokensRequestsWhateverTimeItsCommandWrote(int format, long writtenMicros) {
-        var cluster = SimulatedCluster.inFormat(format, 1);
+    @ValueSource(longs = {0, 1, 4_000_000_000_000_000L})
+    void aRotationEndsJustTheOldTokensRequestsWhateverTimeItsCommandWrote(long writtenMicros) {
+        var cluster = SimulatedCluster.withSeed(1);
         var staff = new Staff(cluster);
         var ada = staff.hire("ada", Grant.Role.ADMIN);
         staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));

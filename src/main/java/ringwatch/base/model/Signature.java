@@ -32,9 +32,9 @@ public record Signature(
         return tokenId == null && who.equals(FOLDER);
     }
 
-    /** Whether a rotation at that time has replaced the token that signed. */
-    public boolean isOfFolderBefore(long rotatedMicros) {
-        return isOfFolder() && atMicros < rotatedMicros;
+    /** A restore gives an id to what the earlier folder's token signed, and keeps its name. */
+    public boolean mayBeOfAFolder() {
+        return who.equals(FOLDER);
     }
 
     /** Letter case makes no second person, and nor does a second account under the same name. */

@@ -184,12 +184,7 @@ public final class Approvals {
                 endAll(request -> isFor(request, action.transferPosition()), Status.OVERTAKEN, action.by(), position);
             case Event.TokenRevoked(var hash) ->
                 endAll(request -> Grant.idOf(hash).equals(request.signature().tokenId()), Status.REVOKED, "", position);
-            case Event.Operated(Operation.Rotation rotation) ->
-                endAll(
-                        request -> request.signature().isOfFolderBefore(rotation.atMicros()),
-                        Status.REVOKED,
-                        "",
-                        position);
+            case Event.Operated(Operation.Rotation rotation) -> onFolderToken(rotation.tokenId(), position);
             default -> {}
         }
     }
@@ -206,6 +201,11 @@ public final class Approvals {
     /** Ends the requests whose authority has ended. From format 5 on. */
     void endOrphans(long position) {
         endAll(this::isOrphan, Status.REVOKED, "", position);
+    }
+
+    /** Format 4 did not say which token of a folder had asked, so any may have been rotated since. */
+    void onFormat5(long position) {
+        endAll(request -> request.signature().mayBeOfAFolder(), Status.REVOKED, "", position);
     }
 
     /** Ends the requests of any other token of the cluster's folder. Those that name none yet are of this one. */

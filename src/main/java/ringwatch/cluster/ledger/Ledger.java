@@ -118,6 +118,7 @@ public final class Ledger {
         boolean mayInheritOrphans = entry.format() > format || entry.term() > term;
         if (format < 5 && entry.format() >= 5) {
             preconditions.beginAlertsAfter(owed.alerts());
+            approvals.onFormat5(lastPosition);
         }
         formats.reach(entry.format(), lastPosition);
         format = formats.inForce();
