@@ -8,6 +8,6 @@
 
 **Fix.** It holds the token against those that it last knew: known, enabled, not expired, and an analyst's or an admin's. Any other gets 503, since it may be new.
 
-**What stays.** A token that is revoked while the node is cut off still gets that short list there. The node cannot know, and refusing all would take the overview away in every outage.
+**What stays.** A token that is revoked while the node is cut off still gets that short list there. The node cannot know, and refusing all would take the overview away in every outage. `OperationsTest.aNodeThatIsCutOffHonoursNoRevokedToken` shows it, and is expected to fail.
 
 **Test.** Two more assertions in `ConsoleFaultsIT.withThreeNodesDownTheOverviewNamesThem`.

@@ -14,7 +14,7 @@ Going by that time alone [was wrong](a-rotation-went-by-the-operators-clock.md).
 
 **Still open.**
 
-- A declaration of loss waits for the log in memory only. `OperationsTest.soTheyAreIfAllNodesRestartBeforeThat` shows that.
+- A declaration of loss waits for the log in memory only. `OperationsTest.soTheyAreIfAllNodesRestartBeforeThat` shows that. A cure needs a new file in each node's folder, and was not built. If the log still waits for that node, the new start must be told again, and that is listed.
 - In format 4, a reset is not listed.
 - Restoring a backup of format 4 ends its sessions with no item. Its ledger must be the one that 0.2.0 makes of it, which has forgotten them. `SessionsTest.soItHasIfTheBackupIsOfTheLastRelease` shows that.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An alert below the cutoff gets 404. The opening is saved only if no cutoff since the read can have taken the alert, and otherwise gets 409.
 
-**Test.** `ForgottenAlertsTest.noCaseIsOpenedFromAnAlertThatOnlyItsTransferStillShows`. It tests the two guards that the route calls, and not the route. The tester's script now gets 404 on real nodes, and the exporter runs on.
+**Test.** `ForgottenAlertsTest.noCaseIsOpenedFromAnAlertThatOnlyItsTransferStillShows`. It tests the two guards that the route calls, and not the route. It fails if the precondition is emptied. The tester's script now gets 404 on real nodes, and the exporter runs on.
 
 **Cost.** None on a transfer's path.

@@ -13,6 +13,6 @@
 | An index by bank | The bank is a fact on the account's shard, so each alert's write would need a read across shards |
 | No bound | A quiet bank behind millions of alerts would meet the 8 s limit of every query at each try, and never get on |
 
-**Test.** `BankAlertsTest`. It calls the new signature, so it was not run on the old code, whose ten steps of 1,000 end before its 12,000.
+**Test.** `BankAlertsTest`. With the old end after 10,000 alerts put back, all three of its stories fail.
 
 **Cost.** One call can work for 2 s. Readers retry on 503 already.

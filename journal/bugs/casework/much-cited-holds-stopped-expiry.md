@@ -16,4 +16,5 @@ Finding a transfer's open cases also took time by their square, and now uses a s
 
 **Cost.** With 48 shards, 1,000 transfers take 48 rounds of questions where they took one. A bulk call on much-cited transfers is saved in more batches.
 
-**Still open.** The queue of timeouts reads a whole page in one query. By the code, it gets 503 if thousands of cases cite each of hundreds of its rows. A smaller `limit` then works. That was not run.
+**Still open.** The queue of timeouts reads a whole page in one query. By the code, it gets 503 if thousands of cases cite each of hundreds of its rows. A smaller `limit` then works. That was not run on real nodes. `QueuesTest.aPageOfMuchCitedTimeoutsDoesBoundedWork` shows the work.
+Ending the page at the same budget was worked out, and not built. The queue has no cursor, so much-cited rows at its head would hide the clean ones behind them, and *Release all clean* would say `more` for ever. That would begin far below the work that now gets 503.

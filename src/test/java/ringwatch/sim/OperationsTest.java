@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,29 @@ class OperationsTest {
 
         assertThat(staff.answer(ada, requests.getFirst(), true)).isInstanceOf(Fate.Refused.class);
         assertThat(staff.answer(ada, requests.getLast(), true)).isInstanceOf(Fate.Counted.class);
+    }
+
+    /** The overview admits whom the node last knew. */
+    @Test
+    @KnownBug("A token that is revoked while a node is cut off can still ask that node which nodes are not ready")
+    void aNodeThatIsCutOffHonoursNoRevokedToken() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        var ana = staff.hire("ana", Grant.Role.ANALYST);
+        cluster.runFor(ofSeconds(1));
+        var lone = cluster.followers().getFirst();
+        cluster.faults.cutOff(
+                List.of(lone),
+                cluster.hosts.stream().filter(host -> host.id != lone.id).toList(),
+                Faults.Way.BOTH);
+        staff.save(null, new Event.TokenRevoked(ana.tokenHash()));
+        cluster.runFor(ofSeconds(5));
+
+        Optional<Grant> known = staff.await(then -> lone.call(
+                node -> completedFuture(node.lastKnownGrant(ana.tokenHash())),
+                answer -> then.accept(answer.orElseThrow())));
+
+        assertThat(known).isEmpty();
     }
 
     private static List<SignedChange> operationsIn(Staff staff) {

@@ -37,7 +37,7 @@ class ResendsTest {
     private static final String MESSAGE = Messages.document(
             "M", Messages.transaction("", "5").replace("</PmtId>", "<UETR>" + UETR + "</UETR></PmtId>"));
 
-    private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
+    private SimulatedCluster cluster = SimulatedCluster.withSeed(1);
     private final Transfer payment = Messages.transfers(MESSAGE).getFirst();
     private final Transfer asJson = payment.with(Fingerprint.NONE, Reading.PLAIN);
     private final Transfer inCapitals = asJson.under(Name.of(UETR.toUpperCase(Locale.ROOT)));
@@ -141,6 +141,14 @@ class ResendsTest {
                 jsonIsFirst ? sendAtOnce(cluster.leader(), json, payment) : sendAtOnce(cluster.leader(), payment, json);
 
         assertThat(outcomes.getLast()).isInstanceOf(Outcome.Decided.class).isEqualTo(outcomes.getFirst());
+    }
+
+    @Test
+    @KnownBug("In format 4, two copies of a UETR that come at once in different letter cases are both saved")
+    void soTheyAreInFormat4() {
+        cluster = SimulatedCluster.inFormat(4, 1);
+
+        twoSpellingsThatComeAtOnceAreOnePayment(true);
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
@@ -155,7 +156,16 @@ class TraceTest {
 
     @Test
     void isIncompleteIfTheForgottenPaymentWasDatedAhead() {
-        var cluster = SimulatedCluster.withSeed(1);
+        assertThatAPaymentDatedAheadIsMissed(SimulatedCluster.withSeed(1));
+    }
+
+    @Test
+    @KnownBug("In format 4, a trace does not notice that a retention has forgotten a payment that was dated ahead")
+    void soItIsInFormat4() {
+        assertThatAPaymentDatedAheadIsMissed(SimulatedCluster.inFormat(4, 1));
+    }
+
+    private static void assertThatAPaymentDatedAheadIsMissed(SimulatedCluster cluster) {
         load(cluster, List.of(transfer("ahead", "A", "B", 95, cluster.leader().wallMicros() + 60_000_000)));
         cluster.runFor(ofSeconds(12));
         cluster.retain(new Retention(10_000_000, Retention.FOREVER));

@@ -63,6 +63,7 @@ import ringwatch.tools.audit.Totals;
 class FakeService implements Service, Intake, Results, Imports {
     volatile boolean hasSecondApprovals;
     volatile FolderSecrets secrets = new FolderSecrets("", 0, new SealingKey("of this cluster"));
+    volatile int format = Formats.NEWEST;
     final List<Event> saved = new ArrayList<>();
     final Map<String, Grant> knownHere = new ConcurrentHashMap<>();
     final List<Grant> inForce = new CopyOnWriteArrayList<>();
@@ -176,7 +177,7 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public int format() {
-        return Formats.NEWEST;
+        return format;
     }
 
     @Override

@@ -165,6 +165,14 @@ class InferencesTest {
         assertThat(again.repeats(send(fields + ",'payee_country':'DE'"))).isFalse();
     }
 
+    @Test
+    @KnownBug("In format 4, JSON's beneficiary_country is ignored")
+    void thePayeesCountryIsReadInFormat4Too() {
+        formatInForce = 4;
+
+        assertThat(send("'beneficiary_country':'IR'").payeeCountry()).isEqualTo("IR");
+    }
+
     private String timeOf(String rest) {
         return Times.format(send("'time':'" + LOCAL + rest + "'").timeMicros());
     }

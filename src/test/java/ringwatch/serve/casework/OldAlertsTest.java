@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Evidence;
@@ -58,6 +59,16 @@ class OldAlertsTest {
     void soIsAWeakOne() {
         var leg = office.timeout("leg", "B", "A");
         office.weakRing(leg);
+        office.alerts += 1_000_000;
+
+        assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("An account's page searches alerts from before format 5 only among each shard's last 1,000")
+    void soIsAWeakOneOfFormat4() {
+        var leg = office.timeout("leg", "B", "A");
+        office.alertOfFormat4(leg, "A");
         office.alerts += 1_000_000;
 
         assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
