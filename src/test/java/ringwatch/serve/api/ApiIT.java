@@ -7,6 +7,9 @@ import static ringwatch.serve.api.Caller.tree;
 import static ringwatch.serve.iso.Messages.document;
 import static ringwatch.serve.iso.Messages.transaction;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,8 +41,8 @@ class ApiIT {
     @BeforeAll
     static void up(@TempDir Path scratch) throws Exception {
         cluster = LocalCluster.up(scratch, 5);
-        nodes = cluster.folder().urls().stream()
-                .map(url -> new Caller(url, cluster.folder().adminToken()))
+        nodes = IntStream.range(0, 5)
+                .mapToObj(node -> Caller.adminAt(cluster, node))
                 .toList();
         admin = nodes.getFirst();
     }
@@ -161,16 +164,20 @@ class ApiIT {
 
     @Test
     void aFullRequestIsSavedInOrderAndItsRowsAreInTheFeedOnce() {
-        var rows = admin.submitPaced(IntStream.range(0, 10_000)
-                        .mapToObj(i -> transfer("bulk-" + i, "P" + i, "Q" + i, "1"))
-                        .toArray(String[]::new))
+        var rows = Patience.staged(
+                        tag -> admin.once()
+                                .submitPaced(IntStream.range(0, 10_000)
+                                        .mapToObj(i -> transfer("bulk" + tag + "-" + i, "P" + i, "Q" + i, "1"))
+                                        .toArray(String[]::new)),
+                        Patience::isDecided)
                 .lines();
+        var prefix = rows.getFirst().get("id").asString().replaceFirst("0$", "");
         assertThat(rows)
                 .extracting(row -> row.get("status").asInt())
                 .hasSize(10_000)
                 .containsOnly(200);
         assertThat(rows.stream().map(row -> row.get("position").asLong())).isSorted();
-        assertThat(feed("decisions", "id", "bulk-").stream()
+        assertThat(feed("decisions", "id", prefix).stream()
                         .map(row -> row.get("id").asString()))
                 .hasSize(10_000)
                 .doesNotHaveDuplicates();
@@ -213,17 +220,30 @@ class ApiIT {
 
     @ParameterizedTest
     @CsvSource({"curl.sh, '\"amount\":\"120.50\"'", "ring.py, -CA/ring cites"})
-    void theExamplesRun(String example, String printed) throws Exception {
+    void theExamplesRun(String example, String printed, @TempDir Path scratch) {
+        var result = Patience.staged(
+                _ -> run(example, scratch.resolve("out")),
+                run -> run.status() == 0 || !run.out().matches("(?s).*returned error: (429|503)\\s*"));
+
+        assertThat(result.out()).contains(printed);
+        assertThat(result.status()).isZero();
+    }
+
+    private static LocalCluster.Result run(String example, Path out) {
         var tokenFile = cluster.folder().dir().resolve("admin.token").toString();
-        var process = new ProcessBuilder("examples/" + example, admin.node().toString(), tokenFile)
-                .redirectErrorStream(true)
-                .start();
         try {
-            Served.await(() -> !process.isAlive());
-            assertThat(process.inputReader().readAllAsString()).contains(printed);
-            assertThat(process.exitValue()).isZero();
-        } finally {
-            process.destroy();
+            var process = new ProcessBuilder("examples/" + example, admin.node().toString(), tokenFile)
+                    .redirectErrorStream(true)
+                    .redirectOutput(out.toFile())
+                    .start();
+            try {
+                Patience.until(process::isAlive, isAlive -> !isAlive);
+                return new LocalCluster.Result(process.exitValue(), Files.readString(out), "");
+            } finally {
+                process.destroy();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -57,8 +57,7 @@ class BacktestIT {
     static void up(@TempDir Path scratch) throws Exception {
         cluster = LocalCluster.up(scratch, 5);
         // The token takes the position that the oracles need for their rules.
-        analyst =
-                new Caller(cluster.folder().urls().getFirst(), cluster.folder().adminToken()).as("analyst", "ann");
+        analyst = Caller.adminAt(cluster, 0).as("analyst", "ann");
         var data = scratch.resolve("data");
         Main.commandLine()
                 .execute(
@@ -145,14 +144,18 @@ class BacktestIT {
     void theBusyAccountsAreThoseWithMoreTransfersThanTheLimit() {
         var some = saved.subList(saved.size() - 100, saved.size());
 
-        var items = analyst.post(
-                        "/v1/backtest",
-                        "{'positions':%s,'busy_limit':12,'busy_window':'P30D'}"
-                                .formatted(some.stream().map(Saved::position).toList()))
-                .ok()
-                .required("items");
+        var items = new ArrayList<JsonNode>();
+        var left = tree(some.stream().map(Saved::position).toList().toString());
+        while (!left.isEmpty()) {
+            var step = analyst.post(
+                            "/v1/backtest", "{'positions':%s,'busy_limit':12,'busy_window':'P30D'}".formatted(left))
+                    .ok();
+            step.required("items").forEach(items::add);
+            left = step.required("left");
+        }
+        items.sort(Comparator.comparingLong(item -> item.required("position").asLong()));
 
-        for (int i = 0; i < items.size(); i++) {
+        for (int i = 0; i < some.size(); i++) {
             var judged = some.get(i);
             assertThat(items.get(i).at("/tried/busy")).map(JsonNode::asString).isEqualTo(busy(judged, 0));
             assertThat(items.get(i).at("/tried/busy_at_amount"))

@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -15,6 +17,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -26,6 +29,37 @@ import org.openqa.selenium.logging.LogEntry;
 final class Browser implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration PAUSE = Duration.ofMillis(50);
+
+    /**
+     * Keeps a node's pause from a test. A refused call is sent again, as the analyst would do, and the banner that comes
+     * and goes with a pause moves nothing from under the pointer.
+     */
+    private static final String PATIENT_PAGE = """
+            {
+              const plain = window.fetch;
+              const isFinal = async (answer) => {
+                if (![429, 503, 504].includes(answer.status)) return true;
+                const shown = sessionStorage.getItem('refusals-shown');
+                return shown !== null && (await answer.clone().text()).includes(shown);
+              };
+              window.changesUnderWay = 0;
+              window.fetch = async (path, how) => {
+                const changes = how.method === 'GET' ? 0 : 1;
+                window.changesUnderWay += changes;
+                try {
+                  for (;;) {
+                    const answer = await plain(path, how);
+                    if (await isFinal(answer)) return answer;
+                    await new Promise((resume) => setTimeout(resume, 100));
+                  }
+                } finally {
+                  window.changesUnderWay -= changes;
+                }
+              };
+              const sheet = new CSSStyleSheet();
+              sheet.replaceSync('#banner { position: fixed; bottom: 0; pointer-events: none }');
+              document.adoptedStyleSheets.push(sheet);
+            }""";
 
     private final ChromeDriver driver;
 
@@ -42,6 +76,21 @@ final class Browser implements AutoCloseable {
         options.setCapability("goog:loggingPrefs", Map.of("browser", "WARNING"));
         var service = new ChromeDriverService.Builder().usingDriverExecutable(new File("/usr/bin/chromedriver"));
         driver = new ChromeDriver(service.build(), options);
+        driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", PATIENT_PAGE));
+    }
+
+    /** From now on, also after a reload, the page gets the refusals that have these words. */
+    void showRefusals(String words) {
+        driver.executeScript("sessionStorage.setItem('refusals-shown', arguments[0])", words);
+    }
+
+    void hideRefusals() {
+        driver.executeScript("sessionStorage.removeItem('refusals-shown')");
+    }
+
+    /** Leaving the page would call them off. */
+    void awaitChanges() {
+        until("the page's changes", () -> Boolean.TRUE.equals(driver.executeScript("return changesUnderWay === 0")));
     }
 
     void open(String address) {
@@ -61,7 +110,8 @@ final class Browser implements AutoCloseable {
         var named = "//*[self::button or self::a or self::option][normalize-space()='" + words + "']";
         until("pressing " + words, () -> {
             boolean inDialog = !driver.findElements(By.tagName("dialog")).isEmpty();
-            find(By.xpath((inDialog ? "//dialog" : "") + named)).click();
+            find(By.xpath((inDialog ? "//dialog" : "") + named + "[not(@disabled)]"))
+                    .click();
             return true;
         });
     }
@@ -176,7 +226,7 @@ final class Browser implements AutoCloseable {
     }
 
     String valueOf(String selector) {
-        return find(By.cssSelector(selector)).getDomProperty("value");
+        return read(selector, found -> found.getDomProperty("value"));
     }
 
     void sees(String... texts) {
@@ -206,7 +256,8 @@ final class Browser implements AutoCloseable {
     }
 
     void clickInGraph(String label) {
-        var graph = find(By.className("graph"));
+        seesInGraph(label);
+        var graph = read(".graph", found -> found);
         var at = (List<?>) driver.executeScript("""
                 const [box, label] = arguments;
                 const at = box._cyreg.cy.nodes().filter(node => node.data('label') === label).renderedPosition();
@@ -232,6 +283,12 @@ final class Browser implements AutoCloseable {
         until("a new tab", () -> driver.getWindowHandles().size() == 2);
         driver.getWindowHandles().stream().filter(tab -> !tab.equals(first)).forEach(driver.switchTo()::window);
         try {
+            until("the new tab's page", () -> !textOf("main").isEmpty() && !text().contains("Sign in"));
+            // Its first calls came before any script of ours.
+            driver.executeScript(PATIENT_PAGE);
+            if (textOf("main").contains("cannot answer now")) {
+                press("Try again");
+            }
             there.run();
         } finally {
             driver.close();
@@ -271,7 +328,7 @@ final class Browser implements AutoCloseable {
     }
 
     String textOf(String selector) {
-        return find(By.cssSelector(selector)).getText();
+        return read(selector, WebElement::getText);
     }
 
     String text() {
@@ -306,6 +363,15 @@ final class Browser implements AutoCloseable {
         driver.quit();
     }
 
+    private <T> T read(String selector, Function<WebElement, T> part) {
+        var found = new AtomicReference<T>();
+        until(selector, () -> {
+            found.set(part.apply(find(By.cssSelector(selector))));
+            return true;
+        });
+        return found.get();
+    }
+
     /** Nothing is touched while the page is being drawn again. */
     private WebElement find(By what) {
         if (!driver.findElements(By.cssSelector("[aria-busy=true]")).isEmpty()) {
@@ -319,6 +385,12 @@ final class Browser implements AutoCloseable {
             return condition.getAsBoolean();
         } catch (NoSuchElementException | StaleElementReferenceException | ElementNotInteractableException _) {
             return false;
+        } catch (WebDriverException e) {
+            // So the driver reports an element that went stale while it was being read.
+            if (e.getRawMessage().contains("does not belong to the document")) {
+                return false;
+            }
+            throw e;
         }
     }
 }

@@ -11,12 +11,21 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import ringwatch.tools.cli.LocalCluster;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Someone with a token and the JDK's HTTP client. It never retries, and holds every reply to the OpenAPI file. */
-record Caller(HttpClient client, URI node, String token) {
+/**
+ * Someone with a token and the JDK's HTTP client, who holds every reply to the OpenAPI file.
+ *
+ * @param adminToken makes her patient: she sends again when asked to, and uses it to wait for her timeouts' late checks
+ */
+record Caller(HttpClient client, URI node, String token, Optional<String> adminToken) {
     /** Five nodes on two cores let in little more than a hundred lines a second, and a request may have 10,000. */
     private static final Duration PACED_PATIENCE = Duration.ofMinutes(5);
 
@@ -53,6 +62,14 @@ record Caller(HttpClient client, URI node, String token) {
             return lines().stream().map(line -> line.get("status").asInt()).toList();
         }
 
+        /** Its own, and those of its lines if it has any. */
+        Stream<Integer> allStatuses() {
+            var lines = header("content-type").startsWith(Reply.NDJSON) ? lines(Reply.NDJSON) : List.<JsonNode>of();
+            return Stream.concat(
+                    Stream.of(status),
+                    lines.stream().map(line -> line.path("status").asInt(status)));
+        }
+
         void isProblem(int expected, String detail) {
             assertThat(status).as(body).isEqualTo(expected);
             assertThat(json().get("detail").asString()).contains(detail);
@@ -61,6 +78,16 @@ record Caller(HttpClient client, URI node, String token) {
 
     Caller(URI node, String token) {
         this(SHARED, node, token);
+    }
+
+    Caller(HttpClient client, URI node, String token) {
+        this(client, node, token, Optional.empty());
+    }
+
+    /** Patient, since a real node may pause at any moment. */
+    static Caller adminAt(LocalCluster cluster, int node) {
+        var token = cluster.folder().adminToken();
+        return new Caller(SHARED, cluster.folder().urls().get(node), token, Optional.of(token));
     }
 
     /** JSON with single quotes for double ones. */
@@ -90,7 +117,12 @@ record Caller(HttpClient client, URI node, String token) {
     }
 
     Caller with(String otherToken) {
-        return new Caller(client, node, otherToken);
+        return new Caller(client, node, otherToken, adminToken);
+    }
+
+    /** Takes the first answer, whatever it is. */
+    Caller once() {
+        return new Caller(client, node, token);
     }
 
     /** Creates a token and takes it up. */
@@ -140,6 +172,14 @@ record Caller(HttpClient client, URI node, String token) {
         return post("/v1/transfers", Reply.NDJSON, String.join("\n", lines));
     }
 
+    /** For transfers that must not wait as timeouts. Makes them from a new tag until all are approved, and gives that tag. */
+    String approved(Function<String, List<String>> transfers) {
+        return Patience.staged(
+                tag -> tag,
+                tag -> submitLines(transfers.apply(tag).toArray(String[]::new)).lines().stream()
+                        .allMatch(row -> row.get("decision").asString().equals("approve")));
+    }
+
     /** For so many lines that a real cluster takes long to let them in. */
     Got submitPaced(String... lines) {
         return send(
@@ -158,6 +198,23 @@ record Caller(HttpClient client, URI node, String token) {
     }
 
     Got send(String method, String path, byte[] body, UnaryOperator<HttpRequest.Builder> more) {
+        Supplier<Got> send = () -> sendOnce(method, path, body, more);
+        if (adminToken.isEmpty()) {
+            return send.get();
+        }
+        if (!path.equals("/v1/transfers")) {
+            return Patience.until(send, Patience::isAnswered);
+        }
+        var got = Patience.until(send, Patience::isDecided);
+        if (got.body.contains("timeout")) {
+            Patience.until(
+                    () -> with(adminToken.get()).get("/v1/totals").ok(),
+                    totals -> totals.get("owed_checks").asInt() == 0);
+        }
+        return got;
+    }
+
+    private Got sendOnce(String method, String path, byte[] body, UnaryOperator<HttpRequest.Builder> more) {
         var request = HttpRequest.newBuilder(URI.create(node + path))
                 .timeout(Duration.ofSeconds(60))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));

@@ -258,16 +258,15 @@ class CaseworkIT extends CaseworkStory {
 
     @Test
     void aTransferWhosePayeeWasFlaggedSinceIsNotReleased() throws Exception {
-        admin.submitLines(
-                        timed("g1", "GA", "GB", "100", "10:00"),
-                        timed("g2", "GB", "GC", "90", "11:00"),
-                        timed("g3", "GC", "GA", "80", "12:00"))
-                .lines();
+        var tag = admin.approved(it -> List.of(
+                timed("g1" + it, "GA" + it, "GB" + it, "100", "10:00"),
+                timed("g2" + it, "GB" + it, "GC" + it, "90", "11:00")));
+        admin.submit(timed("g3", "GC" + tag, "GA" + tag, "80", "12:00")).ok();
         var path = "/v1/cases/" + caseOf(cluster, ana, "g3");
-        admin.post("/v1/flags", "{'subject':'GA','flag':'mule'}").ok();
+        admin.post("/v1/flags", "{'subject':'GA" + tag + "','flag':'mule'}").ok();
 
         ben.post("/v1/transfers/g3/actions", "{'action':'release','why':'fine'}")
-                .isProblem(409, "GA has been flagged");
+                .isProblem(409, "GA" + tag + " has been flagged");
         assertThat(ben.post(path + "/transfers", "{'action':'release','why':'fine'}")
                         .ok())
                 .isEqualTo(tree("{'resolved':0,'in_other_cases':0,'payee_flagged':1,'next':null}"));

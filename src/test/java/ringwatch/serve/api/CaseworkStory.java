@@ -21,10 +21,9 @@ abstract class CaseworkStory {
     @BeforeAll
     static void up(@TempDir Path scratch) throws Exception {
         cluster = LocalCluster.up(scratch, 5);
-        var urls = cluster.folder().urls();
-        admin = new Caller(urls.get(0), cluster.folder().adminToken());
-        ana = new Caller(urls.get(1), admin.as("analyst", "ana").token());
-        ben = new Caller(urls.get(2), admin.as("analyst", "ben").token());
+        admin = Caller.adminAt(cluster, 0);
+        ana = Caller.adminAt(cluster, 1).with(admin.as("analyst", "ana").token());
+        ben = Caller.adminAt(cluster, 2).with(admin.as("analyst", "ben").token());
     }
 
     @AfterAll

@@ -2,9 +2,11 @@ package ringwatch.serve.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.adminAt;
 import static ringwatch.serve.api.Caller.quoted;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -39,15 +41,23 @@ class ChangesIT {
 
     /** To the node, a proxy is a sender that has just written its request and waits. */
     @Test
-    void aChangeThatAProxyHeldUpUndoesNoNewerOne() throws IOException {
+    void aChangeThatAProxyHeldUpUndoesNoNewerOne() {
+        var answer = Patience.staged(_ -> removalThatAnAdditionOvertakes(), line -> !line.matches(".* (429|503) .*"));
+
+        assertThat(answer).contains("428");
+        assertThat(ben.get("/v1/rules").body()).contains("IR");
+    }
+
+    private static String removalThatAnAdditionOvertakes() {
         var removal = quoted("{'country':'IR','remove':true}");
         try (var heldUp = Served.open(ana, "POST /v1/high-risk", "Content-Length: " + removal.length() + "\r\n\r\n")) {
             ben.post("/v1/high-risk", "{'country':'IR'}").ok();
 
             heldUp.getOutputStream().write(removal.getBytes(UTF_8));
 
-            assertThat(Served.replies(heldUp).readLine()).contains("428");
-            assertThat(ben.get("/v1/rules").body()).contains("IR");
+            return Served.replies(heldUp).readLine();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -168,8 +178,10 @@ class ChangesIT {
         var shown = client.get("/v1/accounts/JAVA").join();
         ben.post("/v1/flags", flag("JAVA", false)).ok();
 
-        assertThat(client.call(removal.after(shown)).join().status()).isEqualTo(412);
-        assertThat(client.call(removal).join().status()).isEqualTo(200);
+        assertThat(Patience.until(() -> client.call(removal.after(shown)).join().status(), status -> status != 503))
+                .isEqualTo(412);
+        assertThat(Patience.until(() -> client.call(removal).join().status(), status -> status != 503))
+                .isEqualTo(200);
     }
 
     @Test
@@ -211,9 +223,5 @@ class ChangesIT {
 
     private static String flag(String account, boolean remove) {
         return "{'subject':'%s','flag':'mule','remove':%s}".formatted(account, remove);
-    }
-
-    private static Caller adminAt(LocalCluster nodes, int node) {
-        return new Caller(nodes.folder().urls().get(node), nodes.folder().adminToken());
     }
 }

@@ -1,19 +1,17 @@
 package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static ringwatch.serve.api.Caller.transfer;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import ringwatch.tools.command.NodeReport;
+import tools.jackson.databind.JsonNode;
 
 /** What the console shows and does while nodes stop or stall. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -26,14 +24,16 @@ class ConsoleFaultsIT extends ConsoleStory {
             for (int node = 2; node < 5; node++) {
                 cluster.freeze(node);
             }
-            browser.until("the outage", () -> ana.get("/v1/me").status() == 503);
+            browser.until("the outage", () -> ana.once().get("/v1/me").status() == 503);
+            browser.showRefusals("");
             browser.reload();
 
             browser.sees("Node 2: not heard from", "Node 4: not heard from", "not known here");
             assertThat(ana.get("/v1/overview").body()).doesNotContain("address", "approve");
-            assertThat(ana.with("made up").get("/v1/overview").status()).isEqualTo(503);
-            assertThat(bank.get("/v1/overview").status()).isEqualTo(503);
+            assertThat(ana.with("made up").once().get("/v1/overview").status()).isEqualTo(503);
+            assertThat(bank.once().get("/v1/overview").status()).isEqualTo(503);
         } finally {
+            browser.hideRefusals();
             for (int node = 2; node < 5; node++) {
                 cluster.thaw(node);
             }
@@ -59,18 +59,11 @@ class ConsoleFaultsIT extends ConsoleStory {
     @Test
     @Order(3)
     void afterAStallTheCleanTimeoutsAreReleasedAndTheSuspectOnesStay() throws Exception {
-        // On a busy machine, other tests leave timeouts of their own, which would head the lists.
-        for (var left : ana.get("/v1/timeouts?limit=200").ok().get("items")) {
-            admin.post(
-                            "/v1/transfers/" + left.get("id").asString() + "/actions",
-                            "{'action':'reject','why':'left over'}")
-                    .ok();
-        }
         admin.post("/v1/flags", "{'subject':'TM','flag':'mule'}").ok();
-        for (int stall = 0; stall < 8 && !hasBothKindsOfTimeout(); stall++) {
-            stallWhileSubmitting(stall, tail ->
-                    new String[] {transfer("good" + tail, "TA", "TB", "1"), transfer("bad" + tail, "TC", "TM", "1")});
-        }
+        timeOut(tag -> new String[] {
+            transfer("good1" + tag, "TA", "TB", "1"), transfer("bad1" + tag, "TC", "TM", "1"),
+            transfer("good2" + tag, "TA", "TB", "1"), transfer("bad2" + tag, "TC", "TM", "1")
+        });
         var suspect = timeouts("suspect");
         var clean = timeouts("clean");
         assertThat(suspect).anyMatch(id -> id.startsWith("bad")).noneMatch(id -> id.startsWith("good"));
@@ -130,14 +123,11 @@ class ConsoleFaultsIT extends ConsoleStory {
     @Test
     @Order(4)
     void theTimedOutLegsOfARingWaitForItsCaseAndAreResolvedWithIt() throws Exception {
-        for (int stall = 0; stall < 8 && ringThatTimedOut().isEmpty(); stall++) {
-            stallWhileSubmitting(stall, tail -> new String[] {
-                transfer("first" + tail, "A" + tail, "B" + tail, "500"),
-                transfer("second" + tail, "B" + tail, "C" + tail, "490"),
-                transfer("third" + tail, "C" + tail, "A" + tail, "480")
-            });
-        }
-        var legs = ringThatTimedOut().orElseThrow();
+        var legs = timeOut(tag -> new String[] {
+            transfer("first" + tag, "A" + tag, "B" + tag, "500"),
+            transfer("second" + tag, "B" + tag, "C" + tag, "490"),
+            transfer("third" + tag, "C" + tag, "A" + tag, "480")
+        });
         var id = caseOf(legs.getLast());
         openCase(id);
         browser.press("Take case");
@@ -171,42 +161,29 @@ class ConsoleFaultsIT extends ConsoleStory {
                         legs.stream().map(leg -> ",action,,reject," + leg + ",").toList());
     }
 
-    private static Optional<List<String>> ringThatTimedOut() {
-        var ids = timeouts("running,clean,suspect,flagged");
-        return ids.stream()
-                .filter(id -> id.startsWith("first"))
-                .map(id -> List.of(id, id.replace("first", "second"), id.replace("first", "third")))
-                .filter(ids::containsAll)
-                .findFirst();
+    /** Makes a request from a new tag until all its transfers have timed out, and gives their ids. */
+    private static List<String> timeOut(Function<String, String[]> request) {
+        var rows = Patience.staged(
+                tag -> submitInAStall(request.apply(tag)),
+                all -> all.stream()
+                        .allMatch(row -> row.get("reasons").toString().contains("timeout")));
+        return rows.stream().map(row -> row.get("id").asString()).toList();
     }
 
-    /** Requests, each made from a tail for its ids, are under way when the log loses its majority for a second. */
-    private static void stallWhileSubmitting(int stall, Function<String, String[]> request) throws Exception {
-        var sending = new AtomicBoolean(true);
-        var sender = CompletableFuture.runAsync(() -> {
-            for (int i = 0; sending.get() && i < 1000; i++) {
-                admin.submitLines(request.apply(stall + "-" + i));
+    /** The request comes just after the log has lost its majority, before the node can know. */
+    private static List<JsonNode> submitInAStall(String... lines) {
+        admin.get("/v1/committed").ok();
+        return assertDoesNotThrow(() -> {
+            for (int node = 2; node < 5; node++) {
+                cluster.freeze(node);
             }
+            var answer = CompletableFuture.supplyAsync(() -> admin.submitLines(lines), Thread::startVirtualThread);
+            Thread.sleep(1000);
+            for (int node = 2; node < 5; node++) {
+                cluster.thaw(node);
+            }
+            return answer.join().lines();
         });
-        for (int node = 2; node < 5; node++) {
-            cluster.freeze(node);
-        }
-        Thread.sleep(1000);
-        sending.set(false);
-        for (int node = 2; node < 5; node++) {
-            cluster.thaw(node);
-        }
-        sender.join();
-        cluster.await(
-                "the late checks",
-                () -> cluster.status().stream().allMatch(NodeReport::ready)
-                        && ana.get("/v1/totals").json().path("owed_checks").asInt(1) == 0);
-    }
-
-    /** A stall catches some of the checks that are under way, and not always one of each kind. */
-    private static boolean hasBothKindsOfTimeout() {
-        var ids = timeouts("running,clean,suspect");
-        return Stream.of("good", "bad").allMatch(kind -> ids.stream().anyMatch(id -> id.startsWith(kind)));
     }
 
     private static List<String> timeouts(String check) {

@@ -16,9 +16,7 @@ class ConsoleRestoredIT {
         assertThat(unpack.start().waitFor()).isZero();
         try (var cluster = LocalCluster.up(folder, 5, "--restore", folder.resolve("backup"));
                 var browser = new Browser(folder)) {
-            var ana = new Caller(
-                            cluster.folder().urls().getFirst(), cluster.folder().adminToken())
-                    .as("analyst", "ana");
+            var ana = Caller.adminAt(cluster, 0).as("analyst", "ana");
             browser.open(ana.node() + "/#token=" + ana.token());
 
             browser.enter("[type=search]", "F1");

@@ -33,7 +33,7 @@ abstract class ConsoleStory {
     static void up(@TempDir Path scratch) throws Exception {
         browser = new Browser(downloads);
         cluster = LocalCluster.up(scratch, 5);
-        admin = new Caller(cluster.folder().urls().getFirst(), cluster.folder().adminToken());
+        admin = Caller.adminAt(cluster, 0);
         ana = admin.as("analyst", "ana");
         ben = admin.as("analyst", "ben");
     }

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -25,10 +26,8 @@ class OversightIT extends ConsoleStory {
     @Order(1)
     void aBankSeesTheTimeLeftAndThenTheEndOfItsHoldAlsoWhenTheLeaderDies() throws Exception {
         north = admin.as("bank", "north");
-        var brief = admin.post("/v1/tokens", "{'name':'temp','role':'analyst','expires':'PT3S'}")
-                .ok();
-        assertThat(admin.with(brief.get("token").asString()).get("/v1/me").status())
-                .isEqualTo(200);
+        var brief = Patience.staged(_ -> useABriefToken(), use -> use.took.toSeconds() < 2);
+        assertThat(brief.status).isEqualTo(200);
         admin.post("/v1/flags", "{'subject':'M','flag':'mule'}").ok();
         admin.post("/v1/rules", "{'hold_for':'PT1H'}").isProblem(400, "on_expiry");
         long version = admin.post("/v1/rules", "{'hold_for':'PT1H','on_expiry':'reject'}")
@@ -64,9 +63,7 @@ class OversightIT extends ConsoleStory {
                 .isEqualTo("PT1H");
         assertThat(ana.get("/v1/rules?version=0").ok().get("hold_for").isNull()).isTrue();
         ana.get("/v1/rules?version=1").isProblem(404, "version");
-        cluster.await(
-                "the token's end",
-                () -> admin.with(brief.get("token").asString()).get("/v1/me").status() == 401);
+        cluster.await("the token's end", () -> brief.holder.get("/v1/me").status() == 401);
         admin.overwrite("/v1/rules", "{'on_expiry':'release'}").ok();
     }
 
@@ -189,6 +186,16 @@ class OversightIT extends ConsoleStory {
         browser.fill("#second_approval_from", "5");
         browser.press("Save changes");
         browser.sees("it waits for a second approval");
+    }
+
+    private record FirstUse(Caller holder, int status, Duration took) {}
+
+    private static FirstUse useABriefToken() {
+        long beganNanos = System.nanoTime();
+        var created = admin.post("/v1/tokens", "{'name':'temp','role':'analyst','expires':'PT3S'}")
+                .ok();
+        var holder = admin.with(created.get("token").asString());
+        return new FirstUse(holder, holder.get("/v1/me").status(), Duration.ofNanos(System.nanoTime() - beganNanos));
     }
 
     private static void hold(String id, String amount) throws InterruptedException {

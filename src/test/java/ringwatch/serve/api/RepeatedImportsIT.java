@@ -28,7 +28,8 @@ class RepeatedImportsIT extends CaseworkStory {
         cluster.run("import", history("OLD", taken.size(), taken::get)).succeeded();
         long oldThrough = position();
         long oldNanos = System.nanoTime();
-        cluster.await("the old rows' age", () -> wouldForget("PT5S") >= oldThrough);
+        // The cutoff moves on for as long as the retention below is set, and must not reach the new rows.
+        cluster.await("the old rows' age", () -> wouldForget("PT20S") >= oldThrough);
         var folder = history("NEW", ROWS, row -> row);
 
         long stopAt = position() + 10 + random.nextInt(ROWS / 2);

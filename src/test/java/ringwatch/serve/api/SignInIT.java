@@ -136,7 +136,11 @@ class SignInIT extends ConsoleStory {
         browser.press("Sign out");
         browser.until(
                 "the provider's absence",
-                () -> admin.post("/v1/sign-in" + LocalProvider.REDIRECT, "").status() == 503);
+                () -> admin.once()
+                                .post("/v1/sign-in" + LocalProvider.REDIRECT, "")
+                                .status()
+                        == 503);
+        browser.showRefusals("cannot be used");
         browser.press("Use single sign-on");
         browser.sees("cannot be used");
         browser.enter("[type=password]", admin.token());
@@ -144,11 +148,12 @@ class SignInIT extends ConsoleStory {
     }
 
     private static Caller at(int node) {
-        return new Caller(cluster.folder().urls().get(node), "");
+        return Caller.adminAt(cluster, node).with("");
     }
 
     private static void signInAs(String subject, String name, String group) {
         browser.press("Sign out");
+        browser.awaitChanges();
         browser.press("Use single sign-on");
         fillIn(subject, name, group);
     }

@@ -94,8 +94,8 @@ class AllSitesLostIT {
             var archiver = old.spawn("archive", archive);
             old.await("the archiver to catch up", () -> archiver.out().toFile().length() > 0);
             assertThat(old.run("archive", archive).err()).contains("Another archiver is writing");
-            assertThat(metric(old.clientOf(0), "ringwatch_archive_continues_backup"))
-                    .isOne();
+            var first = old.clientOf(0);
+            old.await("node 0 to know of the archive", () -> metric(first, "ringwatch_archive_continues_backup") == 1);
 
             archiver.process().destroyForcibly().waitFor();
             token = old.run("token create", "--role", "analyst", "--name", "ada")

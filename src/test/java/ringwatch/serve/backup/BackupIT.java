@@ -49,7 +49,9 @@ class BackupIT {
             submit(old, "O1", "OA", "OB");
             submit(old, "O2", "OB", "OC");
             try (var load = new SteadyLoad(old.client(), "old")) {
-                old.await("some rings", () -> load.answers().size() > 200);
+                old.await(
+                        "some rings",
+                        () -> load.answers().size() > 200 && !old.feed("alerts").isEmpty());
                 cursor = old.client()
                         .page("decisions", null, 100)
                         .join()
@@ -59,6 +61,7 @@ class BackupIT {
                 decidedBefore = old.feed("decisions").size();
                 old.run("backup", backup).succeeded();
             }
+            submit(old, "beyond", "OX", "OY");
             assertThat(old.run("backup", backup).err()).contains("not an empty folder");
             assertThat(old.client().get("/v1/backup/nonsense").join().status()).isEqualTo(400);
             rows = old.feed("decisions");

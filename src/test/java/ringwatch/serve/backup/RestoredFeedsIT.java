@@ -97,17 +97,22 @@ class RestoredFeedsIT {
 
     private static void addToEveryFeed(LocalCluster cluster, String id) throws Exception {
         var client = cluster.client();
-        client.post("/v1/flags", "{\"subject\":\"M%s\",\"flag\":\"mule\"}".formatted(id))
-                .join()
-                .orThrow();
+        change(cluster, "/v1/flags", "{\"subject\":\"M%s\",\"flag\":\"mule\"}".formatted(id));
         client.submit(SteadyLoad.transfer(id, "P" + id, "M" + id)).join().orThrow();
         cluster.await(
                 "its alert",
                 () -> cluster.feed("alerts").stream()
                         .anyMatch(alert -> alert.path("transfer").asString().equals(id)));
-        client.post("/v1/transfers/" + id + "/actions", "{\"action\":\"reject\",\"why\":\"a mule\"}")
-                .join()
-                .orThrow();
+        change(cluster, "/v1/transfers/" + id + "/actions", "{\"action\":\"reject\",\"why\":\"a mule\"}");
+    }
+
+    /** The client leaves it to its user to send a change again after a node's pause. */
+    private static void change(LocalCluster cluster, String path, String json) throws InterruptedException {
+        cluster.await(path, () -> {
+            var reply = cluster.client().post(path, json).join();
+            assertThat(reply.status()).as(reply.text()).isIn(200, 503, 504);
+            return reply.status() == 200;
+        });
     }
 
     private static Map<String, String> ends(LocalCluster cluster) {

@@ -6,6 +6,7 @@ import static ringwatch.tools.cli.LocalCluster.metric;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,18 @@ class MetricsIT {
             try (load) {
                 cluster.await("some rings", () -> load.answers().size() > 300);
             }
+            // The load's client steers away from a slow node, and a timeout skips stages.
+            var sent = new AtomicInteger();
+            cluster.await(
+                    "node 0 to decide in time",
+                    () -> node.submit(SteadyLoad.transfer("own" + sent.incrementAndGet(), "A", "B"))
+                            .join()
+                            .text()
+                            .contains("approve"));
+            cluster.await("every row", () -> {
+                var totals = cluster.client().get("/v1/totals").join().orThrow().json();
+                return totals.get("decisions").equals(totals.get("live_transfers"));
+            });
             var rows = cluster.feed("decisions");
             cluster.await("node 0 to count every row", () -> metric(node, "ringwatch_decisions_total") == rows.size());
 
@@ -44,7 +57,10 @@ class MetricsIT {
             cluster.await("its shards to be short", () -> metric(node, "ringwatch_shards_short_of_copies") == 36);
             cluster.kill(3);
             cluster.kill(2);
-            cluster.await("node 0 to notice", () -> metric(node, "ringwatch_ready") == 0);
+            cluster.await(
+                    "node 0 to notice",
+                    () -> metric(node, "ringwatch_ready") == 0
+                            && node.get("/readyz").join().text().contains("behind the log"));
             assertThat(node.submit(SteadyLoad.transfer("late", "A", "B")).join().status())
                     .isEqualTo(429);
             assertThat(metric(node, "ringwatch_refusals_total{cause=\"This node is behind the log"))
