@@ -8,6 +8,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A caller in a port's first moment could end its node](api/a-caller-in-a-ports-first-moment.md)
 - [A change that the network held up undid a newer one, though its sender did as the manual said](api/a-change-held-up-in-the-network.md)
 - [A node that was cut off answered `/v1/overview` to any token](api/a-cut-off-node-checked-no-token.md)
+- [A node's pause failed the tests of the API and the console](api/a-pause-failed-the-tests-of-the-api.md)
 - [After a restore, a disabled token's request could be approved](api/a-disabled-tokens-request-was-approved.md)
 - [A field that repeated its outcome got 400](api/a-field-that-repeats-its-outcome.md)
 - [A handshake outlived its authority](api/a-handshake-outlived-its-authority.md)
