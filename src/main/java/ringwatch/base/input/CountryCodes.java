@@ -38,7 +38,7 @@ public final class CountryCodes {
     }
 
     /** Takes a code of two or three letters, or an English name. */
-    static Optional<String> meantBy(String text) {
+    public static Optional<String> meantBy(String text) {
         var given = text.strip().toUpperCase(Locale.ROOT);
         return given.length() == 2
                 ? Optional.of(MEANT.getOrDefault(given, given)).filter(code -> startsAt(code, 0))

@@ -15,6 +15,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.CountryCodes;
 import ringwatch.base.input.Currencies;
 import ringwatch.base.input.PickedColumn;
 import ringwatch.base.input.Qualifier;
@@ -33,7 +34,7 @@ final class QualifierColumns {
             Pattern.compile("\\p{Lu}{0,2}\\p{Sc}|(?:\\p{Lu}?\\p{Ll}+|\\p{Lu}+)(?:[+-]\\d\\d?(?::?\\d\\d)?)?");
 
     private final Header header;
-    private final Meanings meanings;
+    private final List<String> otherCountries;
     private final Map<String, Source> sources = new LinkedHashMap<>();
     private final List<Integer> unknownPlaces = new ArrayList<>();
     private final Qualifiers qualifiers;
@@ -43,7 +44,6 @@ final class QualifierColumns {
 
     QualifierColumns(Header header, Meanings meanings, List<Integer> currencyPlaces) {
         this.header = header;
-        this.meanings = meanings;
         var names = new LinkedHashMap<Integer, String>();
         for (int place : header.otherPlaces()) {
             // Unlike JSON, a file has no field of its own under that name.
@@ -68,6 +68,10 @@ final class QualifierColumns {
                         ? column.kind().concernsPayments() && !column.kind().isCountry()
                         : column.kind().isState() && header.kind().states().isPresent())
                 .toList());
+        otherCountries = Qualifiers.among(sources.keySet()).all().stream()
+                .filter(column -> column.kind().isCountry() && !meanings.ignores(column.name()))
+                .map(Qualifier::name)
+                .toList();
         unknownNames = sources.keySet().stream()
                 .filter(name -> header.kind().states().isPresent()
                         && !meanings.ignores(name)
@@ -129,11 +133,18 @@ final class QualifierColumns {
     /** One that may be the payee's country, if the file gives that in no other. */
     Optional<String> unreadCountry() {
         int index = header.kind().columns().indexOf("payee_country");
-        return Qualifiers.among(sources.keySet()).all().stream()
+        return otherCountries.stream()
                 .filter(_ -> index >= 0 && header.sources().get(index).equals(Source.NONE))
-                .filter(column -> column.kind().isCountry() && !meanings.ignores(column.name()))
-                .map(Qualifier::name)
                 .findFirst();
+    }
+
+    /** One that names a country in this line. No check reads the country of a past payment. */
+    Optional<String> countryIn(CsvLines.Line line) {
+        return otherCountries.isEmpty() || header.kind() != FileKind.LIVE
+                ? Optional.empty()
+                : otherCountries.stream()
+                        .filter(name -> CountryCodes.meantBy(cellOf(name, line)).isPresent())
+                        .findFirst();
     }
 
     /** A direction changes nothing where the file itself says who pays. */

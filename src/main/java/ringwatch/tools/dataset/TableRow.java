@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.CountryCodes;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.Qualifiers;
@@ -29,6 +30,7 @@ public final class TableRow implements Fields {
     private final List<String> qualifierCells;
     private final @Nullable String problem;
     private final boolean isRecounted;
+    private final Optional<String> otherCountry;
 
     /** Negative if the row lacks a cell, or has a value too many. */
     private final int surplusCells;
@@ -46,6 +48,7 @@ public final class TableRow implements Fields {
         problem = record.problem() != null ? record.problem() : misfit(record.cells());
         qualifiers = table.qualifierColumns().qualifiersOf(record);
         qualifierCells = table.qualifierColumns().cellsOf(qualifiers, record);
+        otherCountry = table.qualifierColumns().countryIn(record);
         cells = new String[table.header().sources().size()];
         for (int i = 0; i < cells.length; i++) {
             var column = table.kind().columns().get(i);
@@ -150,6 +153,12 @@ public final class TableRow implements Fields {
         // Two ids that differ only in such bytes would be taken for one.
         if (text.indexOf(UNDECODABLE) >= 0) {
             throw new BadInput(name, text, "UTF-8 text. Save the file as UTF-8");
+        }
+        if (otherCountry.isPresent()
+                && name.equals("payee_country")
+                && CountryCodes.meantBy(text).isEmpty()) {
+            throw new BadInput("payee_country: got no code, but " + BadInput.shown(otherCountry.get())
+                    + " names a country. Fill it in, or give --ignore-column for that one");
         }
         var parts = joined.get(name);
         if (parts != null && !NameCells.isPresent(name, parts)) {

@@ -341,6 +341,22 @@ class MeaningsTest extends ImportStory {
     }
 
     @Test
+    void norIsItBesideAnEmptyCell() throws IOException {
+        var file = Files.writeString(dir.resolve("live.csv"), """
+                id,payer,payee,amount,payee_country,beneficiary_country
+                T1,A,B,5,,IR
+                T2,A,B,5,DE,IR
+                T3,A,B,5,,
+                """);
+        var rows = new ArrayList<TableRow>();
+
+        new Table(new DataFile(file), FileKind.LIVE, ReadOptions.NONE, TransferReaderTest.PARSER)
+                .passOverAll(rows::add);
+
+        assertThat(rows).map(TableRow::isValid).containsExactly(false, true, true);
+    }
+
+    @Test
     void aTimeThatItsZoneHadTwiceNeedsAnOffset() throws IOException {
         var file = Files.writeString(dir.resolve("live.csv"), """
                 id,payer,payee,amount,time,tz
