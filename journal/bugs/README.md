@@ -16,6 +16,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A sign-in got 401 if the provider began a new key at that moment](api/a-new-key-refused-a-sign-in.md)
 - [A passed check refused a settlement](api/a-passed-check-refused-a-settlement.md)
 - [A position from before a restore guarded nothing](api/a-position-from-before-a-restore.md)
+- [A rejected copy or part undid the whole payment](api/a-rejected-part-undid-the-whole.md)
 - [A renewed intermediate authority was taken for its forerunner](api/a-renewed-intermediate-was-taken-for-its-forerunner.md)
 - [A request outlived the sign-in or token that it rested on](api/a-request-outlived-its-authority.md)
 - [A restore revived an admin token that had been rotated](api/a-restore-revived-a-rotated-admin-token.md)
@@ -286,6 +287,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [The chunks of a stopped import landed above the next import](files/a-stopped-import-undid-the-next.md)
 - [A token in an envelope was taken for a message](files/a-token-was-taken-for-a-message.md)
 - [A `TxId` led to a payment that never had it](files/a-txid-led-to-a-payment-that-never-had-it.md)
+- [An empty cell hid a payee's country](files/an-empty-cell-hid-a-country.md)
 - [An import undid changes that were made meanwhile](files/an-import-undid-changes-made-meanwhile.md)
 - [The files that an earlier release's import had not reached undid later changes](files/an-old-imports-unreached-files.md)
 - [A message's outcome missed a payment with no id of its own](files/an-outcome-missed-a-payment-with-no-id.md)

@@ -13,3 +13,6 @@
 **Tests.** `FinalOutcomesTest.aFieldMayRepeatTheOutcome` failed before. `oneThatSaysMoreIsRefused` guards it, and so do `aDuplicatesCodeCountsUnderAnotherNameThanReason` and `aReasonThatIsNoCodeRefusesARejection` in `QualifiedRowsTest`.
 
 **Cost.** A `reject_reason` is not saved as the outcome's `reason`, and one in prose still gets 400.
+
+**Other fields that 0.2.0 ignored.** A second tester (a model) got 400 for a `payer` that is an object. That is ignored again (`anOutcomeMayDescribeItsPayerInAnObject`).
+`"mandate_status":"active"` still gets 400, since only a list of names could part it from `"our_status":"requested"`. `aMandatesStateLeavesASettlementFinal` is expected to fail.

@@ -3,13 +3,10 @@ package ringwatch.serve.api;
 import java.io.ByteArrayInputStream;
 import java.util.Currency;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,8 +33,6 @@ import ringwatch.store.Aliases;
 /** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
 final class OutcomeRoutes {
     private static final int MAX_REASON_CHARS = 35;
-    private static final Pattern OF_A_REASON =
-            Pattern.compile("(?i)reason|rsn|(?:status|reject(?:ion)?|return).?code|(?:rejected|returned)$");
 
     /** About what a line holds until it is answered, beyond its share of the body: its statement, its fate and its answer. */
     private static final int LINE_BYTES = 1024;
@@ -162,27 +157,21 @@ final class OutcomeRoutes {
         if (reason.length() > MAX_REASON_CHARS || !BadInput.shown(reason).equals(reason)) {
             throw new BadInput("reason", reason, "a code of up to " + MAX_REASON_CHARS + " characters");
         }
+        if (kind != PaymentOutcome.Kind.SETTLED && row instanceof JsonRow json) {
+            var fields = new UndoingFields(json);
+            reason = fields.duplicate().orElse(reason);
+            amountMinor =
+                    kind == PaymentOutcome.Kind.REJECTED ? fields.rejectedMinor(amountMinor, currency) : amountMinor;
+        }
         var returnId = kind == PaymentOutcome.Kind.RETURNED ? Names.id("id", required(row, "id")) : "";
-        var wish = new OutcomeRules.Wish(
-                kind, returnId, amountMinor, 0, duplicateIn(row).orElse(reason), false, rival);
+        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason, false, rival);
         var sought = new Sought.ById(Name.of(call.idPrefix() + transfer), account(row, "payer"), account(row, "payee"));
         return new Statement(new OutcomeRequest.Line(sought, wish, null), "");
     }
 
-    /** A reason under another name, such as {@code reject_reason}, can also say that only a copy is undone. */
-    static Optional<String> duplicateIn(Fields row) {
-        if (!(row instanceof JsonRow json)) {
-            return Optional.empty();
-        }
-        return json.leaves()
-                .filter(field -> OF_A_REASON.matcher(field.getKey()).find())
-                .map(Map.Entry::getValue)
-                .filter(OutcomeRules::meansDuplicate)
-                .findFirst();
-    }
-
-    private static @Nullable Name account(Fields row, String field) {
-        var text = row.get(field);
+    /** An object describes a party, and names no account. */
+    static @Nullable Name account(Fields row, String field) {
+        var text = JsonRow.AN_OBJECT.equals(row.anyValue(field)) ? null : row.get(field);
         return text == null || text.isBlank() || NonValues.isNone(text) ? null : Name.of(Names.anyAccount(field, text));
     }
 

@@ -14,7 +14,7 @@ import ringwatch.base.input.Qualifier.Kind;
 
 /** Looks in a return for a part that is given under another name than {@code amount}. That would be booked as the whole, for good. */
 record ReturnFields(JsonRow row) {
-    private static final List<String> KNOWN =
+    static final List<String> KNOWN =
             List.of("amount", "currency", "id", "outcome", "payee", "payer", "reason", "reference", "transfer");
 
     /** The parser refuses any value of these that is not plainly harmless. */

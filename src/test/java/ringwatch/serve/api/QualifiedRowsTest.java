@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.ZoneOffset;
@@ -15,6 +16,7 @@ import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.PaymentOutcome;
+import ringwatch.serve.casework.OutcomeRules;
 
 /** JSON with fields that are none of a row's own, and change its meaning. */
 class QualifiedRowsTest {
@@ -257,15 +259,50 @@ class QualifiedRowsTest {
                 .hasMessageStartingWith("reject_reason");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'status_reason':'AM05'",
+                "'rejection':{'code':'DUPL'}",
+                "'is_duplicate':true",
+                "'AddtlInf':'Duplicate payment'"
+            })
+    void aDuplicatesCodeCountsUnderAnotherNameThanReason(String fields) {
+        assertThat(undoing(fields).duplicate().filter(OutcomeRules::meansDuplicate))
+                .isPresent();
+    }
+
     @Test
-    void aDuplicatesCodeCountsUnderAnotherNameThanReason() {
-        assertThat(OutcomeRoutes.duplicateIn(row("'status':'RJCT','status_reason':'AM05'")))
-                .contains("AM05");
-        assertThat(OutcomeRoutes.duplicateIn(row("'reject_reason':'AM05'"))).contains("AM05");
-        assertThat(OutcomeRoutes.duplicateIn(row("'rejection':{'code':'DUPL'}")))
-                .contains("DUPL");
-        assertThat(OutcomeRoutes.duplicateIn(row("'reject_reason':'AC04','memo':'Duplo'")))
+    void aNameOrAnIdTellsOfNoDuplicate() {
+        assertThat(undoing("'id':'DU01','reject_reason':'AC04','memo':'Duplo','is_duplicate':false")
+                        .duplicate())
                 .isEmpty();
+    }
+
+    @Test
+    void aRejectedPartIsNotTakenForTheWhole() {
+        var euro = Currency.getInstance("EUR");
+
+        assertThat(undoing("'rejected_amount':'10.00'").rejectedMinor(0, euro)).isEqualTo(1000);
+        assertThat(undoing("'amountRejected':10").rejectedMinor(5000, euro)).isEqualTo(1000);
+        assertThat(undoing("'attempt':1").rejectedMinor(0, euro)).isZero();
+    }
+
+    @Test
+    void anOutcomeMayDescribeItsPayerInAnObject() {
+        assertThat(OutcomeRoutes.account(row("'payer':{'name':'Ann'}"), "payer"))
+                .isNull();
+    }
+
+    @Test
+    @KnownBug("An outcome gets 400 for another thing's state, if that could be a stage of its own")
+    void aMandatesStateLeavesASettlementFinal() {
+        assertThatCode(() -> parser.amountIfAny(row("'mandate_status':'active'"), PaymentOutcome.Kind.SETTLED))
+                .doesNotThrowAnyException();
+    }
+
+    private static UndoingFields undoing(String fields) {
+        return new UndoingFields((JsonRow) row(fields));
     }
 
     @Test
