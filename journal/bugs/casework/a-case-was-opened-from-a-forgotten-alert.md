@@ -6,7 +6,7 @@
 
 **Cause.** A transfer that [outlives its alerts](a-transfer-outlived-the-case-that-cited-it.md) still shows its own. The opening had no precondition, so it left the trace of a case that every reader had missed.
 
-**Fix.** An alert below the cutoff gets 404. The opening is saved only if no cutoff since the read can have taken the alert, and otherwise gets 409.
+**Fix.** An alert below the cutoff gets 404. The opening is saved only if no cutoff since the read can have taken the alert, and otherwise is [judged again](a-second-opening-got-409.md).
 
 **Test.** `ForgottenAlertsTest.noCaseIsOpenedFromAnAlertThatOnlyItsTransferStillShows`. It tests the two guards that the route calls, and not the route. It fails if the precondition is emptied. The tester's script now gets 404 on real nodes, and the exporter runs on.
 

@@ -27,7 +27,11 @@ final class AlertRoutes {
     void addTo(Routes routes, SameHistory sameHistory) {
         routes.add("GET", "/v1/transfers/{id}/alerts", Access.ANALYST, this::ofTransfer);
         routes.add("GET", "/v1/accounts/{id}/alerts", Access.ANALYST, this::ofAccount);
-        routes.add("POST", "/v1/transfers/{id}/case", Access.ANALYST, sameHistory.guard(this::openCase));
+        routes.add(
+                "POST",
+                "/v1/transfers/{id}/case",
+                Access.ANALYST,
+                sameHistory.guard((call, row) -> openCase(call, row, Actions.MAX_TRIES)));
     }
 
     private CompletionStage<Reply> ofTransfer(Call call) {
@@ -54,13 +58,13 @@ final class AlertRoutes {
     }
 
     /** An alert that has a case already, whoever or whatever opened it, is answered with that. */
-    private CompletionStage<Reply> openCase(Call call, JsonRow row) {
+    private CompletionStage<Reply> openCase(Call call, JsonRow row, int triesLeft) {
         var kind = Choices.one("kind", row.get("kind"), CaseRoutes.ALERTED);
         var why = Actions.why(row, Action.Verb.OPEN_CASE, Actions.MAX_WHY_CHARS);
         var id = call.parameter("id");
         return new TransferInPath(service, call)
                 .storedId()
-                .thenCompose(stored -> call.read(service.casework().standings(List.of(stored)), found -> found))
+                .thenCompose(stored -> actions.standings(call, List.of(stored), triesLeft))
                 .thenCompose(found -> {
                     var standing = found.stream().findFirst().orElseThrow(() -> CaseRoutes.missing("transfer", id));
                     var known = standing.file().caseOf(kind);
@@ -73,13 +77,11 @@ final class AlertRoutes {
                             .findFirst()
                             .orElseThrow(() -> CaseRoutes.missing("alert", id + "/" + kind.label()));
                     var action = Action.opening(alert, call.caller().name(), service.nowMicros(), why);
+                    // It has no effect if a colleague's opening or a cutoff came first, and another look tells which.
                     return actions.save(call, List.of(new Actions.Attempt(action, standing.stillKept())))
-                            .thenApply(effect -> {
-                                if (effect.isEmpty()) {
-                                    throw Actions.refusal("the retention may have forgotten this alert just now");
-                                }
-                                return reply(OpenedCases.idOf(alert));
-                            });
+                            .thenCompose(effect -> effect.isEmpty()
+                                    ? openCase(call, row, triesLeft - 1)
+                                    : reply(OpenedCases.idOf(alert)).now());
                 });
     }
 
