@@ -62,6 +62,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [An action on a case with no `seen` could undo its author's later action](casework/a-late-action-undid-its-authors-own.md)
 - [A late copy of a closing undid its author's taking](casework/a-late-closing-undid-a-taking.md)
 - [A late copy of a request let an approval pass that had got 412](casework/a-late-copy-moved-a-request.md)
+- [A later alert of its own hid confirmed fraud from a transfer](casework/a-later-own-alert-hid-confirmed-fraud.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](casework/a-leg-outlived-its-confirmed-alert.md)
 - [A mule that was cleared and flagged anew was paid, with no objection](casework/a-mule-flagged-anew-was-paid.md)
 - [A note's position vouched for changes that its author had not seen](casework/a-note-vouched-for-unseen-changes.md)
@@ -70,14 +71,17 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A release paid a transfer that a new alert had just cited](casework/a-release-passed-a-new-alert.md)
 - [A release that met a retention's cutoff paid a leg of confirmed fraud](casework/a-release-slipped-past-a-cutoff.md)
 - [A release with no `seen` passed all that colleagues had done](casework/a-release-with-no-view-passed-everything.md)
+- [A repeated flag passed for a change](casework/a-repeated-flag-passed-for-a-change.md)
 - [A closing that was sent again without `alerts_through` counted twice, or got 409](casework/a-resent-closing-counted-twice.md)
 - [The resend of a saved `unflag_mule` got 404](casework/a-resent-unflag-got-404.md)
 - [A restore ended all sessions with no item in the feed](casework/a-restore-ended-sessions-untold.md)
 - [A restored cluster released transfers that had been rejected](casework/a-restored-cluster-released-by-itself.md)
+- [Of two who opened a case at once, one got 409](casework/a-second-opening-got-409.md)
 - [An action with a stale `seen` undid its author's later action, or a later flag](casework/a-stale-action-undid-a-later-change.md)
 - [A trace missed that a payment dated ahead was forgotten](casework/a-trace-missed-a-payment-dated-ahead.md)
 - [A trace that ended at an exempt account called itself complete](casework/a-trace-was-complete-at-an-exempt-account.md)
 - [A transfer outlived the case that cited it, and was paid as clean](casework/a-transfer-outlived-the-case-that-cited-it.md)
+- [A rejection that waited for its second name stopped no release](casework/a-waiting-rejection-stopped-no-release.md)
 - [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
 - [An account's page lost the rings that passed through it](casework/an-accounts-page-lost-its-rings.md)
 - [An account's page missed old weak rings](casework/an-accounts-page-missed-old-weak-rings.md)

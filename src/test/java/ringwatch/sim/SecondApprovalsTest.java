@@ -17,14 +17,17 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Approvals;
+import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ApprovalAnswer.Fate;
+import ringwatch.serve.casework.Standing;
 
 class SecondApprovalsTest {
     private static final Name MULE = Name.of("MULE");
@@ -282,6 +285,44 @@ class SecondApprovalsTest {
                 .isInstanceOf(Receipt.Objected.class);
         assertThat(restored.save(ada, request.answeredBy("ada", false, 1).toArray(Event[]::new)))
                 .isInstanceOf(Receipt.Stored.class);
+    }
+
+    @Test
+    void aRejectionThatWaitsIsAnObjectionUntilItIsDeclinedAndOutdatesEarlierReads() {
+        var small = hold("small", 999);
+        var before = standingOf(small);
+        List<Event> release = List.of(staff.resolution(ana, Action.Verb.RELEASE, small));
+
+        var request = ask(
+                ada,
+                new Event.OutcomeTold(new PaymentOutcome(
+                        small.id(),
+                        before.file().position(),
+                        PaymentOutcome.Kind.REJECTED,
+                        "",
+                        0,
+                        "",
+                        true,
+                        "ada",
+                        1)));
+
+        assertThat(standingOf(small).objections())
+                .map(Standing.Objection::ground)
+                .containsExactly(Standing.Ground.UNDONE);
+        assertThat(staff.<Receipt>await(then -> staff.keepTrying(
+                        (host, node) -> node.intake()
+                                .save(new Amendment(
+                                        release, Staff.author(host, ana), before.precondition(Action.Verb.RELEASE))),
+                        _ -> true,
+                        then)))
+                .isInstanceOf(Receipt.Outdated.class);
+        staff.answer(staff.hire("eve", Grant.Role.ADMIN), request, false);
+        assertThat(standingOf(small).objections()).isEmpty();
+    }
+
+    private Standing standingOf(Transfer transfer) {
+        return staff.read(node -> node.casework().standings(List.of(transfer.id())))
+                .getFirst();
     }
 
     private ApprovalRequest ask(Grant by, Event change) {

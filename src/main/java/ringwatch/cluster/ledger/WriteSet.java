@@ -217,6 +217,8 @@ final class WriteSet {
                 put(thing(Kind.PROVIDER).getAsLong(), SignIns.digestOf(provider));
             case Event.Acted(var action) -> add(action);
             case Event.OutcomeTold(var outcome) -> put(new Thing.Outcomes(outcome.transferPosition()));
+            case Event.Requested(var request)
+            when request.change().event() instanceof Event.OutcomeTold told -> add(told);
             // None of these can be undone.
             case Event.Payment _,
                     Event.TokenGranted _,

@@ -89,9 +89,9 @@ final class Archive {
     void serve(Answers answers) {
         answers.serve(HistoryOf.class, History.class, (_, ask) -> history(ask.target, ask.subject));
         answers.serve(FlagsOf.class, Standing.Flags.class, (_, ask) -> {
-            var account = reference.account(ask.account, Span.at(ask.position));
-            return new Standing.Flags(
-                    ask.account, account.mule(), account.exempt(), reference.lastClearing(ask.account, ask.position));
+            var mule = reference.lastMuleChange(ask.account, ask.position);
+            var exempt = reference.lastExemptionChange(ask.account, ask.position);
+            return new Standing.Flags(ask.account, mule, exempt, reference.lastClearing(ask.account, ask.position));
         });
         answers.serve(AlertOf.class, Alert.class, (shard, ask) -> alert(shard, ask.caseId, ask.number));
         answers.serve(LastFlagOf.class, FlagState.class, (_, ask) -> {

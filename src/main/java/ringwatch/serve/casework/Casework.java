@@ -350,7 +350,8 @@ public final class Casework {
 
     /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
     private <T> CompletableFuture<Read<T>> afterChecks(Function<Checked, Inquiries.OfShards<T>> query) {
-        return next(inquiries.ofLedger(Checked::of), query);
+        return after(
+                inquiries.ofLedger(Checked::of), checked -> inquiries.ofShards(checked::withWaitingUndoings, query));
     }
 
     private <A, T> CompletableFuture<Read<T>> next(

@@ -1,16 +1,26 @@
 package ringwatch.serve.casework;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongPredicate;
+import ringwatch.base.model.Event;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.pipeline.sink.OutcomeSink;
 
 /**
  * Whose checks had ended when a query began, and so have all their alerts stored.
  *
  * @param through those of all transfers through this position had
  * @param isOwed tells the others apart
+ * @param waitingUndoings outcomes that wait for a second approval, by their transfers' positions. No shard has those
  */
-record Checked(long through, LongPredicate isOwed) {
+record Checked(long through, LongPredicate isOwed, Map<Long, OutcomeSink.Told> waitingUndoings) {
+    Checked(long through, LongPredicate isOwed) {
+        this(through, isOwed, Map.of());
+    }
+
     /** On the front loop. */
     static Checked of(Ledger ledger) {
         long announced = ledger.announcedThrough();
@@ -20,7 +30,22 @@ record Checked(long through, LongPredicate isOwed) {
     }
 
     Checked atMost(long position) {
-        return new Checked(Math.min(through, position), isOwed);
+        return new Checked(Math.min(through, position), isOwed, waitingUndoings);
+    }
+
+    /** On the front loop, at the position that the query reads at. */
+    Checked withWaitingUndoings(Ledger ledger) {
+        var found = new HashMap<Long, OutcomeSink.Told>();
+        ledger.approvals().waiting().forEach(request -> {
+            if (request.change().event() instanceof Event.OutcomeTold(var outcome)) {
+                found.put(outcome.transferPosition(), new OutcomeSink.Told(request.position(), outcome));
+            }
+        });
+        return new Checked(through, isOwed, found);
+    }
+
+    Optional<OutcomeSink.Told> waitingUndoingOf(TransferFile file) {
+        return Optional.ofNullable(waitingUndoings.get(file.position()));
     }
 
     /** A timeout can have some of its alerts, and more to come. */

@@ -144,6 +144,13 @@ final class Standings {
             }
             var objections = new ArrayList<Objection>();
             inCases.forEach(inCase -> addFraud(inCase, objections));
+            // An alert that cites it may have been confirmed before its own came to the same case.
+            for (var other : citations.getOrDefault(file.asCited(), List.of())) {
+                if (file.hasAlertIn(other.caseId())
+                        && objections.stream().noneMatch(each -> other.caseId().equals(each.caseId()))) {
+                    addFraud(new InCase(get(cases, other.caseId()), other.number(), false), objections);
+                }
+            }
             var objecting = objections.stream().map(Objection::caseId).collect(Collectors.toCollection(HashSet::new));
             for (var citation : citing) {
                 if (objecting.add(citation.caseId())) {
@@ -164,7 +171,12 @@ final class Standings {
                         null));
             }
             addFlags(file, objections);
-            file.outcomes().undoing().map(Standings::undone).ifPresent(objections::add);
+            file.outcomes()
+                    .undoing()
+                    .map(told -> undone(told, ""))
+                    .or(() -> checked.waitingUndoingOf(file)
+                            .map(told -> undone(told, ", which waits for a second approval")))
+                    .ifPresent(objections::add);
             if (checked.mayGainAlerts(file)) {
                 objections.add(
                         new Objection(Ground.STILL_CHECKING, file.position(), "its check has not ended yet", null));
@@ -228,9 +240,10 @@ final class Standings {
         }
     }
 
-    private static Objection undone(OutcomeSink.Told told) {
+    private static Objection undone(OutcomeSink.Told told, String proviso) {
         var how = told.outcome().kind() == PaymentOutcome.Kind.REJECTED ? "rejected" : "returned in full";
-        return new Objection(Ground.UNDONE, told.position(), told.outcome().by() + " has reported it as " + how, null);
+        return new Objection(
+                Ground.UNDONE, told.position(), told.outcome().by() + " has reported it as " + how + proviso, null);
     }
 
     private static void addFraud(InCase inCase, List<Objection> objections) {

@@ -127,6 +127,31 @@ public final class ReferenceData {
         return found[0];
     }
 
+    public FlagState lastMuleChange(Name account, long position) {
+        return lastChange(new Topic(Kind.MULE, account), position);
+    }
+
+    public FlagState lastExemptionChange(Name account, long position) {
+        return lastChange(new Topic(Kind.EXEMPT, account), position);
+    }
+
+    /** It passes over the events that only repeated the flag's value. */
+    private FlagState lastChange(Topic wanted, long position) {
+        long key = keys.key(wanted.name());
+        FlagState[] oldest = {FlagState.NEVER_SET};
+        boolean[] wasEverSet = {false};
+        versions.scan(keys.shard(key), new Owner.Account(key), wanted, new Span(0, position), (topic, at, value) -> {
+            if (!topic.equals(wanted)) {
+                return false;
+            }
+            wasEverSet[0] |= isSet(value);
+            boolean isSame = oldest[0].since() == 0 || oldest[0].set() == isSet(value);
+            oldest[0] = isSame ? new FlagState(isSet(value), at) : oldest[0];
+            return isSame;
+        });
+        return wasEverSet[0] ? oldest[0] : FlagState.NEVER_SET;
+    }
+
     public Event.@Nullable Account row(Name account, long position) {
         var rows = account(account, Span.at(position)).rows();
         return rows.isEmpty() ? null : rows.getFirst();

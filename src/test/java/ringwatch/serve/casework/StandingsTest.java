@@ -71,6 +71,36 @@ class StandingsTest {
     }
 
     @Test
+    void aLaterAlertOfItsOwnHidesNoConfirmedOneThatCitesIt() {
+        var leg = office.timeout("leg");
+        var other = office.timeout("other");
+        office.act(Target.CASE, office.ring("A", leg), Verb.CONFIRM);
+
+        office.lateRing(other, leg);
+
+        assertThat(office.objectionsTo(leg, office.position)).containsExactly(Ground.CONFIRMED_FRAUD);
+    }
+
+    @Test
+    void aFlagThatIsOnlyRepeatedHasNotChanged() {
+        office.flag("MULE");
+        office.flag("SHOP", Flag.EXEMPT_ACCOUNT, false);
+        var id = office.timeout("T", "SHOP", "MULE");
+
+        office.flag("MULE");
+        office.flag("SHOP", Flag.EXEMPT_ACCOUNT, false);
+        office.flag("SHOP", Flag.MULE, true);
+        assertThat(office.standing(id, office.position).flagChanges()).isEmpty();
+
+        office.flag("MULE", Flag.MULE, true);
+        office.flag("MULE");
+        office.flag("MULE");
+        office.flag("SHOP", Flag.EXEMPT_ACCOUNT, true);
+        assertThat(office.standing(id, office.position).flagChanges())
+                .containsExactly("SHOP has lost its exemption since", "MULE has been flagged as a mule since");
+    }
+
+    @Test
     void aTimeoutThatItsBankHasUndoneIsNotClean() {
         var rejected = office.timeout("rejected");
         var returned = office.timeout("returned");
