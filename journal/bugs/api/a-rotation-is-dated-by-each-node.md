@@ -19,4 +19,5 @@ It goes by the name because a restore puts the folder's requests down to the tok
 **Cost.** Sound requests of `admin.token` are refused too, from the upgrade of the nodes until `--finish`, and those in a backup of 0.2.0 cannot be approved after a restore.
 Another admin can ask, and `admin.token` can approve. `token create` and `provider set` have no other token, so they need the API meanwhile. Nodes of 0.2.0 still approve any request.
 
-**Tests.** `FolderRequestsTest`, whose three stories fail without the fix. It replaces two tests of how a node dates a rotation, and the cases of format 4 in `OperationsTest.aRotationEndsJustTheOldTokensRequestsWhateverTimeItsCommandWrote`.
+**Tests.** `FolderRequestsTest`, whose three stories fail without the fix. On real nodes, after 0.2.0's rotation, the old token's releases got 200 before and get 409 now, on both sides of `--finish`.
+That class replaces two tests of how a node dates a rotation, and the cases of format 4 in `OperationsTest.aRotationEndsJustTheOldTokensRequestsWhateverTimeItsCommandWrote`.

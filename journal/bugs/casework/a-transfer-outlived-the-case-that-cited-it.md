@@ -24,6 +24,6 @@ Only those of a case from a weak alert were erased sooner, and now stay as long.
 | Forget no alerts by such a mark | Alerts would stay for up to twice their retention |
 
 **Tests.** `ForgottenAlertsTest`, which failed first, and `StandingsTest.noReleaseIsSavedAfterAlertsThatMayCiteItWereForgotten`. For format 4: `ForgottenAlertsTest.soHasOneInFormat4`, `SweepTest` and `StandingsTest.aLegOfAForgottenCaseIsNotCleanThoughTheCutoffDoesNotSayWhatItsAlertsWereAbout`.
-The simulator's `ForgetsWhatIsDue` now lets a citation stay while its alert's transfer is kept, as it did for strong alerts. The soak was not run again.
+The simulator's `ForgetsWhatIsDue` now lets a citation stay while its alert's transfer is kept, as it did for strong alerts. On five real nodes in format 4, beside hard searches, the release got 200 before and gets 409 now. The soak was not run again.
 
 **Cost.** One more number in each mark and cutoff. Transfers that are past their retention are no longer released in bulk or by expiry, unless no alert was forgotten with them.
