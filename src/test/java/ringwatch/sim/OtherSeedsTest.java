@@ -77,6 +77,22 @@ class OtherSeedsTest {
         OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(bottleneck, 16_032);
     }
 
+    @Test
+    @KnownBug("A lasting overload can time out over 0.1 percent of what is decided")
+    void aFifthAboveTheCapacityOnEverySeed() {
+        for (long seed = 106_032; seed < 200_000; seed += 1000) {
+            OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(Bottleneck.CHECKS, seed);
+        }
+    }
+
+    @Test
+    @KnownBug("On a slow network, a lasting flood can time out over 1 percent of what is decided")
+    void tenTimesTheCapacityOnEverySeed() {
+        for (long seed = 102_031; seed < 200_000; seed += 1000) {
+            OverloadAtItsEdgesTest.assertThatTenTimesTooMuchIsRefused(Bottleneck.WRITERS, true, 75, seed);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void banksOverTheirShare(Bottleneck bottleneck) {

@@ -18,7 +18,12 @@ class OverloadAtItsEdgesTest {
     @CsvSource({"CHECKS, false, 90", "WRITERS, false, 90", "CHECKS, true, 75", "WRITERS, true, 75"})
     void tenTimesTheCapacityFromIdleKeepsItBusyAndInTimeAndSparesAQuietBank(
             Bottleneck bottleneck, boolean isSlow, int percentInTime) {
-        var cluster = isSlow ? slow(bottleneck, 31) : bottleneck.cluster(31);
+        assertThatTenTimesTooMuchIsRefused(bottleneck, isSlow, percentInTime, 31);
+    }
+
+    static void assertThatTenTimesTooMuchIsRefused(
+            Bottleneck bottleneck, boolean isSlow, int percentInTime, long seed) {
+        var cluster = isSlow ? slow(bottleneck, seed) : bottleneck.cluster(seed);
         var flood = new Banks(cluster);
         var quiet = new Banks(cluster);
         flood.linesPerRequest = 20;

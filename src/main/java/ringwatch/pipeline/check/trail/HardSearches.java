@@ -269,6 +269,8 @@ public final class HardSearches implements Turns.Giver, SearchCosts {
     private long mostWork(HardSearch claim) {
         if (claim.isHard()) {
             return limits.levels.get(claim.level).mostWork;
+        } else if (claim.share.isInBurst(loop.nowNanos())) {
+            return limits.freeWork;
         }
         long shared = Math.min(
                 QUICK_FOR_ONE * limits.quickWork / claim.share.claims.size(),
@@ -308,6 +310,10 @@ public final class HardSearches implements Turns.Giver, SearchCosts {
         quickClaims--;
         claim.reader.leaveBase(); // It starts afresh, and may wait long.
         claim.hardSinceNanos = loop.nowNanos();
+        // One that was cut short says nothing of the next, and must not keep a burst going.
+        if (claim.work > limits.quickWork / QUICK_FOR_ONE && !share.isInBurst(claim.hardSinceNanos)) {
+            share.beginBurst(claim);
+        }
         hardByPosition.merge(claim.reader.judged(), 1, Integer::sum);
         totals.merge(nameIn(totals, share.sender, MOST_COUNTED_SENDERS), 1L, Long::sum);
     }

@@ -15,6 +15,9 @@ import ringwatch.cluster.mesh.HardChecks;
 
 /** What one sender has among the {@link HardSearches} of a node, whose lock guards it. */
 final class SenderShare {
+    /** Less than a queue must stand to put its sender over the quota. */
+    private static final long BURST_NANOS = Nanos.millis(500);
+
     /** A sender is over its quota with this many hard searches, and until they have halved. */
     private static final int MOST_HARD = 1024;
 
@@ -66,6 +69,8 @@ final class SenderShare {
     /** How long its last leases at the cheap level took, oldest first. */
     private final LongArrayList cheapLeaseNanos = new LongArrayList();
 
+    private @Nullable HardSearch firstOfBurst;
+
     SenderShare(String sender, int levels) {
         this.sender = sender;
         this.waiting = Stream.<SequencedSet<HardSearch>>generate(LinkedHashSet::new)
@@ -116,6 +121,18 @@ final class SenderShare {
                 ? costNanos / (hasFailed ? CHEAP_STEPS_FOR_FAILED_PROVER : 1)
                 : costNanos * (hasFailed ? 1 : Math.min(claims.size(), MOST_PROVER_WEIGHT));
         proverCreditNanos = Math.min(proverCreditNanos + earned, MOST_PROVER_CREDIT_NANOS);
+    }
+
+    /** The search has done much beside the ordinary checks, and has proved hard all the same. */
+    void beginBurst(HardSearch claim) {
+        firstOfBurst = claim;
+    }
+
+    /** Whether its other searches are likely to be hard too. If each used up an allowance first, they would fill the checks' loops. */
+    boolean isInBurst(long nowNanos) {
+        return firstOfBurst != null
+                && nowNanos - firstOfBurst.hardSinceNanos < BURST_NANOS
+                && claims.contains(firstOfBurst);
     }
 
     boolean hasHardSearches() {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -225,6 +226,30 @@ final class HardSearchesTest {
 
         // Each counts as several ordinary transfers, and admission shares by that.
         assertThat(bank.hard.takeWork().values()).singleElement().matches(work -> work > 4 * 200);
+    }
+
+    /** Alone, each of the small ones would fit beside the ordinary checks. */
+    @Test
+    void searchesRightBehindAHardOneLeaveTheChecksLoopsEarlyButOnlyItsSenders() {
+        crowds("L", 200_000, false);
+        crowds("S", 1500, true);
+        bank.sendAs("other");
+        var others = closing("S", 1500);
+        bank.sendAs("burst");
+        var rightBehind = closing("S", 1500);
+        var later = closing("S", 1500);
+        begin(List.of(closing("L", 200_000)));
+        runWhile(() -> bank.hard.totals().isEmpty());
+
+        begin(List.of(rightBehind, others));
+        runUntilEnded(2);
+        assertThat(bank.hard.totals()).isEqualTo(Map.of("burst", 2L));
+
+        runWhile(() -> bank.work() < 1_500_000);
+        begin(List.of(later));
+        runUntilEnded(3);
+        assertThat(bank.hard.totals()).isEqualTo(Map.of("burst", 2L));
+        assertThat(inRings).containsExactlyInAnyOrder(others, rightBehind, later);
     }
 
     @Test
