@@ -71,6 +71,22 @@ class OtherSeedsTest {
         SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed);
     }
 
+    @Test
+    @KnownBug("If all banks turn to one node after a stall, some of their new transfers time out too")
+    void aStallWithASlowLogOnEverySeed() {
+        for (long seed = 104_061; seed < 200_000; seed += 1000) {
+            aStallWithASlowLog(seed);
+        }
+    }
+
+    @Test
+    @KnownBug("When hosts turn slow just after a burst, part of a load that they could carry times out")
+    void hostsThatTurnSlowOnEverySeed() {
+        for (long seed = 101_055; seed < 200_000; seed += 1000) {
+            SurgeTest.assertThatHostsThatTurnSlowCarryTheirLoad(Bottleneck.WRITERS, seed);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void aFifthAboveTheCapacity(Bottleneck bottleneck) {

@@ -133,7 +133,11 @@ class SurgeTest {
     @ParameterizedTest
     @EnumSource
     void hostsThatTurnSlowAfterABurstGoOnCarryingTheirLoad(Bottleneck bottleneck) {
-        var cluster = bottleneck.cluster(55);
+        assertThatHostsThatTurnSlowCarryTheirLoad(bottleneck, 55);
+    }
+
+    static void assertThatHostsThatTurnSlowCarryTheirLoad(Bottleneck bottleneck, long seed) {
+        var cluster = bottleneck.cluster(seed);
         cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(4)));
         var banks = new Banks(cluster);
         banks.send(bottleneck.percent(50), ofSeconds(10));
