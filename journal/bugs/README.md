@@ -159,6 +159,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Edges that a retention had forgotten kept other hubs out of memory](checks/forgotten-edges-kept-hubs-out.md)
 - [On two cores, hard searches made another bank's alert late](checks/hard-searches-on-two-cores.md)
 - [Flagging many busy accounts ended nodes, and again at each start](checks/many-busy-mules-ended-every-node.md)
+- [A burst of hard searches filled the check loops (open in part)](checks/a-burst-of-hard-searches-filled-the-check-loops.md)
 - [Searches of middling size are charged to nobody (open)](checks/middling-searches-are-charged-to-nobody.md)
 - [One bank's costly mule checks got all banks refused](checks/mule-checks-counted-against-nobody.md)
 - [With two links cut, nobody took a dead node's checks over](checks/nobody-took-a-check-over.md)

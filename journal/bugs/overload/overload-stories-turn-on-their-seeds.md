@@ -91,3 +91,16 @@ Another developer (a model) ran the eight at `fb3a680f` with sixteen shifts. Oth
 With the fixes, 3 of those 23 fail, all of the first row. The last two rows' seeds pass too, but perhaps only because the timing has changed. The whole 336 were not run again.
 Of 30 runs of the noisy and the busy hosts on fresh seeds, one failed: it decided 2 percent less while shedding than before. That was not traced.
 `OtherSeedsTest` and `SlowLogTest` have the seeds of both lists, in place of `noisyHostsRefuseNothingNeedlesslyOnOtherSeeds`.
+
+## Six more shifts (open)
+
+A developer (a model) ran 96 stories at `95344870`, adding 101,000 to 106,000 to each seed. Fifty shifts were planned, but one takes a busy core a quarter of an hour, and a few stories were not reached. 6 of 565 runs failed, none by a check of safety. None was traced or mended.
+
+| Story | Shifts that failed, in thousands | By |
+| --- | --- | --- |
+| `hostsThatTurnSlowAfterABurst…`, with slow writers | 101, 104, 105 | 6.9, 2.2 and 1.4 percent timeouts, for under 1 |
+| `tenTimesTheCapacity…`, with slow writers and a slow network | 102 | 1.17 percent timeouts, for under 1 |
+| `aLoadThatStaysAFifthAboveTheCapacity…`, with slow checks | 106 | 0.21 percent timeouts, for under 0.1 |
+| `aStallAfterWhichOneNode…` | 104 | 31 timeouts, for under 30 |
+
+Each has a test in `OtherSeedsTest` that begins at its first failing seed, and is expected to fail.

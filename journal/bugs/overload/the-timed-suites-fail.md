@@ -25,3 +25,16 @@ Nodes and clients had eight cores to themselves, on a virtual machine whose othe
 That is as promised: a transfer is checked only once three disks have it, and these nodes had one disk.
 
 The suite tells each node of two cores, where it has at most 1.6, and hides from it that it shares the machine. So the nodes do not use the [thrifty settings](../../warm-up.md#what-changed) that `up` would choose. We left the suite as it is.
+
+## Run again
+
+Another developer (a model) ran each once at `ca417c2e`, in the same way, at a load of 75 to 125. There was time for only nine faults of `long`, which had [the fix for bursts of hard searches](../checks/a-burst-of-hard-searches-filled-the-check-loops.md).
+Every check of safety held, no alert was late, and nothing was refused needlessly. For the first two, we counted the timeouts of each second. No thread was probed.
+
+| Run | Checks that failed | Where |
+| --- | --- | --- |
+| `sites` | Latency, timeouts, just ready, normal again | Answers were late from the run's first second, and its first cut came 2.5 s later. Others timed out as a site returned, while one warmed up, and in the surge |
+| `rebuild` | Those four, and pauses of 0.12 s | Nearly all while nodes started or had just done so. After the start of all seven, 3,271 of 4,104 timed out in 15 s: the warm-up of one node had reached 1,560 transfers in 41 s, and the log alone took 100 to 300 ms. The minute with a frozen follower had none |
+| Part of `long` | Latency, timeouts, pauses | 500 of the floods' 199,022 timed out, and 3 of the ordinary 7,268. Hard searches paused decisions for 0.21, 0.11 and 0.05 s. The guard that asks for a stall failed too, since the faults that pause the log were left out |
+
+We saw no small cure for the starts.
