@@ -65,6 +65,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A later alert of its own hid confirmed fraud from a transfer](casework/a-later-own-alert-hid-confirmed-fraud.md)
 - [Under a retention, a leg of confirmed fraud outlived its alert and could be released](casework/a-leg-outlived-its-confirmed-alert.md)
 - [A mule that was cleared and flagged anew was paid, with no objection](casework/a-mule-flagged-anew-was-paid.md)
+- [A resent rejection renews its objection (open)](casework/a-resent-rejection-renews-its-objection.md)
+- [The runs of the queue by amount grow for hours (open)](casework/the-runs-of-a-queue-grow.md)
 - [A note's position vouched for changes that its author had not seen](casework/a-note-vouched-for-unseen-changes.md)
 - [A page from before a restore undid a colleague's confirmation](casework/a-page-from-before-a-restore.md)
 - [A rejection passed on evidence that had been withdrawn](casework/a-rejection-passed-on-withdrawn-evidence.md)

@@ -14,5 +14,5 @@
 
 **Cost.** A `reject_reason` is not saved as the outcome's `reason`, and one in prose still gets 400.
 
-**Other fields that 0.2.0 ignored.** A second tester (a model) got 400 for a `payer` that is an object. That is ignored again (`anOutcomeMayDescribeItsPayerInAnObject`).
+**Other fields that 0.2.0 ignored.** A second tester (a model) got 400 for a `payer` that is an object. We ignored it again, and a third tester's cases then showed on real nodes that a rejection with another payer's IBAN in that object was booked. So it gets 400 once more (`aPayerInAnObjectIsNotPassedOver`).
 `"mandate_status":"active"` still gets 400, since only a list of names could part it from `"our_status":"requested"`. `aMandatesStateLeavesASettlementFinal` is expected to fail.

@@ -13,3 +13,7 @@
 **Tests.** `aDuplicatesCodeCountsUnderAnotherNameThanReason` and `aRejectedPartIsNotTakenForTheWhole` in `QualifiedRowsTest`.
 
 **Cost.** A true rejection whose memo says "duplicate" must leave that field out.
+
+**Left.** The cases of an independent tester (a model) of this fix showed on real nodes that it is narrow. `rejected_amount.value` is now read. A code in an array, `duplicate_of`, `rejected_amount_minor` and `"reject_reason":"partial"` still undo the whole.
+It also gives 409 to sound rejections, such as one with `"payee_name":"Duplicolor GmbH"`. Guessing at unknown fields fails both ways, and refusing them all would break programs that follow 0.2.0's manual.
+`QualifiedRowsTest.aDuplicatesCodeCountsInAnArray` is expected to fail.

@@ -21,3 +21,6 @@ zlib and bare deflate have no telling header, so their start is inflated, to eig
 
 **What failed.** For bare encrypted bytes and other packers, we counted any opaque Base64 of over 600 bytes. That named the encrypted message, but also a plain RSA certificate of 771 bytes, which signed envelopes carry.
 `soIsOneThatIsEncrypted` is expected to fail.
+
+**Two holes in that fix,** from an independent tester (a model) of it. Decoding stopped at the first `-` or `_` of a URL's Base64, and every namespace of OASIS passed for a token's. Both are mended
+(`soIsOneInTheBase64OfUrls`, `soIsOneUnderXmlEncryption`). Base64 that is split among elements still gets no line, nor do some further wrappings.

@@ -25,7 +25,6 @@ final class JsonRow implements Fields {
     private static final int MAX_STRINGS = 100;
 
     static final String AN_ARRAY = "an array";
-    static final String AN_OBJECT = "an object";
 
     /** Of a nested field's path, so that long names cannot multiply a row's size. */
     private static final int MAX_PARENT_CHARS = 64;
@@ -208,7 +207,7 @@ final class JsonRow implements Fields {
             nested.put(path, value);
             isHollow = false;
         }
-        return new Value(JsonToken.START_OBJECT, AN_OBJECT, isHollow, null);
+        return new Value(JsonToken.START_OBJECT, "an object", isHollow, null);
     }
 
     private static Value readArray(JsonParser json) {

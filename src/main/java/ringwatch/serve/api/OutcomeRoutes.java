@@ -169,9 +169,8 @@ final class OutcomeRoutes {
         return new Statement(new OutcomeRequest.Line(sought, wish, null), "");
     }
 
-    /** An object describes a party, and names no account. */
     static @Nullable Name account(Fields row, String field) {
-        var text = JsonRow.AN_OBJECT.equals(row.anyValue(field)) ? null : row.get(field);
+        var text = row.get(field);
         return text == null || text.isBlank() || NonValues.isNone(text) ? null : Name.of(Names.anyAccount(field, text));
     }
 

@@ -12,7 +12,7 @@ import ringwatch.serve.casework.OutcomeRules;
 record UndoingFields(JsonRow row) {
     private static final Pattern TRUE = Pattern.compile("(?i)true|1|y(?:es)?");
     private static final Pattern REJECTED_AMOUNT =
-            Pattern.compile("(?i)(?:reject(?:ed|ion)?.?am(?:oun)?t|am(?:oun)?t.?rejected)$");
+            Pattern.compile("(?i)(?:reject(?:ed|ion)?.?am(?:oun)?t|am(?:oun)?t.?rejected)(?:\\.value|\\.amount)?$");
 
     /** A reason that says so, if a field tells of a duplicate as a message's {@code AddtlInf} can. */
     Optional<String> duplicate() {

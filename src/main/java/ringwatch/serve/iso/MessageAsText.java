@@ -14,8 +14,8 @@ final class MessageAsText implements Consumer<String> {
     /** XML Encryption's element. It may hide a message, unless it is part of a token. */
     static final String ENCRYPTED = "EncryptedData";
 
-    /** The namespaces of SAML and WS-Security have this word. */
-    static final String OF_TOKENS = "oasis";
+    /** The namespaces of SAML and WS-Security. */
+    static final Pattern OF_TOKENS = Pattern.compile("oasis:names:tc:SAML|oasis-open\\.org/wss/");
 
     private static final int MAX_TAG_CHARS = 128;
 
@@ -33,7 +33,7 @@ final class MessageAsText implements Consumer<String> {
     /** Some messages have neither a header nor a transaction. */
     private static final Pattern DOCUMENT = Pattern.compile("<(?:[\\w.-]{1,64}:)?Document[\\s>]");
 
-    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]{16}[A-Za-z0-9+/\\s]*+");
+    private static final Pattern BASE64 = Pattern.compile("[\\w+/-]{16}[\\w+/\\s-]*+");
 
     /** Ten bytes of a header of gzip or zip. One signature in 16 million starts with gzip's first three. */
     private static final Pattern PACKED = Pattern.compile("1f8b080[08].{8}0[024](?:0.|13|ff)|504b0304..0.{5}0[08]00");
@@ -58,7 +58,7 @@ final class MessageAsText implements Consumer<String> {
 
     /** XML that {@code isCut} may have its message further on. Other XML, such as a token, must show one. */
     private static boolean encodesOne(String base64, boolean isCut) {
-        var digits = base64.replaceAll("\\s+", "");
+        var digits = base64.replaceAll("\\s+", "").replace('-', '+').replace('_', '/');
         var bytes = Base64.getDecoder().decode(digits.substring(0, digits.length() / 4 * 4));
         var text = asText(bytes, bytes.length);
         return PACKED.matcher(HexFormat.of().formatHex(bytes, 0, 10)).matches()
@@ -81,7 +81,7 @@ final class MessageAsText implements Consumer<String> {
     private static boolean showsOne(String text) {
         return TAG.matcher(text).find()
                 || DOCUMENT.matcher(text).find()
-                || (text.contains(ENCRYPTED) && !text.contains(OF_TOKENS));
+                || (text.contains(ENCRYPTED) && !OF_TOKENS.matcher(text).find());
     }
 
     /** Good enough to find tags, also in UTF-16 or escaped. */

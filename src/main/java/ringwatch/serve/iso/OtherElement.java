@@ -50,7 +50,7 @@ final class OtherElement {
         boolean isTyped = parent.equals("Document") && !name.equals("AppHdr") && type.find();
         boolean isOther = MESSAGES.contains(name) || (isTyped && !type.group().startsWith("pacs.008"));
         boolean hasTransactions = false;
-        boolean mayHideOne = !namespace(xml).contains(MessageAsText.OF_TOKENS);
+        boolean mayHideOne = !MessageAsText.OF_TOKENS.matcher(namespace(xml)).find();
         boolean isEncrypted = false;
         long before = found.getAsLong();
         Parts header = null;

@@ -285,13 +285,21 @@ class QualifiedRowsTest {
 
         assertThat(undoing("'rejected_amount':'10.00'").rejectedMinor(0, euro)).isEqualTo(1000);
         assertThat(undoing("'amountRejected':10").rejectedMinor(5000, euro)).isEqualTo(1000);
+        assertThat(undoing("'rejected_amount':{'value':'10.00'}").rejectedMinor(0, euro))
+                .isEqualTo(1000);
         assertThat(undoing("'attempt':1").rejectedMinor(0, euro)).isZero();
     }
 
     @Test
-    void anOutcomeMayDescribeItsPayerInAnObject() {
-        assertThat(OutcomeRoutes.account(row("'payer':{'name':'Ann'}"), "payer"))
-                .isNull();
+    void aPayerInAnObjectIsNotPassedOver() {
+        assertThatCode(() -> OutcomeRoutes.account(row("'payer':{'iban':'DE89370400440532013000'}"), "payer"))
+                .hasMessageContaining("payer");
+    }
+
+    @Test
+    @KnownBug("A duplicate's code in an array is ignored")
+    void aDuplicatesCodeCountsInAnArray() {
+        assertThat(undoing("'reason_codes':['AM05']").duplicate()).isPresent();
     }
 
     @Test

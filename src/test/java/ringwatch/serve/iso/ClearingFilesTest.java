@@ -118,6 +118,15 @@ class ClearingFilesTest {
     void soIsOneUnderXmlEncryption() {
         assertIsNamed(ENCRYPTED);
         assertIsNamed(base64(ENCRYPTED));
+        assertIsNamed(base64("<Content xmlns='http://docs.oasis-open.org/bdxr/ns/XHE/1'>" + ENCRYPTED + "</Content>"));
+    }
+
+    @Test
+    void soIsOneInTheBase64OfUrls() {
+        for (var gap : List.of("", " ", "  ")) {
+            var document = "<?xml version='1.0'" + gap + "?>" + FIRST;
+            assertIsNamed(Base64.getUrlEncoder().encodeToString(document.getBytes(UTF_8)));
+        }
     }
 
     @Test
