@@ -1,22 +1,22 @@
 package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -28,8 +28,8 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
+import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
-import ringwatch.tools.audit.Records;
 import ringwatch.tools.oracle.Oracle;
 
 /**
@@ -167,7 +167,7 @@ class ChangingListsIT {
         for (int hub = 0; hub < hubs; hub += hubs / HUBS_IN_AN_IMPORT) {
             int around = hub;
             var replies = nodes.stream()
-                    .map(node -> node.submitLines(linesOf(payments.apply(around))))
+                    .map(node -> submit(node, linesOf(payments.apply(around))))
                     .toList();
             replies.stream()
                     .flatMap(reply -> reply.join().orThrow().lines().stream())
@@ -177,8 +177,20 @@ class ChangingListsIT {
                     .forEach(
                             row -> expectAlertsOf(sent.remove(row.required("id").asString())));
         }
-        var records = new Records(cluster.client(), Currency.getInstance("EUR"));
-        assertThat(records.settledTotals(Duration.ofMinutes(3)).settled()).isTrue();
+        cluster.awaitChecks();
+    }
+
+    /** A node that was held up may refuse the whole request, or not know what became of a line. Sending it again settles that. */
+    private CompletableFuture<Reply> submit(RingwatchClient node, List<byte[]> lines) {
+        var patient = cluster.client();
+        return node.submitLines(lines)
+                .thenCompose(reply -> isCertain(reply) ? completedFuture(reply) : patient.submitLines(lines));
+    }
+
+    private static boolean isCertain(Reply reply) {
+        return !List.of(429, 503, 504).contains(reply.status())
+                && reply.lines().stream()
+                        .noneMatch(line -> line.required("status").asInt() == 504);
     }
 
     /** Most close a ring, and some miss it by their amount. One has the hub's payments searched in vain. */

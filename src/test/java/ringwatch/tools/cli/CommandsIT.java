@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -19,9 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Tokens;
 import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
 import ringwatch.serve.backup.Backup;
 import ringwatch.tools.command.NodeReport;
-import ringwatch.tools.command.StatusPoll;
 import tools.jackson.databind.JsonNode;
 
 /** The commands, as a user runs them, on one cluster. Each test has ids of its own. */
@@ -116,11 +115,10 @@ class CommandsIT {
     void aResumedImportUndoesNoChangeThatWasMadeMeanwhile() throws Exception {
         write("accounts.csv", "account,customer\nRB,first\n" + lines(200_000, i -> "RA" + i + ",c") + "\nRB,last\n");
         write("flags.csv", "subject,flag,remove\nRA0,mule,true\n");
-        var killed = cluster.spawn("import", files);
-        cluster.await(
+        cluster.killOnce(
+                cluster.spawn("import", files),
                 "the first chunk",
                 () -> cluster.client().get("/v1/accounts/RB").join().status() == 200);
-        killed.process().destroyForcibly().waitFor();
         cluster.client()
                 .post("/v1/flags", "{\"subject\":\"RA0\",\"flag\":\"mule\"}")
                 .join()
@@ -146,12 +144,13 @@ class CommandsIT {
             out.write(
                     (HEADER + lines(rows, i -> "K" + i + ",KA" + i + ",KB" + i % 1000 + ",5," + TIME)).getBytes(UTF_8));
         }
+        awaitWriters();
         long edgesBefore = edges();
 
-        var killed = cluster.spawn("import", files);
-        cluster.await(
-                "the first chunk", () -> cluster.client().transfer("K0").join().status() == 200);
-        killed.process().destroyForcibly().waitFor();
+        cluster.killOnce(
+                cluster.spawn("import", files),
+                "the first chunk",
+                () -> cluster.client().transfer("K0").join().status() == 200);
         var resumed = cluster.run("import", files).succeeded();
 
         assertThat(resumed.out()).doesNotContain(" 0 saved earlier").contains(" 0 refused");
@@ -266,11 +265,25 @@ class CommandsIT {
                 .allMatch(line -> line.endsWith("(deleted)"));
     }
 
+    /** Otherwise a copy that lags would add an earlier test's edges later. */
+    private static void awaitWriters() throws InterruptedException {
+        cluster.awaitChecks();
+        var nodes = IntStream.range(0, 5).mapToObj(cluster::patientClientOf).toList();
+        long furthest = nodes.stream().mapToLong(CommandsIT::writtenIndex).max().orElseThrow();
+        cluster.await("every writer", () -> nodes.stream().allMatch(node -> writtenIndex(node) > furthest));
+    }
+
+    private static long writtenIndex(RingwatchClient node) {
+        return node.get("/v1/status")
+                .join()
+                .orThrow()
+                .json()
+                .required("written_index")
+                .asLong();
+    }
+
     private static long edges() {
-        return new StatusPoll(cluster.folder())
-                .take(Duration.ofSeconds(30)).stream()
-                        .mapToLong(NodeReport::edges)
-                        .sum();
+        return cluster.status().stream().mapToLong(NodeReport::edges).sum();
     }
 
     private static JsonNode get(String path) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import ringwatch.client.Call;
-import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 import ringwatch.serve.iso.Messages;
 import tools.jackson.databind.JsonNode;
@@ -30,7 +29,7 @@ final class EverydayWork {
     }
 
     void doThrough(int node) throws InterruptedException {
-        try (var client = patientClientOf(node)) {
+        try (var client = new RingwatchClient(cluster.settingsOf(node))) {
             var round = new Round(client, "W" + rounds++);
             round.rejectARing();
             round.releaseAPaymentToAMule();
@@ -43,7 +42,7 @@ final class EverydayWork {
     void assertAllNodesAgree() {
         var answers = new ArrayList<List<String>>();
         for (var node : cluster.status()) {
-            try (var client = patientClientOf(node.id())) {
+            try (var client = new RingwatchClient(cluster.settingsOf(node.id()))) {
                 answers.add(reads.stream()
                         .map(path -> path + " "
                                 + withoutCursor(
@@ -57,11 +56,6 @@ final class EverydayWork {
     /** The load moves the cursors. */
     private static JsonNode withoutCursor(JsonNode answer) {
         return ((ObjectNode) answer).without("next");
-    }
-
-    private RingwatchClient patientClientOf(int node) {
-        var folder = cluster.folder();
-        return new RingwatchClient(ClientSettings.of(folder).withNodes(List.of(folder.url(folder.member(node)))));
     }
 
     /** A {@code #} in a path or a body stands for the round's name. */

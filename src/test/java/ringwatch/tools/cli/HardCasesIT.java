@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,9 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
-import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
-import ringwatch.tools.audit.Records;
 import ringwatch.tools.command.NodeReport;
 import tools.jackson.databind.JsonNode;
 
@@ -100,8 +97,7 @@ class HardCasesIT {
     void aTimeWithoutAZoneMeansTheSameOnEveryHost() {
         for (int node = 0; node < ZONES.size(); node++) {
             var story = "zone" + node;
-            var host = cluster.client(ClientSettings.of(cluster.folder())
-                    .withNodes(List.of(cluster.folder().urls().get(node))));
+            var host = cluster.patientClientOf(node);
             submit(
                     host,
                     legs(story, "A>B 100 10:00:00+02:00", "B>C 90 08:30:00Z", "C>A 81 09:00:00", "C>A 81 08:15:00"));
@@ -237,14 +233,10 @@ class HardCasesIT {
 
     /** Waits until no check is owed, so that no alert can be still to come. */
     private static List<JsonNode> alerts(String story) {
-        assertThat(records().settledTotals(Duration.ofMinutes(2)).settled()).isTrue();
+        cluster.awaitChecks();
         return cluster.feed("alerts").stream()
                 .filter(alert -> text(alert, "transfer").startsWith(story + "-"))
                 .toList();
-    }
-
-    private static Records records() {
-        return new Records(cluster.client(), YEN);
     }
 
     private static JsonNode saved(RingwatchClient client, String id) {

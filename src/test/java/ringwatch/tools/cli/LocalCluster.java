@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
+import ringwatch.tools.audit.Records;
 import ringwatch.tools.command.NodeClaim;
 import ringwatch.tools.command.NodeReport;
 import ringwatch.tools.command.StatusPoll;
@@ -32,6 +36,9 @@ public final class LocalCluster implements AutoCloseable {
     private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
 
     private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    /** Longer than a busy machine holds a process up. */
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 
     /** How a command ended. */
     public record Result(int status, String out, String err) {
@@ -59,6 +66,7 @@ public final class LocalCluster implements AutoCloseable {
     private final FreePorts ports;
     private final List<Process> commands = new CopyOnWriteArrayList<>();
     private final List<RingwatchClient> clients = new CopyOnWriteArrayList<>();
+    private final Set<Integer> frozen = ConcurrentHashMap.newKeySet();
     private final Thread atExit = new Thread(this::killAll);
     private RingwatchClient admin;
     private String adminToken;
@@ -134,9 +142,16 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A new client of one node alone, which sends each call once. Closed with the cluster. */
     public RingwatchClient clientOf(int node) {
-        return client(ClientSettings.of(folder)
-                .withNodes(List.of(folder.url(folder.member(node))))
-                .withRetryFor(Duration.ZERO));
+        return client(settingsOf(node).withRetryFor(Duration.ZERO));
+    }
+
+    /** Likewise, but it sends again what the node refuses, as any node may after a pause. */
+    public RingwatchClient patientClientOf(int node) {
+        return client(settingsOf(node));
+    }
+
+    ClientSettings settingsOf(int node) {
+        return ClientSettings.of(folder).withNodes(List.of(folder.url(folder.member(node))));
     }
 
     public RingwatchClient client(ClientSettings settings) {
@@ -158,6 +173,12 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Waits until each saved transfer has its row and all its alerts, which come even if the row says {@code timeout}. */
+    public void awaitChecks() {
+        var totals = new Records(client(), folder.config().currency()).settledTotals(PATIENCE);
+        assertThat(totals.settled()).as("settled: %s", totals).isTrue();
+    }
+
     /** The sum of the series whose names and labels start so. */
     public static double metric(RingwatchClient node, String series) {
         return node.get("/metrics")
@@ -169,8 +190,9 @@ public final class LocalCluster implements AutoCloseable {
                 .sum();
     }
 
+    /** It waits for a node that is merely slow, unless the test has frozen one. */
     public List<NodeReport> status() {
-        return new StatusPoll(folder).take(Duration.ofSeconds(1));
+        return new StatusPoll(folder).take(frozen.isEmpty() ? LONGEST_PAUSE : Duration.ofSeconds(1));
     }
 
     /** Waits until the log has a leader. */
@@ -194,14 +216,38 @@ public final class LocalCluster implements AutoCloseable {
     public void kill(int node) throws InterruptedException {
         process(node).orElseThrow().destroyForcibly();
         await("the end of node " + node, () -> process(node).isEmpty());
+        frozen.remove(node);
+    }
+
+    /** Lets a command run only for a moment between two looks, so that it cannot finish while the test is held up. */
+    public void killOnce(Running command, String what, BooleanSupplier condition) throws InterruptedException {
+        var step = new ProcessBuilder(
+                "sh",
+                "-c",
+                "kill -CONT %1$d; sleep 0.1; kill -STOP %1$d"
+                        .formatted(command.process().pid()));
+        await(what, () -> {
+            assertThat(command.process().isAlive())
+                    .as("the command runs until %s", what)
+                    .isTrue();
+            try {
+                step.start().onExit().join();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return condition.getAsBoolean();
+        });
+        command.process().destroyForcibly().waitFor();
     }
 
     public void freeze(int node) throws IOException, InterruptedException {
+        frozen.add(node);
         signal("STOP", node);
     }
 
     public void thaw(int node) throws IOException, InterruptedException {
         signal("CONT", node);
+        frozen.remove(node);
     }
 
     /** Starts a node that is down, and does not wait for it to be ready. The options go to {@code node}. */

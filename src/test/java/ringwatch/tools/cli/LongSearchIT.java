@@ -8,13 +8,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Currency;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.tools.audit.Records;
 import tools.jackson.databind.JsonNode;
 
 /** Transfers between two large regions, whose checks must read a whole region before they know the answer. */
@@ -100,8 +98,7 @@ class LongSearchIT {
     }
 
     private List<JsonNode> alertsOfCrossings() {
-        var records = new Records(cluster.client(), Currency.getInstance("EUR"));
-        assertThat(records.settledTotals(Duration.ofMinutes(3)).settled()).isTrue();
+        cluster.awaitChecks();
         return cluster.feed("alerts").stream()
                 .filter(alert -> alert.required("transfer").asString().startsWith("cross"))
                 .toList();

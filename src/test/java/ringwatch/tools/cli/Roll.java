@@ -65,9 +65,9 @@ final class Roll implements AutoCloseable {
      *
      * @param others the ids of the transfers that did not come from the load
      */
-    void assertEveryRowIsRight(List<String> others) throws InterruptedException {
+    void assertEveryRowIsRight(List<String> others) {
         assertThat(load.refusals()).isZero();
-        StoredCluster.awaitChecks(cluster);
+        cluster.awaitChecks();
         var rows = cluster.feed("decisions").stream()
                 .filter(row -> !others.contains(id(row)))
                 .toList();

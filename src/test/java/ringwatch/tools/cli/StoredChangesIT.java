@@ -6,6 +6,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,8 +48,14 @@ class StoredChangesIT {
                 .POST(HttpRequest.BodyPublishers.ofString(singleQuotedJson.replace('\'', '"')));
         try (var http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return http.send(request.build(), HttpResponse.BodyHandlers.discarding())
-                    .statusCode();
+            var status = new AtomicInteger();
+            cluster.await("an answer that is no refusal", () -> {
+                status.set(http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+                        .join()
+                        .statusCode());
+                return status.get() != 429 && status.get() != 503;
+            });
+            return status.get();
         }
     }
 }

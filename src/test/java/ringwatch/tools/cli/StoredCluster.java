@@ -123,13 +123,7 @@ final class StoredCluster {
     static void submit(LocalCluster cluster, Path folder, String rows) throws IOException, InterruptedException {
         var file = Files.writeString(folder.resolve("live.csv"), "id,payer,payee,amount,time\n" + rows);
         cluster.run("submit", file).succeeded();
-        awaitChecks(cluster);
-    }
-
-    static void awaitChecks(LocalCluster cluster) throws InterruptedException {
-        cluster.await(
-                "the checks",
-                () -> get(cluster, "/v1/totals").required("owed_checks").asInt() == 0);
+        cluster.awaitChecks();
     }
 
     static JsonNode get(LocalCluster cluster, String path) {

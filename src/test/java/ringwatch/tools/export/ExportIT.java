@@ -55,7 +55,7 @@ class ExportIT {
                 .orThrow();
         Payments.send(cluster.client(), "first", 1);
         Payments.sendWeakRing(cluster.client());
-        awaitAllChecks();
+        cluster.awaitChecks();
         resolve("release", "fine");
         resolve("reject", "a mule");
         Payments.tellOutcomes(cluster.client());
@@ -109,7 +109,7 @@ class ExportIT {
             }
             awaitProgress();
         }
-        awaitAllChecks();
+        cluster.awaitChecks();
         for (var store : stores()) {
             for (var feed : store.target("faults").feeds()) {
                 awaitCount(store, feed, cluster.feed(feed.path()).size());
@@ -221,20 +221,20 @@ class ExportIT {
     void aBacklogOfSeveralPagesIsExportedAndThenTakenUpAgain() throws Exception {
         Payments.send(cluster.client(), "backlog", 320);
         for (int round = 0; round < 2; round++) {
-            awaitAllChecks();
+            cluster.awaitChecks();
             assertThat(cluster.feed("cases")).hasSizeGreaterThan(Feed.CASES.pageSize());
             exportOnce(postgres.arguments("backlog")).succeeded();
             postgres.assertHoldsTheFeeds("backlog", cluster);
             Payments.send(cluster.client(), "after" + round, 1);
         }
-        awaitAllChecks();
+        cluster.awaitChecks();
     }
 
     @Test
     void tablesOfTheFirstReleaseGetTheirTransfersAndResolutionsOnce() throws Exception {
         Payments.send(cluster.client(), "upgrade", 320);
         Payments.send(cluster.client(), "further", 320);
-        awaitAllChecks();
+        cluster.awaitChecks();
         int written = Feed.BACKFILL.pageSize() + 5;
         assertThat(cluster.feed("decisions")).hasSizeGreaterThan(written);
         postgres.writeAsFirstRelease("upgraded", firstPage(Feed.DECISIONS, written));
@@ -315,7 +315,7 @@ class ExportIT {
             cluster.await(
                     "the traffic to go on", () -> totals().required("decisions").asLong() > exported);
         }
-        awaitAllChecks();
+        cluster.awaitChecks();
     }
 
     @Test
@@ -434,11 +434,6 @@ class ExportIT {
         while (store.read("faults", feed).size() < count) {
             Thread.sleep(200);
         }
-    }
-
-    private void awaitAllChecks() throws InterruptedException {
-        cluster.await(
-                "all checks to end", () -> totals().required("owed_checks").asLong() == 0);
     }
 
     private JsonNode totals() {
