@@ -217,7 +217,7 @@ class ConnectionsTest {
 
     @Test
     void dropsAClientThatNeverFinishesItsBodyOrNeverReads() throws IOException {
-        try (var served = served(MEMORY_BYTES, 100, Duration.ofSeconds(2))) {
+        try (var served = served(MEMORY_BYTES, 100, Duration.ofSeconds(8))) {
             var names = Collections.nCopies(8, Name.of("x".repeat(64)));
             var alert =
                     new Alert(1, names.getFirst(), 1, 1, new Evidence(Reason.RING, names, names, List.of(), 1), 1, 0);

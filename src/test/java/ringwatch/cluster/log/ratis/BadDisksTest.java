@@ -288,7 +288,16 @@ class BadDisksTest extends OnMembers {
         var segments = List.of(closeSegments("saved"), closeSegments("more"));
         members.stop(FIVE);
         for (int node : FIVE) {
-            Files.delete(segments.get(node % 2).get(node));
+            var first = segments.getFirst().get(node);
+            var all = members.segments(node).stream()
+                    .sorted(Comparator.comparingLong(BadDisksTest::firstIndex))
+                    .toList();
+            // A further election leaves a segment between the two, which would keep the gaps apart.
+            var next = all.subList(
+                    all.indexOf(first) + 1, all.indexOf(segments.getLast().get(node)) + 1);
+            for (var segment : node % 2 == 0 ? List.of(first) : next) {
+                Files.delete(segment);
+            }
         }
         members.start(FIVE);
         Members.pause(Duration.ofSeconds(10));

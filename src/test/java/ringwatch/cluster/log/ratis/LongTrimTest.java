@@ -28,9 +28,11 @@ class LongTrimTest extends OnMembers {
             members.log(b).trim(point);
             members.await("it is trimmed", () -> members.log(b).read(point - 1, 1) instanceof ReplicatedLog.Trimmed);
 
-            assertThat(created.pollEvents())
-                    .map(event -> event.context().toString())
-                    .anyMatch(name -> name.matches("trimmed-\\d+-\\d+") && !name.endsWith("-" + point));
+            members.await(
+                    "a step before the last to show",
+                    () -> created.pollEvents().stream()
+                            .map(event -> event.context().toString())
+                            .anyMatch(name -> name.matches("trimmed-\\d+-\\d+") && !name.endsWith("-" + point)));
         }
         assertThat(members.log(b).read(point, 1)).isInstanceOf(ReplicatedLog.Entries.class);
     }

@@ -18,8 +18,12 @@ class SeatsTest extends OnMembers {
         members.start(SPARE);
         members.stop(e);
         members.commit("saved", List.of(a, b, c, d));
-        members.log(a).trim(members.entries(a).getFirst().index());
-        members.await("a has trimmed", () -> !members.texts(a).contains("first"));
+        long point = members.entries(a).getFirst().index();
+        // Any of them may lead by the time that the spare joins.
+        for (int node : List.of(a, b, c, d)) {
+            members.log(node).trim(point);
+            members.await("it is trimmed", () -> !members.texts(node).contains("first"));
+        }
         assertThat(members.segments(SPARE)).isEmpty();
         var seats = List.of(a, b, c, d, SPARE);
         members.seat(seats);
