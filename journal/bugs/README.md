@@ -363,6 +363,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A first guess kept the limits too low, and a new load was refused](overload/a-first-guess-kept-the-limits-low.md)
 - [One bank's flood timed out a calm bank for as long as it lasted](overload/a-flood-timed-out-a-calm-bank.md)
 - [A flood was spared as if it had sat out a stall](overload/a-flood-was-spared-as-a-stall.md)
+- [A pause of a busy machine failed the test of the basic sample](overload/a-pause-failed-the-samples-test.md)
 - [A restored cluster refused banks for the checks that it had inherited](overload/a-restored-cluster-refused.md)
 - [A calm bank was shed for what it seemed as a flood began](overload/a-share-was-judged-too-early.md)
 - [A cluster that started under load timed out hundreds of transfers](overload/a-start-under-load-timed-out.md)
