@@ -21,7 +21,6 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
-import ringwatch.base.wire.Formats;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
@@ -38,6 +37,9 @@ final class FormerNames {
     private static final int LOOKUPS_AT_ONCE = 256;
     private static final int MAX_NAMED = 100;
 
+    /** The releases before it took values that are now refused. */
+    private static final int FORMAT_OF_READINGS = 5;
+
     private final Service service;
     private final boolean mayHaveAny;
     private final boolean mayPredateRelease;
@@ -45,7 +47,7 @@ final class FormerNames {
     FormerNames(ClusterConfig config, Service service) {
         this.service = service;
         this.mayHaveAny = config.mayHaveOldNames();
-        this.mayPredateRelease = config.firstFormat() < Formats.NEWEST || config.restoredFrom() != null;
+        this.mayPredateRelease = config.firstFormat() < FORMAT_OF_READINGS || config.restoredFrom() != null;
     }
 
     /** Whether an earlier release may have stored anything in this cluster. */
