@@ -223,18 +223,19 @@ final class Parts {
                 new Detours(front, mesh, ledger, leadership),
                 pace.uplinkGapNanos(),
                 pace.uplinkPatienceNanos(nodes));
-        outbox = new Outbox(front, uplink, machine.incarnation(), ledger::format);
+        var deadline = config.deadline();
+        outbox = new Outbox(front, uplink, machine.incarnation(), ledger::format, deadline);
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(id, front, ledger, uplink);
         var stages = new Stages(metrics);
-        worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos);
+        worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos, deadline);
         recorder = new Recorder(front, ledger, uplink, outbox, found -> AlertSink.shardOf(keys, Alert.caseIdOf(found)));
         var helpers = new Helpers(id, () -> ledger.placement().checkers(), presence::canCheck);
         headStarts = new HeadStarts(front, ledger, worker, new LogTail(keys));
-        dispatcher = new Dispatcher(front, id, worker, headStarts, helpers, recorder, stages);
+        dispatcher = new Dispatcher(front, id, worker, headStarts, helpers, recorder, stages, deadline);
         outbox.setOwner(dispatcher);
         worker.setListener(dispatcher);
-        takeover = new Takeover(id, ledger, presence, worker, front.nowNanos());
+        takeover = new Takeover(id, ledger, presence, worker, deadline, front.nowNanos());
         clock = new ClusterClock(machine::wallMicros, () -> ledger.placement().seats());
         sequencer = new Sequencer(
                 front,
@@ -245,7 +246,7 @@ final class Parts {
                 presence,
                 config.firstFormat(),
                 pace.entryGapNanos(nodes),
-                pace.entriesUnderWay());
+                pace.entriesUnderWay(), deadline);
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var serveLoop = machine.loop("serve");
@@ -328,7 +329,7 @@ final class Parts {
                 outbox,
                 new Amendments(front, ledger, outbox, comingFlags, parcels.packer(), keyring::adminTokenHash),
                 headroom,
-                new Admission(front, mesh, broadcast, ledger, hardSearches),
+                new Admission(front, mesh, broadcast, ledger, hardSearches, deadline),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query());
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse, ExpiryPause.of(config)));

@@ -1,5 +1,6 @@
 package ringwatch.base.config;
 
+import ringwatch.base.loop.Deadline;
 import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -26,7 +27,8 @@ public record Blueprint(
         Currency currency,
         ZoneId zone,
         Duration rebuildAfter,
-        int mirrors) {
+        int mirrors,
+        Deadline deadline) {
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final int PORTS_PER_NODE = 10;
     public static final int LAST_FIRST_PORT = 65_536 - PORTS_PER_NODE;
@@ -71,14 +73,18 @@ public record Blueprint(
             Currency currency,
             ZoneId zone,
             Duration rebuildAfter) {
-        this(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, 0);
+        this(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, 0, Deadline.USUAL);
     }
 
     /** It throws if one of them would have no original. */
     public Blueprint withMirrors(int count) {
-        var mirrored = new Blueprint(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, count);
+        var mirrored = new Blueprint(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, count, deadline);
         var _ = mirrored.members();
         return mirrored;
+    }
+
+    public Blueprint withDeadline(Deadline other) {
+        return new Blueprint(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, mirrors, other);
     }
 
     /** Whether both a URL and TLS take it for a host. Neither takes all that resolves, such as a name with an underscore. */

@@ -1,5 +1,7 @@
 package ringwatch.base.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import ringwatch.base.loop.Deadline;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Currency;
@@ -25,6 +27,7 @@ import ringwatch.base.wire.Formats;
  * @param lineage the first two left it out too. Where their restore's backup ended is unknown, so all items count as this cluster's own.
  *     The third did not look for such a restore before its own, so one is assumed
  * @param createdInFormat formats 1 to 3 left it out
+ * @param longDeadline left out if the {@link Deadline} is the usual one
  */
 public record ClusterConfig(
         UUID id,
@@ -39,7 +42,8 @@ public record ClusterConfig(
         @Nullable Boolean groupsOfThree,
         @Nullable Boolean currentNamesOnly,
         Lineage lineage,
-        @Nullable Integer createdInFormat) {
+        @Nullable Integer createdInFormat,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration longDeadline) {
     public static final int LOG_SEATS = 5;
 
     /** Came with the latest change to the rules for names. */
@@ -52,6 +56,14 @@ public record ClusterConfig(
         } else if (restoredFrom != null && createdInFormat == null && !lineage.refusesUnmarked()) {
             lineage = lineage.precededBy(restoredFrom);
         }
+    }
+
+    /** With the usual deadline. */
+    public ClusterConfig(UUID id, long keySeed, int shards, Currency currency, ZoneId zone, List<Member> members, String adminTokenHash,
+        Duration rebuildAfter, @Nullable UUID restoredFrom, @Nullable Boolean groupsOfThree, @Nullable Boolean currentNamesOnly,
+        Lineage lineage, @Nullable Integer createdInFormat) {
+        this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, restoredFrom,
+                groupsOfThree, currentNamesOnly, lineage, createdInFormat, null);
     }
 
     /** A new cluster. */
@@ -99,6 +111,15 @@ public record ClusterConfig(
         return Objects.requireNonNullElse(createdInFormat, 1);
     }
 
+    public Deadline deadline() {
+        return longDeadline == null ? Deadline.USUAL : Deadline.of(longDeadline);
+    }
+
+    public ClusterConfig withDeadline(Deadline deadline) {
+        return new ClusterConfig(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, restoredFrom,
+                groupsOfThree, currentNamesOnly, lineage, createdInFormat, deadline.equals(Deadline.USUAL) ? null : deadline.length());
+    }
+
     public boolean mayHaveOldNames() {
         return !Boolean.TRUE.equals(currentNamesOnly) || firstFormat() < FORMAT_OF_NAMES;
     }
@@ -132,7 +153,7 @@ public record ClusterConfig(
                 groupsOfThree,
                 currentNamesOnly,
                 lineage,
-                createdInFormat);
+                createdInFormat, longDeadline);
     }
 
     public ClusterConfig withLineage(Lineage newLineage) {
@@ -154,7 +175,7 @@ public record ClusterConfig(
                 groupsOfThree,
                 hasCurrentNamesOnly,
                 newLineage,
-                createdInFormat);
+                createdInFormat, longDeadline);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
@@ -171,6 +192,6 @@ public record ClusterConfig(
                 groupsOfThree,
                 currentNamesOnly,
                 lineage,
-                createdInFormat);
+                createdInFormat, longDeadline);
     }
 }

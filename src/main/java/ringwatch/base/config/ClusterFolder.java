@@ -91,7 +91,7 @@ public final class ClusterFolder {
                 blueprint.members(),
                 Tokens.hash(token),
                 blueprint.rebuildAfter(),
-                restoredFrom);
+                restoredFrom).withDeadline(blueprint.deadline());
         try {
             writeToken(token);
             if (blueprint.tls()) {

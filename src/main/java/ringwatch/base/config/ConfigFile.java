@@ -62,7 +62,7 @@ final class ConfigFile {
         }
     }
 
-    private static long checksum(JsonNode settings) {
+    static long checksum(JsonNode settings) {
         var crc = new CRC32C();
         crc.update(JSON.writeValueAsBytes(settings));
         return crc.getValue();

@@ -1,5 +1,6 @@
 package ringwatch.cluster.uplink;
 
+import ringwatch.base.loop.Deadline;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ public final class Detours {
         route = new Route(leadership.current(), Route.DIRECT);
         knockedNanos = loop.nowNanos() - KNOCK_GAP_NANOS;
         sentLargeNanos = loop.nowNanos() - AFTER_LARGE_NANOS;
-        waking = new Waking(loop.nowNanos());
+        waking = new Waking(loop.nowNanos(), Deadline.USUAL);
         mesh.listen(Passed.class, Codec.of(Passed.class), (_, passed) -> pass(passed));
         mesh.listen(Knock.class, Codec.of(Knock.class), (from, knock) -> send(from, knock.via, new Answer(knock)));
         mesh.listen(Answer.class, loop, this::onAnswer);

@@ -1,5 +1,6 @@
 package ringwatch.cluster.uplink;
 
+import ringwatch.base.loop.Deadline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,7 @@ public final class Outbox {
     private final Uplink uplink;
     private final long sender;
     private final IntSupplier formatInForce;
+    private final Deadline deadline;
     private final Resend resend;
     private final List<Runnable> sources = new ArrayList<>();
     private final ArrayDeque<Sent> unsaved = new ArrayDeque<>();
@@ -100,7 +102,8 @@ public final class Outbox {
     private volatile long confirmedNanos;
     private volatile boolean confirmed;
 
-    public Outbox(Loop loop, Uplink uplink, long sender, IntSupplier formatInForce) {
+    public Outbox(Loop loop, Uplink uplink, long sender, IntSupplier formatInForce, Deadline deadline) {
+ this.deadline = deadline;
         this.formatInForce = formatInForce;
         this.loop = loop;
         this.uplink = uplink;
@@ -114,6 +117,11 @@ public final class Outbox {
     public void addSource(Runnable source) {
         sources.add(source);
     }
+
+    /** The cluster's, by which all who wait for the log give up. */
+    public Deadline deadline() {
+ return deadline;
+ }
 
     public void setOwner(Owner newOwner) {
         owner = newOwner;
@@ -232,7 +240,7 @@ public final class Outbox {
 
     /** From any thread: whether the ledger has all that was committed a moment ago. A change of leader is over before this notices. */
     public boolean isInTouch() {
-        return confirmed && loop.nowNanos() - confirmedNanos < IN_TOUCH_NANOS;
+        return confirmed && loop.nowNanos() - confirmedNanos < deadline.stretch(IN_TOUCH_NANOS);
     }
 
     /** How long batches have lately taken to come back, or the oldest has been out if that is longer. Chunks do not count. */

@@ -1,5 +1,6 @@
 package ringwatch.cluster.uplink;
 
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 
 /** Notices that this node has stood still, from a gap in something that a running node does several times a second. One thread tells it, and any may ask. */
@@ -7,10 +8,12 @@ public final class Waking {
     /** For so long after a pause, what arrives may have lain in a socket throughout. */
     private static final long WAKING_NANOS = Nanos.seconds(1);
 
+    private final long stillNanos;
     private volatile long ranNanos;
     private volatile long awakeNanos;
 
-    public Waking(long nowNanos) {
+    public Waking(long nowNanos, Deadline deadline) {
+ stillNanos = deadline.stretch(Outbox.IN_TOUCH_NANOS);
         ranNanos = nowNanos;
         awakeNanos = nowNanos;
     }
@@ -28,6 +31,6 @@ public final class Waking {
     }
 
     private boolean hasStoodStill(long nowNanos) {
-        return nowNanos - ranNanos > Outbox.IN_TOUCH_NANOS;
+        return nowNanos - ranNanos > stillNanos;
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check;
 
+import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -45,6 +46,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     private final Helpers helpers;
     private final Recorder recorder;
     private final Observer observer;
+    private final long budgetNanos;
 
     /** Saved, and with no row yet. */
     private final Long2ObjectLinkedOpenHashMap<Timeline> own = new Long2ObjectLinkedOpenHashMap<>();
@@ -59,7 +61,9 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             HeadStarts headStarts,
             Helpers helpers,
             Recorder recorder,
-            Observer observer) {
+            Observer observer,
+ Deadline deadline) {
+        this.budgetNanos = deadline.stretch(Timeline.BUDGET_NANOS);
         this.loop = loop;
         this.self = self;
         this.worker = worker;
@@ -82,7 +86,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     private void onSaved(long firstPosition, int transfers, long sentNanos, long deadlineNanos) {
         long now = loop.nowNanos();
         for (long position = firstPosition; position < firstPosition + transfers; position++) {
-            var timeline = new Timeline(position, deadlineNanos);
+            var timeline = new Timeline(position, deadlineNanos - budgetNanos, deadlineNanos);
             timeline.end(Stage.ADMIT, sentNanos);
             timeline.end(Stage.SAVE, now);
             own.put(position, timeline);

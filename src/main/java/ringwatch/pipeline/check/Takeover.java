@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check;
 
+import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,14 +31,17 @@ public final class Takeover {
     private final Ledger ledger;
     private final Presence presence;
     private final Worker worker;
-    private final RecentPast announced = new RecentPast();
+    private final RecentPast announced;
+    private final Deadline deadline;
     private long sweptNanos;
     private boolean hasBeenUp;
 
     /** Checks from before this node came up are due at once. After a restore or a start of all, they have no owner. */
     private long inheritedThrough;
 
-    public Takeover(int self, Ledger ledger, Presence presence, Worker worker, long nowNanos) {
+    public Takeover(int self, Ledger ledger, Presence presence, Worker worker, Deadline deadline, long nowNanos) {
+ this.deadline = deadline;
+ this.announced = new RecentPast(deadline.stretch(RecentPast.MEMORY_NANOS));
         this.self = self;
         this.ledger = ledger;
         this.presence = presence;
@@ -52,7 +56,7 @@ public final class Takeover {
             sweptNanos = nowNanos;
             announced.note(nowNanos, ledger.announcedThrough());
             worker.review(nowNanos);
-            if (ledger.checkedThrough() < Math.max(inheritedThrough, announced.at(nowNanos - STEP_NANOS))) {
+            if (ledger.checkedThrough() < Math.max(inheritedThrough, announced.at(nowNanos - deadline.stretch(STEP_NANOS)))) {
                 sweep(nowNanos);
             }
         }
@@ -68,7 +72,7 @@ public final class Takeover {
         int extraSteps = worker.hasLateChecksWaiting() ? 1 : 0;
         var dueThrough = new long[IN_LINE];
         for (int rank = 0; rank < IN_LINE; rank++) {
-            dueThrough[rank] = announced.at(nowNanos - (rank + 1 + extraSteps) * STEP_NANOS);
+            dueThrough[rank] = announced.at(nowNanos - deadline.stretch((rank + 1 + extraSteps) * STEP_NANOS));
         }
         dueThrough[0] = Math.max(dueThrough[0], inheritedThrough);
         var searched = searchedPositions();

@@ -4,7 +4,7 @@ import ringwatch.base.loop.Nanos;
 
 /** When one of this node's own transfers reached each stage, on this node's clock. Owned by the front loop. */
 public final class Timeline {
-    /** From reading a request to having its verdicts: the 150 ms of the promise, less the trip that records them. */
+    /** From reading a request to having its verdicts: the 150 ms of the usual deadline, less the trip that records them. */
     public static final long BUDGET_NANOS = Nanos.millis(130);
 
     /** Each ends where the next begins. */
@@ -52,10 +52,10 @@ public final class Timeline {
     private int stagesEnded;
     private long stageBeganNanos;
 
-    Timeline(long position, long deadlineNanos) {
+    Timeline(long position, long arrivedNanos, long deadlineNanos) {
         this.position = position;
         this.deadlineNanos = deadlineNanos;
-        this.stageBeganNanos = deadlineNanos - BUDGET_NANOS;
+        this.stageBeganNanos = arrivedNanos;
     }
 
     /** 0 for a stage that it skipped, by timing out before. */

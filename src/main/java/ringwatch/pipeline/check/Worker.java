@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check;
 
+import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -88,6 +89,7 @@ public final class Worker {
     private final Presence presence;
     private final LongSupplier writerLagNanos;
     private final IntToLongFunction distanceNanos;
+    private final Deadline deadline;
 
     /** Until the ledger no longer owes them. */
     private final Long2ObjectOpenHashMap<CheckRun> runs = new Long2ObjectOpenHashMap<>();
@@ -109,7 +111,9 @@ public final class Worker {
             Presence presence,
             List<Router> routers,
             List<Check> checks,
-            LongSupplier writerLagNanos) {
+            LongSupplier writerLagNanos,
+ Deadline deadline) {
+ this.deadline = deadline;
         this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
@@ -174,7 +178,7 @@ public final class Worker {
             var early = entry.getValue();
             if (runs.containsKey(position) || !ledger.owed().contains(position)) {
                 early.job.callOff();
-                assign(mesh.self(), new long[] {position}, Timeline.BUDGET_NANOS);
+                assign(mesh.self(), new long[] {position}, deadline.stretch(Timeline.BUDGET_NANOS));
             } else {
                 var run = new CheckRun(ledger.owed().subject(position), ledger.index(), mesh.self(), early);
                 runs.put(position, run);
@@ -274,7 +278,7 @@ public final class Worker {
     }
 
     private boolean isLate(CheckRun run, long nowNanos) {
-        return !ledger.owed().isUndecided(run.subject.position()) || nowNanos - run.begunNanos >= OVERDUE_NANOS;
+        return !ledger.owed().isUndecided(run.subject.position()) || nowNanos - run.begunNanos >= deadline.stretch(OVERDUE_NANOS);
     }
 
     private void onAssigned(int asker, Assigned assigned) {

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -37,6 +38,7 @@ public final class Admission {
     private static final long LOG_EVERY_NANOS = Nanos.seconds(1);
 
     final Limiter limiter;
+    final Deadline deadline;
 
     private final int self;
     private final Broadcast broadcast;
@@ -62,12 +64,13 @@ public final class Admission {
     private long reportsUntilNanos;
     private long loggedNanos;
 
-    public Admission(Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, SearchCosts searches) {
+    public Admission(Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, SearchCosts searches, Deadline deadline) {
+ this.deadline = deadline;
         this.self = mesh.self();
         this.broadcast = broadcast;
         this.searches = searches;
-        inFlight = new InFlight(ledger, searches);
-        limiter = new Limiter(self, loop, inFlight, cluster, overload);
+        inFlight = new InFlight(ledger, searches, deadline);
+        limiter = new Limiter(self, loop, inFlight, cluster, overload, deadline);
         periodStartNanos = loop.nowNanos();
         reportsUntilNanos = periodStartNanos;
         loggedNanos = periodStartNanos;

@@ -72,7 +72,7 @@ public final class Amendments {
         this.flags = flags;
         this.packer = packer;
         this.folderTokenHash = folderTokenHash;
-        waking = new Waking(loop.nowNanos());
+        waking = new Waking(loop.nowNanos(), outbox.deadline());
     }
 
     /** A barrier goes first, unless one just has. Meanwhile a sender that has hung up is noticed, and a node that is cut off offers nothing. */
@@ -145,7 +145,7 @@ public final class Amendments {
         private final @Nullable Chunk chunk;
         private final Consumer<List<Saved>> onSaved;
         private final Consumer<Receipt> onFailed;
-        private long lastOfferNanos = loop.nowNanos() + PATIENCE_NANOS;
+        private long lastOfferNanos = loop.nowNanos() + outbox.deadline().stretch(PATIENCE_NANOS);
         private long dueNanos = lastOfferNanos;
 
         /** An offer is on its way, and may yet be saved. */
@@ -204,7 +204,7 @@ public final class Amendments {
 
         private void send(@Nullable String loggedToken, long now) {
             var logged = ledger.format() >= 5 ? precondition : precondition.inFormat4();
-            long lifeNanos = chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS;
+            long lifeNanos = outbox.deadline().stretch(chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS);
             isOffered = true;
             dueNanos = now + lifeNanos + MARGIN_NANOS;
             var permit = ledger.permit(

@@ -56,7 +56,7 @@ public final class Headroom {
     private final BooleanSupplier isHeapNearlyFull;
     private long heapRoomNanos;
     private long behindNanos;
-    private final RecentPast saved = new RecentPast();
+    private final RecentPast saved;
     private final RecentPast live = new RecentPast();
     private volatile @Nullable String refusal = "This node is starting";
     private volatile Optional<String> fullness = Optional.empty();
@@ -77,6 +77,7 @@ public final class Headroom {
         this.ledger = ledger;
         this.presence = presence;
         this.outbox = outbox;
+ this.saved = new RecentPast(outbox.deadline().stretch(RecentPast.MEMORY_NANOS));
     }
 
     /** Why nothing may be let in now, if so. */
@@ -173,9 +174,13 @@ public final class Headroom {
             var hard = presence.statuses()
                     .flatMap(status -> status.hardChecks().stream())
                     .toList();
-            backlogs = Backlogs.of(hard, hardTransfers.getAsInt(), ledger.owed(), saved.at(nowNanos - OVERDUE_NANOS));
+            backlogs = Backlogs.of(hard, hardTransfers.getAsInt(), ledger.owed(), savedBefore(nowNanos, OVERDUE_NANOS));
         }
     }
+
+    private long savedBefore(long nowNanos, long usualNanos) {
+ return saved.at(nowNanos - outbox.deadline().stretch(usualNanos));
+ }
 
     private @Nullable String findRefusal(long nowNanos, boolean hasQueueToDrain) {
         var own = presence.lastStatus(self).orElseThrow();
@@ -188,7 +193,7 @@ public final class Headroom {
         } else if (presence.awaitsShards()) {
             return Presence.AWAITS_SHARDS;
         }
-        boolean isBehind = ledger.announcedThrough() < saved.at(nowNanos - Overload.STALL_NANOS);
+        boolean isBehind = ledger.announcedThrough() < savedBefore(nowNanos, Overload.STALL_NANOS);
         behindNanos = isBehind ? nowNanos : behindNanos;
         boolean isClearing = isClosedByStall() && hasQueueToDrain && nowNanos - behindNanos < CLEARING_NANOS;
         return fullness.orElse(isBehind || isClearing ? BEHIND : null);

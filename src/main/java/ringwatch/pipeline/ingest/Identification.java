@@ -29,6 +29,7 @@ final class Identification {
         void offer(List<Event> events, Runnable then);
     }
 
+    private final long giveUpNanos;
     private final Ledger ledger;
     private final TransferLookup lookup;
     private final Log log;
@@ -43,13 +44,14 @@ final class Identification {
             TransferLookup lookup,
             Consumer<Ticket> onIdentified,
             BiConsumer<Ticket, Outcome> onAnswered) {
+        this.giveUpNanos = outbox.deadline().stretch(GIVE_UP_NANOS);
         this.ledger = ledger;
         this.lookup = lookup;
         this.barrier = outbox::barrier;
         this.log = (events, then) -> outbox.send(
                 null,
                 events,
-                ledger.permit(GIVE_UP_NANOS / 1000, null),
+                ledger.permit(giveUpNanos / 1000, null),
                 Precondition.at(ledger.lastPosition()),
                 _ -> then.run(),
                 then);
@@ -97,7 +99,7 @@ final class Identification {
     void tick(long nowNanos) {
         if (!open.isEmpty()) {
             open.values().stream()
-                    .filter(inquiries -> nowNanos - inquiries.element().tickets.getFirst().letInNanos >= GIVE_UP_NANOS)
+                    .filter(inquiries -> nowNanos - inquiries.element().tickets.getFirst().letInNanos >= giveUpNanos)
                     .toList()
                     .forEach(inquiries -> refuse(inquiries.element().tickets.getFirst().submission, UNANSWERED));
         }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.loop.Deadline;
 import java.util.ArrayList;
 import java.util.List;
 import ringwatch.base.loop.Nanos;
@@ -27,6 +28,7 @@ final class InFlight {
 
     private final Ledger ledger;
     private final SearchCosts searches;
+    private final Deadline deadline;
 
     /** Answered, and still being checked. The concurrency limit bounds them. */
     private final List<Ticket> unchecked = new ArrayList<>();
@@ -43,7 +45,8 @@ final class InFlight {
     private long sumNanos;
     private long savingNanos;
 
-    InFlight(Ledger ledger, SearchCosts searches) {
+    InFlight(Ledger ledger, SearchCosts searches, Deadline deadline) {
+ this.deadline = deadline;
         this.ledger = ledger;
         this.searches = searches;
     }
@@ -75,7 +78,7 @@ final class InFlight {
     }
 
     void onAnswered(Ticket ticket, boolean timedOut, long slowNanos, long nowNanos) {
-        boolean isLate = nowNanos - ticket.arrivedNanos > (timedOut ? Timeline.BUDGET_NANOS : DEADLINE_NANOS);
+        boolean isLate = nowNanos - ticket.arrivedNanos > deadline.stretch(timedOut ? Timeline.BUDGET_NANOS : DEADLINE_NANOS);
         if (!ticket.wasOverdue && !(isLate && searches.isHard(ticket.position))) {
             time(ticket, nowNanos);
             slow += nowNanos - ticket.arrivedNanos > slowNanos ? 1 : 0;

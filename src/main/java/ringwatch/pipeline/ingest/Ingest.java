@@ -74,7 +74,7 @@ public final class Ingest implements Intake {
         this.waitingRoom = new WaitingRoom(admission, (submission, lines) -> letIn(submission, lines, loop.nowNanos()));
         this.pacer = new Pacer(admission, loop.nowNanos());
         this.revocations = new Revocations(ledger);
-        this.replies = new Replies(loop, ledger, lookup, this::onAnswered);
+        this.replies = new Replies(loop, ledger, lookup, outbox.deadline(), this::onAnswered);
         this.identification = new Identification(ledger, outbox, lookup, this::onIdentified, replies::answer);
         this.importer = new ImportQueue(loop, ledger, outbox, amendments, headroom, lookup);
         outbox.addSource(this::gather);
@@ -131,7 +131,7 @@ public final class Ingest implements Intake {
         loop.execute(() -> {
             var job = new Job(0);
             new Resends(lookup).answer(again, first, job, result::complete);
-            loop.after(Identification.GIVE_UP_NANOS, () -> {
+            loop.after(outbox.deadline().stretch(Identification.GIVE_UP_NANOS), () -> {
                 job.callOff();
                 result.complete(new Outcome.Refused(Identification.UNANSWERED));
             });
@@ -295,7 +295,7 @@ public final class Ingest implements Intake {
         long lookedUpAt = tickets.stream().mapToLong(it -> it.lookedUpAt).min().orElseThrow();
         lookUps.add(lookedUpAt);
         // Even an empty batch leaves, so that a resend among those held back is looked up in a current ledger.
-        outbox.sendTransfers(transfers, earliestNanos + Timeline.BUDGET_NANOS, lookUps.element(), fate -> {
+        outbox.sendTransfers(transfers, earliestNanos + outbox.deadline().stretch(Timeline.BUDGET_NANOS), lookUps.element(), fate -> {
             lookUps.remove(lookedUpAt);
             onLogged(tickets, fate);
         });

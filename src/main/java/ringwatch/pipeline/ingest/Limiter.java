@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.loop.Deadline;
 import java.util.Locale;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -53,6 +54,7 @@ final class Limiter {
     private final InFlight inFlight;
     private final ClusterLoad cluster;
     private final Overload overload;
+    private final Deadline deadline;
     private final LatencyTarget target = new LatencyTarget();
     private final ConcurrencyLimit limit = new ConcurrencyLimit(FIRST_LIMIT);
     private final ProvenRate provenRate = new ProvenRate();
@@ -71,7 +73,8 @@ final class Limiter {
 
     private boolean isFlooded;
 
-    Limiter(int self, Loop loop, InFlight inFlight, ClusterLoad cluster, Overload overload) {
+    Limiter(int self, Loop loop, InFlight inFlight, ClusterLoad cluster, Overload overload, Deadline deadline) {
+ this.deadline = deadline;
         this.self = self;
         this.loop = loop;
         this.inFlight = inFlight;
@@ -157,8 +160,8 @@ final class Limiter {
                 spareNanos - expectedNanos, leastNanos, mayBeShed ? PATIENCE_IN_OVERLOAD_NANOS : PATIENCE_NANOS);
         patienceNanos =
                 Math.min(patienceNanos, Math.max(LEAST_PATIENCE_NANOS, spareNanos * 2 / 3 - LEAST_PATIENCE_NANOS));
-        return nowNanos - submission.queuedNanos > patienceNanos
-                || (!submission.isSpared && nowNanos - submission.arrivedNanos > Math.max(PATIENCE_NANOS, spareNanos));
+        return nowNanos - submission.queuedNanos > deadline.stretch(patienceNanos)
+                || (!submission.isSpared && nowNanos - submission.arrivedNanos > deadline.stretch(Math.max(PATIENCE_NANOS, spareNanos)));
     }
 
     void onLetIn(Submission submission, int transfers) {

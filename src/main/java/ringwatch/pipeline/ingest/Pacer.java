@@ -43,7 +43,7 @@ final class Pacer {
     boolean add(Submission submission) {
         long own = waiting.linesOf(submission.sender);
         long ahead = waiting.lines().map(lines -> Math.min(own, lines)).sum();
-        boolean fits = (double) ahead <= linesPerNano * MAX_WAIT_NANOS;
+        boolean fits = (double) ahead <= linesPerNano * (double) admission.deadline.stretch(MAX_WAIT_NANOS);
         if (fits) {
             waiting.add(submission);
         }
@@ -76,7 +76,7 @@ final class Pacer {
     }
 
     void onNoHeadroom(String cause, long nowNanos) {
-        if (isStopping || nowNanos - headroomNanos > PATIENCE_NANOS) {
+        if (isStopping || nowNanos - headroomNanos > admission.deadline.stretch(PATIENCE_NANOS)) {
             refuse(_ -> cause);
         }
     }

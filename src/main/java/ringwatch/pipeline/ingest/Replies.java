@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
@@ -26,6 +27,7 @@ final class Replies {
     private final Ledger ledger;
     private final TransferLookup lookup;
     private final Resends resends;
+    private final long giveUpNanos;
     private final BiConsumer<Ticket, Outcome> onAnswered;
 
     /** In the order that they were let in. */
@@ -33,7 +35,8 @@ final class Replies {
 
     private final Long2ObjectOpenHashMap<Ticket> byPosition = new Long2ObjectOpenHashMap<>();
 
-    Replies(Loop loop, Ledger ledger, TransferLookup lookup, BiConsumer<Ticket, Outcome> onAnswered) {
+    Replies(Loop loop, Ledger ledger, TransferLookup lookup, Deadline deadline, BiConsumer<Ticket, Outcome> onAnswered) {
+ this.giveUpNanos = deadline.stretch(GIVE_UP_NANOS);
         this.loop = loop;
         this.ledger = ledger;
         this.lookup = lookup;
@@ -78,7 +81,7 @@ final class Replies {
 
     void tick() {
         long now = loop.nowNanos();
-        while (!open.isEmpty() && (open.element().answered || now - open.element().letInNanos >= GIVE_UP_NANOS)) {
+        while (!open.isEmpty() && (open.element().answered || now - open.element().letInNanos >= giveUpNanos)) {
             giveUp(open.remove());
         }
         for (var ticket : open) {

@@ -75,7 +75,7 @@ final class WaitingRoom {
             return;
         }
         expire(nowNanos);
-        long urgentNanos = admission.isShedding() ? URGENT_IN_OVERLOAD_NANOS : URGENT_NANOS;
+        long urgentNanos = admission.deadline.stretch(admission.isShedding() ? URGENT_IN_OVERLOAD_NANOS : URGENT_NANOS);
         serve(withinShare, limiter::hasRoomWithinShare, Submission::waiting);
         if (serve(
                         overdue,
@@ -142,7 +142,7 @@ final class WaitingRoom {
     /** Returns whether it has refused the overdue request. */
     private boolean sheds(Submission submission, long nowNanos) {
         boolean sheds = (limiter.refuses() && !admission.spares(submission))
-                || nowNanos - submission.arrivedNanos >= LONGEST_WAIT_NANOS;
+                || nowNanos - submission.arrivedNanos >= admission.deadline.stretch(LONGEST_WAIT_NANOS);
         if (sheds) {
             // One that a pause made overdue before it got here shows no lack of room, and so must not keep an overload
             // going.

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.order;
 
+import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import ringwatch.base.loop.Nanos;
 
@@ -10,13 +11,19 @@ import ringwatch.base.loop.Nanos;
  */
 final class Backstop {
     private static final long STEP_NANOS = Nanos.millis(100);
-    private static final int STEPS = 5;
+    private static final long PATIENCE_NANOS = Nanos.millis(500);
+
+    private final long steps;
 
     /** The last position saved at each recent step. */
     private final LongArrayFIFOQueue saved = new LongArrayFIFOQueue();
 
     private long stepNanos;
     private long overdueThrough;
+
+    Backstop(Deadline deadline) {
+ steps = Math.ceilDiv(deadline.stretch(PATIENCE_NANOS), STEP_NANOS);
+ }
 
     void restart(long nowNanos) {
         saved.clear();
@@ -28,7 +35,7 @@ final class Backstop {
         if (nowNanos - stepNanos >= STEP_NANOS) {
             stepNanos = nowNanos;
             saved.enqueue(lastPosition);
-            if (saved.size() > STEPS) {
+            if (saved.size() > steps) {
                 overdueThrough = saved.dequeueLong();
             }
         }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.order;
 
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Agreement;
 import ringwatch.cluster.mesh.ClusterClock;
@@ -16,12 +17,14 @@ final class Dating {
     private static final long SHORTEST_DOUBT_NANOS = Nanos.millis(150);
 
     private final ClusterClock clock;
+    private final long patienceNanos;
     private Agreement agreement = Agreement.AGREED;
     private long doubtedNanos;
     private boolean isUnheard;
     private long unheardNanos;
 
-    Dating(ClusterClock clock) {
+    Dating(ClusterClock clock, Deadline deadline) {
+ this.patienceNanos = deadline.stretch(PATIENCE_NANOS);
         this.clock = clock;
     }
 
@@ -33,7 +36,7 @@ final class Dating {
     boolean awaitsReadings(long nowNanos) {
         unheardNanos = isUnheard ? unheardNanos : nowNanos;
         isUnheard = clock.read(nowNanos).agreement() == Agreement.UNHEARD;
-        return isUnheard && nowNanos - unheardNanos < PATIENCE_NANOS;
+        return isUnheard && nowNanos - unheardNanos < patienceNanos;
     }
 
     ClusterClock.Time read(long nowNanos) {

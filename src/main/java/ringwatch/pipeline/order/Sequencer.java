@@ -1,5 +1,6 @@
 package ringwatch.pipeline.order;
 
+import ringwatch.base.loop.Deadline;
 import static ringwatch.cluster.uplink.Misfit.FULL_ENTRY_BYTES;
 
 import java.util.ArrayDeque;
@@ -44,7 +45,7 @@ public final class Sequencer {
     private final EntryFormat format;
     private final Stopwatch stopwatch;
     private final Announcer announcer;
-    private final Backstop backstop = new Backstop();
+    private final Backstop backstop;
     private final EntryBuilder entry = new EntryBuilder();
     private final Coalescer appending;
     private final long gapNanos;
@@ -68,13 +69,15 @@ public final class Sequencer {
             Presence presence,
             int firstFormat,
             long gapNanos,
-            int maxUnderWay) {
+            int maxUnderWay,
+ Deadline deadline) {
+ this.backstop = new Backstop(deadline);
         this.underWay = new EntriesUnderWay(maxUnderWay, gapNanos);
         this.loop = loop;
         this.log = log;
         this.ledger = ledger;
         this.self = mesh.self();
-        this.dating = new Dating(clock);
+        this.dating = new Dating(clock, deadline);
         this.format = new EntryFormat(ledger, presence, firstFormat);
         this.stopwatch = new Stopwatch(ledger, presence, loop.nowNanos());
         this.announcer = new Announcer(ledger.placement().copies().size());

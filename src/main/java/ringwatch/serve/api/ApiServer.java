@@ -119,7 +119,7 @@ public final class ApiServer implements AutoCloseable {
         new RuleRoutes(service, config.currency()).addTo(routes);
         new RetentionRoutes(service, config.currency()).addTo(routes);
         new BacktestRoutes(service, config.currency()).addTo(routes);
-        new TokenRoutes(service, config.currency()).addTo(routes);
+        new TokenRoutes(service, config.currency(), config.deadline()).addTo(routes);
         var party = new RelyingParty();
         new ProviderRoutes(service, party, config.currency()).addTo(routes);
         new SignInRoutes(service, party).addTo(routes);

@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import ringwatch.base.loop.Deadline;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
@@ -29,12 +30,13 @@ final class TokenRoutes {
     private static final long POLL_MILLIS = 10;
 
     /** A node trusts its tokens only while it is in touch. The rest is a margin for clocks that run at different rates. */
-    private static final long MAX_WAIT_NANOS = Outbox.IN_TOUCH_NANOS * 4 / 3;
+    private final long maxWaitNanos;
 
     private final Service service;
     private final ChangeViews views;
 
-    TokenRoutes(Service service, Currency currency) {
+    TokenRoutes(Service service, Currency currency, Deadline deadline) {
+ this.maxWaitNanos = deadline.stretch(Outbox.IN_TOUCH_NANOS) * 4 / 3;
         this.service = service;
         this.views = new ChangeViews(currency);
     }
@@ -166,7 +168,7 @@ final class TokenRoutes {
      * therefore answers only when all nodes have followed the log past it, or have stopped trusting their copy.
      */
     private CompletionStage<Boolean> peersPass(long position, long beganNanos, Call call) {
-        if (allHavePassed(position) || System.nanoTime() - beganNanos > MAX_WAIT_NANOS) {
+        if (allHavePassed(position) || System.nanoTime() - beganNanos > maxWaitNanos) {
             return CompletableFuture.completedFuture(true);
         }
         var later = CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, call.executor());

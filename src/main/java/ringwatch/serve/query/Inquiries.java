@@ -111,7 +111,7 @@ public final class Inquiries {
             answer.accept(read);
         };
         front.execute(() -> steps.run(job, done));
-        front.after(PATIENCE_NANOS, () -> done.accept(new Read.Unavailable<>("No copy of a shard answered in time")));
+        front.after(outbox.deadline().stretch(PATIENCE_NANOS), () -> done.accept(new Read.Unavailable<>("No copy of a shard answered in time")));
         return result;
     }
 
@@ -127,7 +127,7 @@ public final class Inquiries {
                 then.run();
             }
         });
-        front.after(BARRIER_PATIENCE_NANOS, () -> {
+        front.after(outbox.deadline().stretch(BARRIER_PATIENCE_NANOS), () -> {
             if (!passed.getAndSet(true)) {
                 cutOff.run();
             }

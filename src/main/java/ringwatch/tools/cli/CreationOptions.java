@@ -1,5 +1,6 @@
 package ringwatch.tools.cli;
 
+import ringwatch.base.loop.Deadline;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -54,6 +55,12 @@ final class CreationOptions {
             paramLabel = "DURATION",
             description = "How long a node may stay away before its copies are rebuilt elsewhere. Default: PT10M.")
     private @Nullable Duration rebuildAfter;
+
+    @Option(
+            names = "--deadline",
+            paramLabel = "DURATION",
+            description = "How long a transfer may take before it times out, up to PT10S. Default: PT0.15S.")
+    private @Nullable Duration deadline;
 
     @Option(
             names = "--restore",
@@ -132,7 +139,8 @@ final class CreationOptions {
                 logOnlySeats,
                 requireNonNullElse(currency, Blueprint.DEFAULT_CURRENCY),
                 requireNonNullElse(zone, ZoneOffset.UTC).normalized(),
-                requireNonNullElse(rebuildAfter, Blueprint.DEFAULT_REBUILD_AFTER));
+                requireNonNullElse(rebuildAfter, Blueprint.DEFAULT_REBUILD_AFTER))
+.withDeadline(deadline == null ? Deadline.USUAL : Deadline.of(deadline));
     }
 
     /** An option that differs from an existing cluster's is refused, not ignored. */
@@ -147,6 +155,7 @@ final class CreationOptions {
         requireSame("--currency", currency, config.currency());
         requireSame("--zone", zone == null ? null : zone.normalized(), config.zone());
         requireSame("--rebuild-after", rebuildAfter, config.rebuildAfter());
+        requireSame("--deadline", deadline, config.deadline().length());
     }
 
     static void requireSame(String option, @Nullable Object given, Object actual) {

@@ -27,7 +27,7 @@ class TimelineTest {
 
     /** The request was read at 0, and its first stages ended at these times. */
     private static Cause causeAfter(int checker, long... endedMillis) {
-        var timeline = new Timeline(1, Timeline.BUDGET_NANOS);
+        var timeline = new Timeline(1, 0, Timeline.BUDGET_NANOS);
         timeline.checker = checker;
         for (int i = 0; i < endedMillis.length; i++) {
             timeline.end(Stage.values()[i], Nanos.millis(endedMillis[i]));
