@@ -228,7 +228,8 @@ final class Parts {
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
         reporter = new Reporter(id, front, ledger, uplink);
         var stages = new Stages(metrics);
-        worker = new Worker(front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos, deadline);
+        worker = new Worker(
+                front, mesh, ledger, uplink, presence, shards.quick(), checks, storage.queue::lagNanos, deadline);
         recorder = new Recorder(front, ledger, uplink, outbox, found -> AlertSink.shardOf(keys, Alert.caseIdOf(found)));
         var helpers = new Helpers(id, () -> ledger.placement().checkers(), presence::canCheck);
         headStarts = new HeadStarts(front, ledger, worker, new LogTail(keys));
@@ -246,7 +247,8 @@ final class Parts {
                 presence,
                 config.firstFormat(),
                 pace.entryGapNanos(nodes),
-                pace.entriesUnderWay(), deadline);
+                pace.entriesUnderWay(),
+                deadline);
         follower =
                 new Follower(front, mesh, machine.log(), ledger, presence, leadership, machine.maxBacklogBytes(), feed);
         var serveLoop = machine.loop("serve");

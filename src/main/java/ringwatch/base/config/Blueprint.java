@@ -1,6 +1,5 @@
 package ringwatch.base.config;
 
-import ringwatch.base.loop.Deadline;
 import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -10,6 +9,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.stream.IntStream;
 import javax.net.ssl.SNIHostName;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.model.Member;
 
 /**

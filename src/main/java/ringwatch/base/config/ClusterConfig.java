@@ -1,7 +1,6 @@
 package ringwatch.base.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import ringwatch.base.loop.Deadline;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Currency;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.model.Member;
 import ringwatch.base.wire.Formats;
 
@@ -59,11 +59,35 @@ public record ClusterConfig(
     }
 
     /** With the usual deadline. */
-    public ClusterConfig(UUID id, long keySeed, int shards, Currency currency, ZoneId zone, List<Member> members, String adminTokenHash,
-        Duration rebuildAfter, @Nullable UUID restoredFrom, @Nullable Boolean groupsOfThree, @Nullable Boolean currentNamesOnly,
-        Lineage lineage, @Nullable Integer createdInFormat) {
-        this(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, restoredFrom,
-                groupsOfThree, currentNamesOnly, lineage, createdInFormat, null);
+    public ClusterConfig(
+            UUID id,
+            long keySeed,
+            int shards,
+            Currency currency,
+            ZoneId zone,
+            List<Member> members,
+            String adminTokenHash,
+            Duration rebuildAfter,
+            @Nullable UUID restoredFrom,
+            @Nullable Boolean groupsOfThree,
+            @Nullable Boolean currentNamesOnly,
+            Lineage lineage,
+            @Nullable Integer createdInFormat) {
+        this(
+                id,
+                keySeed,
+                shards,
+                currency,
+                zone,
+                members,
+                adminTokenHash,
+                rebuildAfter,
+                restoredFrom,
+                groupsOfThree,
+                currentNamesOnly,
+                lineage,
+                createdInFormat,
+                null);
     }
 
     /** A new cluster. */
@@ -116,8 +140,21 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withDeadline(Deadline deadline) {
-        return new ClusterConfig(id, keySeed, shards, currency, zone, members, adminTokenHash, rebuildAfter, restoredFrom,
-                groupsOfThree, currentNamesOnly, lineage, createdInFormat, deadline.equals(Deadline.USUAL) ? null : deadline.length());
+        return new ClusterConfig(
+                id,
+                keySeed,
+                shards,
+                currency,
+                zone,
+                members,
+                adminTokenHash,
+                rebuildAfter,
+                restoredFrom,
+                groupsOfThree,
+                currentNamesOnly,
+                lineage,
+                createdInFormat,
+                deadline.equals(Deadline.USUAL) ? null : deadline.length());
     }
 
     public boolean mayHaveOldNames() {
@@ -153,7 +190,8 @@ public record ClusterConfig(
                 groupsOfThree,
                 currentNamesOnly,
                 lineage,
-                createdInFormat, longDeadline);
+                createdInFormat,
+                longDeadline);
     }
 
     public ClusterConfig withLineage(Lineage newLineage) {
@@ -175,7 +213,8 @@ public record ClusterConfig(
                 groupsOfThree,
                 hasCurrentNamesOnly,
                 newLineage,
-                createdInFormat, longDeadline);
+                createdInFormat,
+                longDeadline);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
@@ -192,6 +231,7 @@ public record ClusterConfig(
                 groupsOfThree,
                 currentNamesOnly,
                 lineage,
-                createdInFormat, longDeadline);
+                createdInFormat,
+                longDeadline);
     }
 }

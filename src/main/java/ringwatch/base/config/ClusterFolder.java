@@ -83,15 +83,16 @@ public final class ClusterFolder {
         }
         var token = Tokens.create();
         var config = new ClusterConfig(
-                UUID.randomUUID(),
-                keySeed,
-                shards,
-                blueprint.currency(),
-                blueprint.zone(),
-                blueprint.members(),
-                Tokens.hash(token),
-                blueprint.rebuildAfter(),
-                restoredFrom).withDeadline(blueprint.deadline());
+                        UUID.randomUUID(),
+                        keySeed,
+                        shards,
+                        blueprint.currency(),
+                        blueprint.zone(),
+                        blueprint.members(),
+                        Tokens.hash(token),
+                        blueprint.rebuildAfter(),
+                        restoredFrom)
+                .withDeadline(blueprint.deadline());
         try {
             writeToken(token);
             if (blueprint.tls()) {

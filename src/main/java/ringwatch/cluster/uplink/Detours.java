@@ -1,9 +1,9 @@
 package ringwatch.cluster.uplink;
 
-import ringwatch.base.loop.Deadline;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.Codec;

@@ -1,6 +1,5 @@
 package ringwatch.cluster.uplink;
 
-import ringwatch.base.loop.Deadline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
@@ -103,7 +103,7 @@ public final class Outbox {
     private volatile boolean confirmed;
 
     public Outbox(Loop loop, Uplink uplink, long sender, IntSupplier formatInForce, Deadline deadline) {
- this.deadline = deadline;
+        this.deadline = deadline;
         this.formatInForce = formatInForce;
         this.loop = loop;
         this.uplink = uplink;
@@ -120,8 +120,8 @@ public final class Outbox {
 
     /** The cluster's, by which all who wait for the log give up. */
     public Deadline deadline() {
- return deadline;
- }
+        return deadline;
+    }
 
     public void setOwner(Owner newOwner) {
         owner = newOwner;

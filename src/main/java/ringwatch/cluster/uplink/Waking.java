@@ -13,7 +13,7 @@ public final class Waking {
     private volatile long awakeNanos;
 
     public Waking(long nowNanos, Deadline deadline) {
- stillNanos = deadline.stretch(Outbox.IN_TOUCH_NANOS);
+        stillNanos = deadline.stretch(Outbox.IN_TOUCH_NANOS);
         ranNanos = nowNanos;
         awakeNanos = nowNanos;
     }

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check;
 
-import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Reason;
@@ -62,7 +62,7 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             Helpers helpers,
             Recorder recorder,
             Observer observer,
- Deadline deadline) {
+            Deadline deadline) {
         this.budgetNanos = deadline.stretch(Timeline.BUDGET_NANOS);
         this.loop = loop;
         this.self = self;

@@ -1,11 +1,11 @@
 package ringwatch.pipeline.check;
 
-import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.RecentPast;
@@ -40,8 +40,8 @@ public final class Takeover {
     private long inheritedThrough;
 
     public Takeover(int self, Ledger ledger, Presence presence, Worker worker, Deadline deadline, long nowNanos) {
- this.deadline = deadline;
- this.announced = new RecentPast(deadline.stretch(RecentPast.MEMORY_NANOS));
+        this.deadline = deadline;
+        this.announced = new RecentPast(deadline.stretch(RecentPast.MEMORY_NANOS));
         this.self = self;
         this.ledger = ledger;
         this.presence = presence;
@@ -56,7 +56,8 @@ public final class Takeover {
             sweptNanos = nowNanos;
             announced.note(nowNanos, ledger.announcedThrough());
             worker.review(nowNanos);
-            if (ledger.checkedThrough() < Math.max(inheritedThrough, announced.at(nowNanos - deadline.stretch(STEP_NANOS)))) {
+            if (ledger.checkedThrough()
+                    < Math.max(inheritedThrough, announced.at(nowNanos - deadline.stretch(STEP_NANOS)))) {
                 sweep(nowNanos);
             }
         }

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check;
 
-import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -18,6 +17,7 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Subject;
@@ -112,8 +112,8 @@ public final class Worker {
             List<Router> routers,
             List<Check> checks,
             LongSupplier writerLagNanos,
- Deadline deadline) {
- this.deadline = deadline;
+            Deadline deadline) {
+        this.deadline = deadline;
         this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
@@ -278,7 +278,8 @@ public final class Worker {
     }
 
     private boolean isLate(CheckRun run, long nowNanos) {
-        return !ledger.owed().isUndecided(run.subject.position()) || nowNanos - run.begunNanos >= deadline.stretch(OVERDUE_NANOS);
+        return !ledger.owed().isUndecided(run.subject.position())
+                || nowNanos - run.begunNanos >= deadline.stretch(OVERDUE_NANOS);
     }
 
     private void onAssigned(int asker, Assigned assigned) {

@@ -1,11 +1,11 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.feed.Broadcast;
@@ -64,8 +64,9 @@ public final class Admission {
     private long reportsUntilNanos;
     private long loggedNanos;
 
-    public Admission(Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, SearchCosts searches, Deadline deadline) {
- this.deadline = deadline;
+    public Admission(
+            Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, SearchCosts searches, Deadline deadline) {
+        this.deadline = deadline;
         this.self = mesh.self();
         this.broadcast = broadcast;
         this.searches = searches;

@@ -77,7 +77,7 @@ public final class Headroom {
         this.ledger = ledger;
         this.presence = presence;
         this.outbox = outbox;
- this.saved = new RecentPast(outbox.deadline().stretch(RecentPast.MEMORY_NANOS));
+        this.saved = new RecentPast(outbox.deadline().stretch(RecentPast.MEMORY_NANOS));
     }
 
     /** Why nothing may be let in now, if so. */
@@ -179,8 +179,8 @@ public final class Headroom {
     }
 
     private long savedBefore(long nowNanos, long usualNanos) {
- return saved.at(nowNanos - outbox.deadline().stretch(usualNanos));
- }
+        return saved.at(nowNanos - outbox.deadline().stretch(usualNanos));
+    }
 
     private @Nullable String findRefusal(long nowNanos, boolean hasQueueToDrain) {
         var own = presence.lastStatus(self).orElseThrow();

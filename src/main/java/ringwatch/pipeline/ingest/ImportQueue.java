@@ -146,12 +146,15 @@ final class ImportQueue {
     void tick() {
         long now = loop.nowNanos();
         // A node that has fallen behind the log gives its chunks back, for the others to take.
-        while (!waiting.isEmpty() && (now - waiting.element().cameNanos > outbox.deadline().stretch(MAX_WAIT_NANOS) || !outbox.isInTouch())) {
+        while (!waiting.isEmpty()
+                && (now - waiting.element().cameNanos > outbox.deadline().stretch(MAX_WAIT_NANOS)
+                        || !outbox.isInTouch())) {
             waiting.remove()
                     .result
                     .complete(new Receipt.Refused(headroom.refusal().orElse("The writers are behind")));
         }
-        if (!underWay.isEmpty() && now - underWay.getFirst().sentNanos > outbox.deadline().stretch(GIVE_UP_NANOS)) {
+        if (!underWay.isEmpty()
+                && now - underWay.getFirst().sentNanos > outbox.deadline().stretch(GIVE_UP_NANOS)) {
             finish(underWay.getFirst(), new Receipt.Unknown());
         }
         watchWriters(now);

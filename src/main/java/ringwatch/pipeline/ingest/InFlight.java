@@ -1,8 +1,8 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.loop.Deadline;
 import java.util.ArrayList;
 import java.util.List;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.RecentPast;
@@ -46,7 +46,7 @@ final class InFlight {
     private long savingNanos;
 
     InFlight(Ledger ledger, SearchCosts searches, Deadline deadline) {
- this.deadline = deadline;
+        this.deadline = deadline;
         this.ledger = ledger;
         this.searches = searches;
     }
@@ -78,7 +78,8 @@ final class InFlight {
     }
 
     void onAnswered(Ticket ticket, boolean timedOut, long slowNanos, long nowNanos) {
-        boolean isLate = nowNanos - ticket.arrivedNanos > deadline.stretch(timedOut ? Timeline.BUDGET_NANOS : DEADLINE_NANOS);
+        boolean isLate =
+                nowNanos - ticket.arrivedNanos > deadline.stretch(timedOut ? Timeline.BUDGET_NANOS : DEADLINE_NANOS);
         if (!ticket.wasOverdue && !(isLate && searches.isHard(ticket.position))) {
             time(ticket, nowNanos);
             slow += nowNanos - ticket.arrivedNanos > slowNanos ? 1 : 0;

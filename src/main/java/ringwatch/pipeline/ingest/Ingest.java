@@ -295,10 +295,14 @@ public final class Ingest implements Intake {
         long lookedUpAt = tickets.stream().mapToLong(it -> it.lookedUpAt).min().orElseThrow();
         lookUps.add(lookedUpAt);
         // Even an empty batch leaves, so that a resend among those held back is looked up in a current ledger.
-        outbox.sendTransfers(transfers, earliestNanos + outbox.deadline().stretch(Timeline.BUDGET_NANOS), lookUps.element(), fate -> {
-            lookUps.remove(lookedUpAt);
-            onLogged(tickets, fate);
-        });
+        outbox.sendTransfers(
+                transfers,
+                earliestNanos + outbox.deadline().stretch(Timeline.BUDGET_NANOS),
+                lookUps.element(),
+                fate -> {
+                    lookUps.remove(lookedUpAt);
+                    onLogged(tickets, fate);
+                });
     }
 
     /** This node's ledger may be behind. So the log judges a request that leaves whole, whose lines cannot overtake each other. */

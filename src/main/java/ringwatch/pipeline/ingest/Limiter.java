@@ -1,7 +1,7 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.loop.Deadline;
 import java.util.Locale;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.check.Timeline;
@@ -74,7 +74,7 @@ final class Limiter {
     private boolean isFlooded;
 
     Limiter(int self, Loop loop, InFlight inFlight, ClusterLoad cluster, Overload overload, Deadline deadline) {
- this.deadline = deadline;
+        this.deadline = deadline;
         this.self = self;
         this.loop = loop;
         this.inFlight = inFlight;
@@ -161,7 +161,8 @@ final class Limiter {
         patienceNanos =
                 Math.min(patienceNanos, Math.max(LEAST_PATIENCE_NANOS, spareNanos * 2 / 3 - LEAST_PATIENCE_NANOS));
         return nowNanos - submission.queuedNanos > deadline.stretch(patienceNanos)
-                || (!submission.isSpared && nowNanos - submission.arrivedNanos > deadline.stretch(Math.max(PATIENCE_NANOS, spareNanos)));
+                || (!submission.isSpared
+                        && nowNanos - submission.arrivedNanos > deadline.stretch(Math.max(PATIENCE_NANOS, spareNanos)));
     }
 
     void onLetIn(Submission submission, int transfers) {

@@ -1,9 +1,9 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Row;
@@ -35,8 +35,13 @@ final class Replies {
 
     private final Long2ObjectOpenHashMap<Ticket> byPosition = new Long2ObjectOpenHashMap<>();
 
-    Replies(Loop loop, Ledger ledger, TransferLookup lookup, Deadline deadline, BiConsumer<Ticket, Outcome> onAnswered) {
- this.giveUpNanos = deadline.stretch(GIVE_UP_NANOS);
+    Replies(
+            Loop loop,
+            Ledger ledger,
+            TransferLookup lookup,
+            Deadline deadline,
+            BiConsumer<Ticket, Outcome> onAnswered) {
+        this.giveUpNanos = deadline.stretch(GIVE_UP_NANOS);
         this.loop = loop;
         this.ledger = ledger;
         this.lookup = lookup;

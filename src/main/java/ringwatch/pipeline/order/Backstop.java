@@ -1,7 +1,7 @@
 package ringwatch.pipeline.order;
 
-import ringwatch.base.loop.Deadline;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 
 /**
@@ -22,8 +22,8 @@ final class Backstop {
     private long overdueThrough;
 
     Backstop(Deadline deadline) {
- steps = Math.ceilDiv(deadline.stretch(PATIENCE_NANOS), STEP_NANOS);
- }
+        steps = Math.ceilDiv(deadline.stretch(PATIENCE_NANOS), STEP_NANOS);
+    }
 
     void restart(long nowNanos) {
         saved.clear();

@@ -24,7 +24,7 @@ final class Dating {
     private long unheardNanos;
 
     Dating(ClusterClock clock, Deadline deadline) {
- this.patienceNanos = deadline.stretch(PATIENCE_NANOS);
+        this.patienceNanos = deadline.stretch(PATIENCE_NANOS);
         this.clock = clock;
     }
 

@@ -1,12 +1,12 @@
 package ringwatch.pipeline.order;
 
-import ringwatch.base.loop.Deadline;
 import static ringwatch.cluster.uplink.Misfit.FULL_ENTRY_BYTES;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import ringwatch.base.loop.Coalescer;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.Codec;
@@ -70,8 +70,8 @@ public final class Sequencer {
             int firstFormat,
             long gapNanos,
             int maxUnderWay,
- Deadline deadline) {
- this.backstop = new Backstop(deadline);
+            Deadline deadline) {
+        this.backstop = new Backstop(deadline);
         this.underWay = new EntriesUnderWay(maxUnderWay, gapNanos);
         this.loop = loop;
         this.log = log;

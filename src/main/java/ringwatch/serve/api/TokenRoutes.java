@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import ringwatch.base.loop.Deadline;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
@@ -15,6 +14,7 @@ import ringwatch.base.config.Tokens;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.RuleValues;
+import ringwatch.base.loop.Deadline;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -36,7 +36,7 @@ final class TokenRoutes {
     private final ChangeViews views;
 
     TokenRoutes(Service service, Currency currency, Deadline deadline) {
- this.maxWaitNanos = deadline.stretch(Outbox.IN_TOUCH_NANOS) * 4 / 3;
+        this.maxWaitNanos = deadline.stretch(Outbox.IN_TOUCH_NANOS) * 4 / 3;
         this.service = service;
         this.views = new ChangeViews(currency);
     }

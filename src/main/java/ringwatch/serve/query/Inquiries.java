@@ -111,7 +111,9 @@ public final class Inquiries {
             answer.accept(read);
         };
         front.execute(() -> steps.run(job, done));
-        front.after(outbox.deadline().stretch(PATIENCE_NANOS), () -> done.accept(new Read.Unavailable<>("No copy of a shard answered in time")));
+        front.after(
+                outbox.deadline().stretch(PATIENCE_NANOS),
+                () -> done.accept(new Read.Unavailable<>("No copy of a shard answered in time")));
         return result;
     }
 

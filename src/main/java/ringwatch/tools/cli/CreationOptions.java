@@ -1,6 +1,5 @@
 package ringwatch.tools.cli;
 
-import ringwatch.base.loop.Deadline;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -24,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.loop.Deadline;
 import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Origin;
 import ringwatch.serve.backup.Replay;
@@ -133,14 +133,14 @@ final class CreationOptions {
             zone = kept("--zone", zone == null ? null : zone.normalized(), ZoneId.of(snapshot.zone()));
         }
         return new Blueprint(
-                hosts,
-                requireNonNullElse(basePort, Blueprint.DEFAULT_BASE_PORT),
-                tls,
-                logOnlySeats,
-                requireNonNullElse(currency, Blueprint.DEFAULT_CURRENCY),
-                requireNonNullElse(zone, ZoneOffset.UTC).normalized(),
-                requireNonNullElse(rebuildAfter, Blueprint.DEFAULT_REBUILD_AFTER))
-.withDeadline(deadline == null ? Deadline.USUAL : Deadline.of(deadline));
+                        hosts,
+                        requireNonNullElse(basePort, Blueprint.DEFAULT_BASE_PORT),
+                        tls,
+                        logOnlySeats,
+                        requireNonNullElse(currency, Blueprint.DEFAULT_CURRENCY),
+                        requireNonNullElse(zone, ZoneOffset.UTC).normalized(),
+                        requireNonNullElse(rebuildAfter, Blueprint.DEFAULT_REBUILD_AFTER))
+                .withDeadline(deadline == null ? Deadline.USUAL : Deadline.of(deadline));
     }
 
     /** An option that differs from an existing cluster's is refused, not ignored. */

@@ -28,12 +28,14 @@ class DeadlineSettingTest {
     @Test
     void aLongerOneOutlastsEveryChangeOfTheSettings() throws IOException {
         var deadline = Deadline.of(Duration.ofSeconds(2));
-        new ClusterFolder(dir).create(Blueprint.loopback(5, 7400).withDeadline(deadline).withMirrors(0));
+        new ClusterFolder(dir)
+                .create(Blueprint.loopback(5, 7400).withDeadline(deadline).withMirrors(0));
 
         new ClusterFolder(dir).replaceAdminToken();
 
         var config = new ClusterFolder(dir).config();
-        assertThat(config.withLineage(Lineage.NONE).knowing(List.of()).deadline()).isEqualTo(deadline);
+        assertThat(config.withLineage(Lineage.NONE).knowing(List.of()).deadline())
+                .isEqualTo(deadline);
     }
 
     @ParameterizedTest

@@ -11,10 +11,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import ringwatch.tools.cli.LocalCluster;
 import tools.jackson.databind.JsonNode;
@@ -23,11 +22,15 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Someone with a token and the JDK's HTTP client, who holds every reply to the OpenAPI file.
  *
- * @param adminToken makes her patient: she sends again when asked to, and uses it to wait for her timeouts' late checks
+ * @param isStrict whether a timeout, a transfer left undecided or a call to send again fails the test
  */
-record Caller(HttpClient client, URI node, String token, Optional<String> adminToken) {
+record Caller(HttpClient client, URI node, String token, boolean isStrict) {
     /** Five nodes on two cores let in little more than a hundred lines a second, and a request may have 10,000. */
     private static final Duration PACED_PATIENCE = Duration.ofMinutes(5);
+
+    /** A timeout among a row's reasons, or what a status report says for the statuses that ask to send again. */
+    private static final Pattern MISSED = Pattern.compile(
+            "\"reasons\":\\[[^]]*\"timeout\"|<AddtlInf>[a-z_ ]*timeout|<Prtry>(refused|unknown|undecided)<");
 
     static final JsonMapper JSON = new JsonMapper();
 
@@ -81,13 +84,13 @@ record Caller(HttpClient client, URI node, String token, Optional<String> adminT
     }
 
     Caller(HttpClient client, URI node, String token) {
-        this(client, node, token, Optional.empty());
+        this(client, node, token, false);
     }
 
-    /** Patient, since a real node may pause at any moment. */
+    /** Strict, since a healthy cluster has no cause to refuse her. */
     static Caller adminAt(LocalCluster cluster, int node) {
-        var token = cluster.folder().adminToken();
-        return new Caller(SHARED, cluster.folder().urls().get(node), token, Optional.of(token));
+        return new Caller(
+                SHARED, cluster.folder().urls().get(node), cluster.folder().adminToken(), true);
     }
 
     /** JSON with single quotes for double ones. */
@@ -117,10 +120,10 @@ record Caller(HttpClient client, URI node, String token, Optional<String> adminT
     }
 
     Caller with(String otherToken) {
-        return new Caller(client, node, otherToken, adminToken);
+        return new Caller(client, node, otherToken, isStrict);
     }
 
-    /** Takes the first answer, whatever it is. */
+    /** Takes any answer, for a test that provokes a timeout or a refusal. */
     Caller once() {
         return new Caller(client, node, token);
     }
@@ -172,12 +175,11 @@ record Caller(HttpClient client, URI node, String token, Optional<String> adminT
         return post("/v1/transfers", Reply.NDJSON, String.join("\n", lines));
     }
 
-    /** For transfers that must not wait as timeouts. Makes them from a new tag until all are approved, and gives that tag. */
+    /** Makes transfers from a tag, requires that all are approved, and gives that tag. */
     String approved(Function<String, List<String>> transfers) {
-        return Patience.staged(
-                tag -> tag,
-                tag -> submitLines(transfers.apply(tag).toArray(String[]::new)).lines().stream()
-                        .allMatch(row -> row.get("decision").asString().equals("approve")));
+        assertThat(submitLines(transfers.apply("-0").toArray(String[]::new)).lines())
+                .allSatisfy(row -> assertThat(row.get("decision").asString()).isEqualTo("approve"));
+        return "-0";
     }
 
     /** For so many lines that a real cluster takes long to let them in. */
@@ -198,23 +200,6 @@ record Caller(HttpClient client, URI node, String token, Optional<String> adminT
     }
 
     Got send(String method, String path, byte[] body, UnaryOperator<HttpRequest.Builder> more) {
-        Supplier<Got> send = () -> sendOnce(method, path, body, more);
-        if (adminToken.isEmpty()) {
-            return send.get();
-        }
-        if (!path.equals("/v1/transfers")) {
-            return Patience.until(send, Patience::isAnswered);
-        }
-        var got = Patience.until(send, Patience::isDecided);
-        if (got.body.contains("timeout")) {
-            Patience.until(
-                    () -> with(adminToken.get()).get("/v1/totals").ok(),
-                    totals -> totals.get("owed_checks").asInt() == 0);
-        }
-        return got;
-    }
-
-    private Got sendOnce(String method, String path, byte[] body, UnaryOperator<HttpRequest.Builder> more) {
         var request = HttpRequest.newBuilder(URI.create(node + path))
                 .timeout(Duration.ofSeconds(60))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
@@ -225,6 +210,18 @@ record Caller(HttpClient client, URI node, String token, Optional<String> adminT
                 .join();
         var got = new Got(response.statusCode(), response.version(), response.headers(), response.body());
         Description.check(method, path.split("\\?", 2)[0], got);
+        if (isStrict) {
+            assertThat(got.allStatuses())
+                    .as("%s %s: %s", method, path, got.body)
+                    .doesNotContain(429, 503, 504);
+        }
+        if (isStrict
+                && method.equals("POST")
+                && path.startsWith("/v1/transfers")
+                && !path.startsWith("/v1/transfers/")) {
+            assertThat(got.allStatuses()).as(got.body).doesNotContain(202);
+            assertThat(got.body).doesNotContainPattern(MISSED);
+        }
         return got;
     }
 }

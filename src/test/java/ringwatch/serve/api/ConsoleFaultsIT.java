@@ -11,6 +11,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import ringwatch.base.loop.Deadline;
 import tools.jackson.databind.JsonNode;
 
 /** What the console shows and does while nodes stop or stall. */
@@ -177,12 +178,15 @@ class ConsoleFaultsIT extends ConsoleStory {
             for (int node = 2; node < 5; node++) {
                 cluster.freeze(node);
             }
-            var answer = CompletableFuture.supplyAsync(() -> admin.submitLines(lines), Thread::startVirtualThread);
-            Thread.sleep(1000);
+            var answer =
+                    CompletableFuture.supplyAsync(() -> admin.once().submitLines(lines), Thread::startVirtualThread);
+            Thread.sleep(Deadline.LONGEST.plusMillis(500));
             for (int node = 2; node < 5; node++) {
                 cluster.thaw(node);
             }
-            return answer.join().lines();
+            var rows = answer.join().lines();
+            cluster.awaitChecks();
+            return rows;
         });
     }
 

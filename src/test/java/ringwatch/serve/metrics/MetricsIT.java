@@ -6,7 +6,6 @@ import static ringwatch.tools.cli.LocalCluster.metric;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,14 +23,9 @@ class MetricsIT {
             try (load) {
                 cluster.await("some rings", () -> load.answers().size() > 300);
             }
-            // The load's client steers away from a slow node, and a timeout skips stages.
-            var sent = new AtomicInteger();
-            cluster.await(
-                    "node 0 to decide in time",
-                    () -> node.submit(SteadyLoad.transfer("own" + sent.incrementAndGet(), "A", "B"))
-                            .join()
-                            .text()
-                            .contains("approve"));
+            // The load's client steers away from a slow node.
+            assertThat(node.submit(SteadyLoad.transfer("own", "A", "B")).join().text())
+                    .contains("approve");
             cluster.await("every row", () -> {
                 var totals = cluster.client().get("/v1/totals").join().orThrow().json();
                 return totals.get("decisions").equals(totals.get("live_transfers"));

@@ -42,8 +42,9 @@ class HardSearchesIT {
 
     @Test
     void oneBanksHardSearchesStayItsOwnTrouble(@TempDir Path scratch) throws Exception {
-        try (var started = LocalCluster.up(scratch, NODES)) {
+        try (var started = new LocalCluster(scratch, NODES).withRealDeadline().create()) {
             cluster = started;
+            cluster.provoke();
             importHistory(
                     scratch.resolve("groups"),
                     Stream.of(

@@ -19,6 +19,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.config.StoredSettings;
+import ringwatch.base.loop.Deadline;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.audit.Records;
@@ -31,6 +33,10 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A cluster of real processes on free ports, driven through the command line. Closing it, or the end of the test's JVM,
  * kills every process that it started. Give it a {@code @TempDir}.
+ *
+ * <p>Its deadline is 10 s, which no pause of a busy machine reaches. So closing it fails the test if a ready node has timed out or refused
+ * anything. Only what follows a fault is excused: from {@link #kill} or {@link #freeze} until all nodes are seen ready again, and from
+ * {@link #provoke} until {@link #calm}.
  */
 public final class LocalCluster implements AutoCloseable {
     private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
@@ -68,6 +74,9 @@ public final class LocalCluster implements AutoCloseable {
     private final List<RingwatchClient> clients = new CopyOnWriteArrayList<>();
     private final Set<Integer> frozen = ConcurrentHashMap.newKeySet();
     private final Thread atExit = new Thread(this::killAll);
+    private final Misses misses = new Misses(this::scrape);
+    private volatile boolean hasRealDeadline;
+    private volatile boolean isProvoked;
     private RingwatchClient admin;
     private String adminToken;
 
@@ -82,17 +91,39 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A new cluster whose nodes are all ready. The options go to {@code up}. */
     public static LocalCluster up(Path scratch, int nodes, Object... options) throws IOException, InterruptedException {
-        var cluster = new LocalCluster(scratch, nodes);
+        return new LocalCluster(scratch, nodes).create(options);
+    }
+
+    /** Runs {@code up} for the first time. If that fails, the cluster is closed. */
+    public LocalCluster create(Object... options) throws IOException, InterruptedException {
         try {
             var arguments = new ArrayList<Object>(
-                    List.of("--nodes", nodes, "--base-port", cluster.basePort(), "--wait", PATIENCE.toSeconds()));
+                    List.of("--nodes", nodes, "--base-port", basePort(), "--wait", PATIENCE.toSeconds()));
             arguments.addAll(List.of(options));
-            cluster.run("up", arguments.toArray()).succeeded();
-            return cluster;
+            run("up", arguments.toArray()).succeeded();
+            return this;
         } catch (Throwable failure) {
-            cluster.close();
+            close();
             throw failure;
         }
+    }
+
+    /** Before it is created. Any pause of the machine may then cause a miss, so {@link #provoke} it or run it on cores of its own. */
+    public LocalCluster withRealDeadline() {
+        hasRealDeadline = true;
+        return this;
+    }
+
+    /** Says that the test is about to cause timeouts or refusals, and will judge them itself. */
+    public void provoke() {
+        isProvoked = true;
+        misses.pause();
+    }
+
+    /** Ends the excuse, on all nodes that are ready. */
+    public void calm() {
+        isProvoked = false;
+        watch(status());
     }
 
     public ClusterFolder folder() {
@@ -105,7 +136,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Runs a command, such as {@code import} or {@code token create}, in its own process. It is given {@code --dir}. */
     public Result run(String command, Object... arguments) throws IOException, InterruptedException {
-        return spawn(command, arguments).finish();
+        var result = spawn(command, arguments).finish();
+        if (command.equals("up") && result.status() == 0) {
+            watch(status());
+        }
+        return result;
     }
 
     /** Starts a command and does not wait for it. */
@@ -113,6 +148,13 @@ public final class LocalCluster implements AutoCloseable {
         var line = java();
         line.addAll(List.of(command.split(" ")));
         line.addAll(List.of("--dir", folder.dir().toString()));
+        if (command.equals("down") || command.equals("nodes remove")) {
+            misses.pause();
+        } else if (command.equals("up") && folder.exists()) {
+            lengthenDeadline();
+        } else if ((command.equals("up") || command.equals("init")) && !hasRealDeadline) {
+            line.addAll(List.of("--deadline", Deadline.LONGEST.toString()));
+        }
         Arrays.stream(arguments).map(String::valueOf).forEach(line::add);
         return spawn(line);
     }
@@ -214,6 +256,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** With SIGKILL. Returns when the process is gone. */
     public void kill(int node) throws InterruptedException {
+        misses.pause();
         process(node).orElseThrow().destroyForcibly();
         await("the end of node " + node, () -> process(node).isEmpty());
         frozen.remove(node);
@@ -241,6 +284,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void freeze(int node) throws IOException, InterruptedException {
+        misses.pause();
         frozen.add(node);
         signal("STOP", node);
     }
@@ -264,6 +308,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     Running start(int node, List<String> line) throws IOException, InterruptedException {
+        lengthenDeadline();
         var running = spawn(line);
         await(
                 "the start of node " + node,
@@ -280,6 +325,10 @@ public final class LocalCluster implements AutoCloseable {
         await(
                 "node " + node + " to be ready",
                 () -> status().stream().anyMatch(report -> report.id() == node && report.ready()));
+        var reports = status();
+        if (reports.stream().allMatch(NodeReport::ready)) {
+            watch(reports);
+        }
     }
 
     /** Polls until the condition holds, and fails with the cluster's status if that takes minutes. */
@@ -291,10 +340,37 @@ public final class LocalCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        killAll();
-        Runtime.getRuntime().removeShutdownHook(atExit);
-        clients.forEach(RingwatchClient::close);
-        ports.close();
+        try {
+            misses.pause();
+        } finally {
+            killAll();
+            Runtime.getRuntime().removeShutdownHook(atExit);
+            clients.forEach(RingwatchClient::close);
+            ports.close();
+        }
+        assertThat(misses.found())
+                .as("timeouts and refusals that the test did not provoke")
+                .isEmpty();
+    }
+
+    private void watch(List<NodeReport> reports) {
+        if (!isProvoked && frozen.isEmpty()) {
+            reports.stream()
+                    .filter(NodeReport::ready)
+                    .forEach(report -> process(report.id()).ifPresent(process -> misses.watch(report.id(), process)));
+        }
+    }
+
+    private String scrape(int node) {
+        try (var client = new RingwatchClient(settingsOf(node))) {
+            return client.get("/metrics").join().orThrow().text();
+        }
+    }
+
+    private void lengthenDeadline() {
+        if (!hasRealDeadline && folder.exists()) {
+            StoredSettings.setDeadline(folder, Deadline.LONGEST);
+        }
     }
 
     /** In a session of its own, like the nodes: Linux shares busy cores out by session, and would starve it. */

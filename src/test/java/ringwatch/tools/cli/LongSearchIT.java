@@ -30,8 +30,9 @@ class LongSearchIT {
 
     @Test
     void aLateCheckIsCountedIsOvertakenByOthersAndEndsWithItsAlert(@TempDir Path scratch) throws Exception {
-        try (var started = LocalCluster.up(scratch, 5)) {
+        try (var started = new LocalCluster(scratch, 5).withRealDeadline().create()) {
             cluster = started;
+            cluster.provoke();
             importHistory(
                     scratch.resolve("regions"),
                     IntStream.range(0, BRANCHES)
