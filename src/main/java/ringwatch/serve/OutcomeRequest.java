@@ -23,12 +23,15 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Reason;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.pipeline.sink.Movement;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.OutcomeHistory;
@@ -85,7 +88,7 @@ public final class OutcomeRequest {
 
     private final Service service;
     private final List<Line> lines;
-    private final String by;
+    private final Grant sender;
     private final Author author;
     private final Executor executor;
     private final SortedMap<Integer, Fate> fates = new TreeMap<>();
@@ -96,13 +99,13 @@ public final class OutcomeRequest {
     /** It halves whenever a part does not fit in the log, and is otherwise twice what the last part got through. */
     private int partLines = PART_IDS;
 
-    /** The ledger objects to a whole part if its outcomes that undo cannot wait for their approval. */
-    private @Nullable Receipt barToUndoing;
+    /** The ledger objects to a whole part if its outcomes that need a second approval cannot wait for it. */
+    private @Nullable Receipt barToWaiting;
 
-    private OutcomeRequest(Service service, List<Line> lines, String by, Author author, Executor executor) {
+    private OutcomeRequest(Service service, List<Line> lines, Grant sender, Author author, Executor executor) {
         this.service = service;
         this.lines = lines;
-        this.by = by;
+        this.sender = sender;
         this.author = author;
         this.executor = executor;
         open.set(0, lines.size());
@@ -110,8 +113,8 @@ public final class OutcomeRequest {
 
     /** Gives each line's fate. Its steps run on the executor, one after another. */
     public static CompletableFuture<List<Fate>> save(
-            Service service, List<Line> lines, String by, Author author, Executor executor) {
-        return new OutcomeRequest(service, lines, by, author, executor).saveNextPart(MAX_TRIES);
+            Service service, List<Line> lines, Grant sender, Author author, Executor executor) {
+        return new OutcomeRequest(service, lines, sender, author, executor).saveNextPart(MAX_TRIES);
     }
 
     private CompletableFuture<List<Fate>> saveNextPart(int triesLeft) {
@@ -155,7 +158,7 @@ public final class OutcomeRequest {
         private final List<Event> events = new ArrayList<>();
         private final Map<Integer, Fate> judged = new HashMap<>();
         private final Set<Precondition.Thing> reads = new LinkedHashSet<>();
-        private final Set<Long> undone = new HashSet<>();
+        private final Set<Long> mayWait = new HashSet<>();
         private final long readAt;
         private final long announcedThrough;
         private final long nowMicros = service.nowMicros();
@@ -195,9 +198,9 @@ public final class OutcomeRequest {
                 return Optional.of(new Fate.Found(file.transfer().id()));
             }
             var history = grown.getOrDefault(file.position(), file.outcomes());
-            var verdict = OutcomeRules.judge(line.wish, file, history, by, nowMicros);
-            // Only the log can tell whether an earlier line's undoing counts or waits for approval.
-            boolean mustWait = undone.contains(file.position()) && !(verdict instanceof OutcomeRules.Verdict.Resent);
+            var verdict = OutcomeRules.judge(line.wish, file, history, sender.name(), nowMicros);
+            // Only the log can tell whether an earlier line's outcome counts or waits for approval.
+            boolean mustWait = mayWait.contains(file.position()) && !(verdict instanceof OutcomeRules.Verdict.Resent);
             return mustWait ? Optional.empty() : Optional.of(take(verdict, file, history));
         }
 
@@ -205,20 +208,35 @@ public final class OutcomeRequest {
             return switch (verdict) {
                 case OutcomeRules.Verdict.Resent(var first) -> new Fate.Saved(first);
                 case OutcomeRules.Verdict.Contradicts(var cause) -> new Fate.Refused(cause);
-                case OutcomeRules.Verdict.New(var outcome) -> {
-                    if (outcome.undoes() && barToUndoing != null) {
-                        yield new Fate.Failed(barToUndoing);
+                case OutcomeRules.Verdict.New(var asTold) -> {
+                    long paysMinor = paysMinor(asTold, file, history);
+                    if (service.format() < 6
+                            && paysMinor > 0
+                            && service.casework().rules().needsApprovalToRelease(paysMinor)) {
+                        yield new Fate.Refused(
+                                "it needs a second approval, which it can get only after `upgrade --finish`."
+                                        + " Until then, send it with the paying bank's token");
+                    }
+                    var outcome = service.format() < 6 ? asTold : asTold.paying(paysMinor);
+                    if (outcome.mayHaveToWait() && barToWaiting != null) {
+                        yield new Fate.Failed(barToWaiting);
                     }
                     var told = new OutcomeSink.Told(events.size() - PART_IDS, outcome);
                     events.add(new Event.OutcomeTold(outcome));
                     grown.put(file.position(), history.with(told));
-                    if (outcome.undoes()) {
-                        undone.add(file.position());
+                    if (outcome.mayHaveToWait()) {
+                        mayWait.add(file.position());
                     }
                     reads.add(new Precondition.Thing.Outcomes(file.position()));
                     yield new Fate.Saved(told);
                 }
             };
+        }
+
+        /** A bank answers for its own payments. From anyone else, word that a stopped one was paid is as weighty as its release. */
+        private long paysMinor(PaymentOutcome outcome, TransferFile file, OutcomeHistory history) {
+            boolean pays = !outcome.undoes() && history.entries().isEmpty() && file.movement() != Movement.PAID;
+            return pays && sender.role() != Grant.Role.BANK ? file.transfer().amountMinor() : 0;
         }
 
         /** No alert may be ahead of its transfer's notice or row. */
@@ -230,7 +248,8 @@ public final class OutcomeRequest {
             if (file.caseOf(Reason.REPORT).isEmpty()
                     && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {
                 reads.add(new Precondition.Thing.TransferRecord(file.position()));
-                events.add(new Event.Acted(Action.reporting(file.transfer(), file.position(), by, nowMicros, why)));
+                events.add(new Event.Acted(
+                        Action.reporting(file.transfer(), file.position(), sender.name(), nowMicros, why)));
             }
             return new Fate.Reported(
                     id, Alert.ofReport(file.transfer(), file.position()).caseId());
@@ -248,8 +267,8 @@ public final class OutcomeRequest {
                                 case Receipt.Stored(long first) -> onSaved(first, List.of());
                                 case Receipt.Requested(long first, var requests) -> onSaved(first, requests);
                                 case Receipt.Objected _
-                                when barToUndoing == null -> {
-                                    barToUndoing = receipt;
+                                when barToWaiting == null -> {
+                                    barToWaiting = receipt;
                                     yield saveNextPart(triesLeft);
                                 }
                                 case Receipt.Outdated _ when triesLeft > 1 -> saveNextPart(triesLeft - 1);

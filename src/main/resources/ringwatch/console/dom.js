@@ -120,7 +120,11 @@ export const listed = (listing, whenEmpty, rows) =>
     "",
     listing.items.length ? rows : listing.complete && el("div", "empty", whenEmpty),
     !listing.complete &&
-      el("p", "error", "The search stopped at its limit, so this list may have gaps. Refresh, or try another order."),
+      el(
+        "p",
+        "notice",
+        "There may be more than this list shows. Refresh it as you work through it, or try another order.",
+      ),
   );
 
 let toastTimer = 0;

@@ -46,7 +46,8 @@ export async function tracePage(visit) {
       tabs(visit, "within", WINDOWS),
     ),
     ...cardsOf(trace, query.within, visit.signal),
-    trace.legs.length > 0 && card(firstOf("Payments that carry it", trace.legs.length), legTable(trace)),
+    trace.legs.length > 0 &&
+      card(firstOf("Payments that carry it", trace.legs.length), legTable(trace.legs, "Traced#")),
   ];
 }
 
@@ -107,6 +108,7 @@ function cardsOf(trace, within, signal) {
         `Only payments within ${WINDOWS[within]?.toLowerCase() ?? within} of the transfer are followed. The money may have gone on later.`,
       ),
     ),
+    ...(trace.waiting.length > 0 ? [waitingCard(trace.waiting)] : []),
   ];
 }
 
@@ -178,21 +180,34 @@ function elementsOf(trace, columns, legs) {
       };
     }),
   );
-  const arrows = [{ ...trace, traced: trace.amount }, ...legs].map(({ payer, payee, traced }) => ({
-    data: { source: payer, target: payee, label: money(traced) },
+  const first = trace.waiting.some(({ id }) => id === trace.id) ? "not paid" : money(trace.amount);
+  const labelled = legs.map((leg) => ({ ...leg, label: money(leg.traced) }));
+  const arrows = [{ ...trace, label: first }, ...labelled].map(({ payer, payee, label }) => ({
+    data: { source: payer, target: payee, label },
   }));
   return [...nodes, ...arrows];
 }
 
-/** @param {Trace} trace */
-const legTable = (trace) =>
-  table(trace.legs.slice(0, MAX_LISTED), {
+/** @param {Trace["legs"]} waiting */
+const waitingCard = (waiting) =>
+  card(
+    firstOf("Held or in review, and not paid", waiting.length),
+    el("p", "soft", "This money still counts as resting with its payers."),
+    legTable(waiting, "At stake#"),
+  );
+
+/**
+ * @param {Trace["legs"]} legs
+ * @param {string} tracedHeading
+ */
+const legTable = (legs, tracedHeading) =>
+  table(legs.slice(0, MAX_LISTED), {
     Transfer: ({ id }) => link("transfer", id, short(id, 21)),
     From: ({ payer }) => link("account", payer),
     To: ({ payee }) => link("account", payee),
     "Made (UTC)": (leg) => time(leg.time),
     "Amount#": ({ amount }) => money(amount),
-    "Traced#": ({ traced }) => el("b", {}, money(traced)),
+    [tracedHeading]: ({ traced }) => el("b", {}, money(traced)),
   });
 
 /**

@@ -37,6 +37,7 @@ type Payment = Pick<Transfer, "id" | "payer" | "payee" | "amount" | "time">;
 
 interface Trace extends Payment {
   legs: (Payment & { traced: string })[];
+  waiting: Trace["legs"];
   resting: { account: string; amount: string; ended?: string }[];
   complete: boolean;
 }

@@ -91,7 +91,7 @@ final class RecordsAreReadable implements Checker {
                 .map(first -> first.transfer().payer())
                 .distinct()
                 .forEach(payer -> readAccount(payer, _ -> {}));
-        var last = policy;
+        var last = policy.inFormat(witness.ledger.format());
         read(Results::policy, shown -> require(shown.equals(last), "The last rules are in force", shown, last));
     }
 

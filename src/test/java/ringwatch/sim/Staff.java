@@ -129,7 +129,8 @@ final class Staff {
         var watched = proxy(
                 Service.class,
                 (_, method, arguments) -> method.getName().equals("intake") ? intake : method.invoke(node, arguments));
-        return OutcomeRequest.save(watched, lines, "north", author(host, null), Runnable::run);
+        return OutcomeRequest.save(
+                watched, lines, new Grant("", "north", Grant.Role.BANK), author(host, null), Runnable::run);
     }
 
     private static <T> T proxy(Class<T> type, InvocationHandler handler) {

@@ -130,8 +130,8 @@ class TraceTest {
         staff.save(null, new Event.Flagged(Name.of("SHOP"), Flag.EXEMPT_ACCOUNT, false));
 
         assertThat(trace(staff, origin, 5, WEEK_MICROS))
-                .isEqualTo(
-                        new Trace(List.of(), List.of(new Trace.Rest(Name.of("SHOP"), 100, Trace.End.EXEMPT)), false));
+                .isEqualTo(new Trace(
+                        List.of(), List.of(), List.of(new Trace.Rest(Name.of("SHOP"), 100, Trace.End.EXEMPT)), false));
     }
 
     @Test
@@ -149,8 +149,8 @@ class TraceTest {
 
         assertThat(List.of(old, late))
                 .map(origin -> trace(staff, origin, 5, WEEK_MICROS))
-                .containsOnly(
-                        new Trace(List.of(), List.of(new Trace.Rest(Name.of("A"), 100, Trace.End.FORGOTTEN)), false));
+                .containsOnly(new Trace(
+                        List.of(), List.of(), List.of(new Trace.Rest(Name.of("A"), 100, Trace.End.FORGOTTEN)), false));
         assertThat(trace(staff, fresh, 5, WEEK_MICROS).complete()).isTrue();
     }
 

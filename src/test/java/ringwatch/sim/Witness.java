@@ -107,7 +107,7 @@ final class Witness {
         this.scheduler = scheduler;
         this.ledger = new Ledger(LedgerState.first(config));
         this.firstPolicy = ledger.policy();
-        this.oracle = new Oracle(firstPolicy.rules());
+        this.oracle = new Oracle(firstPolicy);
     }
 
     /** Goes through the log of another cluster, from whose backup this one is restored. */
@@ -127,6 +127,7 @@ final class Witness {
     }
 
     private void take(List<Change> changes) {
+        oracle.reach(ledger.format());
         for (var change : changes) {
             switch (change) {
                 case Change.Accepted accepted ->

@@ -182,6 +182,9 @@ public final class Approvals {
             case Event.Acted(var action)
             when action.verb().resolvesTransfer() ->
                 endAll(request -> isFor(request, action.transferPosition()), Status.OVERTAKEN, action.by(), position);
+            case Event.OutcomeTold(var outcome)
+            when format >= 6 ->
+                endAll(request -> isFor(request, outcome.transferPosition()), Status.OVERTAKEN, outcome.by(), position);
             case Event.TokenRevoked(var hash) ->
                 endAll(request -> Grant.idOf(hash).equals(request.signature().tokenId()), Status.REVOKED, "", position);
             case Event.Operated(Operation.Rotation rotation) -> onFolderToken(rotation.tokenId(), position);

@@ -34,6 +34,9 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Pr
                 when(!sender.isOfFolder() || granted.grant().role() == Grant.Role.ANALYST, granted);
             case Event.TokenEnabled enabled ->
                 when(!sender.isOfFolder() && grantOf(enabled).anyMatch(Grant::disabled), enabled);
+            case Event.OutcomeTold told
+            when told.outcome().paysMinor() > 0 ->
+                when(rules.needsApprovalToRelease(told.outcome().paysMinor()), new Guarded.Data(told));
             // Of any amount, since a small leg can be what links a large payment to a mule. A bank answers for its own
             // payments, and the folder's token could make a bank's.
             case Event.OutcomeTold told ->

@@ -125,6 +125,7 @@ public final class Ledger {
         if (format >= 5 && mayInheritOrphans) {
             approvals.endOrphans(lastPosition);
         }
+        policy = policy.inFormat(format);
         archives.onEntry(entry, placement, format);
         if (!ending.isReached(lastPosition)) {
             age(entry, changes);

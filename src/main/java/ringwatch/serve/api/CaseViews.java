@@ -78,8 +78,15 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    /** Nothing until it has one. */
-    Json.Members outcomes(OutcomeHistory history, boolean withNames) {
+    /** Whether its money moved, and its outcomes once it has one. */
+    Json.Members movement(TransferFile file, boolean withNames) {
+        return json -> {
+            json.writeStringProperty("money", Choices.label(file.movement()));
+            outcomes(file.outcomes(), withNames).write(json);
+        };
+    }
+
+    private Json.Members outcomes(OutcomeHistory history, boolean withNames) {
         return json -> history.kind().ifPresent(kind -> {
             json.writeStringProperty("outcome", Choices.label(kind));
             if (kind == PaymentOutcome.Kind.RETURNED) {
@@ -116,7 +123,7 @@ record CaseViews(Service service, Currency currency) {
                             .orElse(null));
             Json.objects(json, "actions", file.history().entries(), CaseViews::action);
             deadline(file).write(json);
-            outcomes(file.outcomes(), true).write(json);
+            movement(file, true).write(json);
         };
     }
 

@@ -60,8 +60,7 @@ final class OutcomeRoutes {
         var why = Actions.why(call.json(), Action.Verb.REPORT, Actions.MAX_WHY_CHARS);
         var sought = new Sought.ById(Name.of(call.idPrefix() + call.parameter("id")));
         var statement = new Statement(new OutcomeRequest.Line(sought, null, why), "");
-        return OutcomeRequest.save(
-                        service, List.of(statement.line), call.caller().name(), call.author(), call.executor())
+        return OutcomeRequest.save(service, List.of(statement.line), call.caller(), call.author(), call.executor())
                 .thenApply(fates -> fates.getFirst() instanceof Fate.Failed(var receipt)
                         ? OutcomeViews.failure(receipt).reply()
                         : answer(call, statement, fates.getFirst()).reply());
@@ -127,7 +126,7 @@ final class OutcomeRoutes {
             throw Problem.refused("too many outcomes of this token are under way");
         }
         var lines = statements.stream().map(Statement::line).toList();
-        return OutcomeRequest.save(service, lines, call.caller().name(), call.author(), call.executor())
+        return OutcomeRequest.save(service, lines, call.caller(), call.author(), call.executor())
                 .thenApply(fates -> {
                     if (!fates.isEmpty()
                             && fates.stream().allMatch(Fate.Failed.class::isInstance)

@@ -55,12 +55,8 @@ final class TraceRoutes {
     private Json.Members view(Transfer origin, Trace trace) {
         return json -> {
             payment(origin).write(json);
-            Json.objects(json, "legs", trace.legs(), leg -> _ -> {
-                payment(leg.transfer()).write(json);
-                json.writeNumberProperty("position", leg.position());
-                json.writeStringProperty("traced", Amounts.format(leg.tracedMinor(), currency));
-                json.writeNumberProperty("hop", leg.hop());
-            });
+            Json.objects(json, "legs", trace.legs(), this::leg);
+            Json.objects(json, "waiting", trace.waiting(), this::leg);
             Json.objects(json, "resting", trace.resting(), rest -> _ -> {
                 json.writeStringProperty("account", rest.account().toString());
                 json.writeStringProperty("amount", Amounts.format(rest.amountMinor(), currency));
@@ -69,6 +65,15 @@ final class TraceRoutes {
                 }
             });
             json.writeBooleanProperty("complete", trace.complete());
+        };
+    }
+
+    private Json.Members leg(Trace.Leg leg) {
+        return json -> {
+            payment(leg.transfer()).write(json);
+            json.writeNumberProperty("position", leg.position());
+            json.writeStringProperty("traced", Amounts.format(leg.tracedMinor(), currency));
+            json.writeNumberProperty("hop", leg.hop());
         };
     }
 

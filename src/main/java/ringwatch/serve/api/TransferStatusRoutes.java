@@ -63,7 +63,7 @@ final class TransferStatusRoutes {
                             .ifPresent(entry -> Json.object(
                                     json, "resolution", isBank ? CaseViews.deed(entry) : CaseViews.action(entry)));
                     views.deadline(file).write(json);
-                    views.outcomes(file.outcomes(), !isBank).write(json);
+                    views.movement(file, !isBank).write(json);
                 })
                 .withId(id)
                 .reply();

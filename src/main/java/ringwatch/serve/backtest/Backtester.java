@@ -3,9 +3,9 @@ package ringwatch.serve.backtest;
 import java.util.Currency;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.memory.HeapAccount;
-import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Copies;
@@ -19,7 +19,7 @@ import ringwatch.store.Facts;
 public final class Backtester implements Backtests {
     private static final int MAX_OPEN_STEPS = 2;
 
-    private record Present(Notice notice, Rules rules, Cutoff cutoff) {}
+    private record Present(Notice notice, Rules rules, Policy policy) {}
 
     private final Inquiries inquiries;
     private final Router router;
@@ -47,7 +47,7 @@ public final class Backtester implements Backtests {
                 .ofLedger(ledger -> new Present(
                         new Notice(ledger.index(), ledger.announcedThrough()),
                         ledger.policy().rules().completed(currency),
-                        ledger.policy().cutoff()))
+                        ledger.policy()))
                 .thenComposeAsync(
                         read -> switch (read) {
                             case Read.Found<Present>(var present) -> begin(present, positions, change);
@@ -75,7 +75,7 @@ public final class Backtester implements Backtests {
                     openSteps--;
                     result.complete(read);
                 })
-                .start(archive, positions, present.cutoff);
+                .start(archive, positions, present.policy);
         return result;
     }
 

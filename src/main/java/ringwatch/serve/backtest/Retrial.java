@@ -48,15 +48,17 @@ final class Retrial {
 
     private final Workbench bench;
     private final SavedTransfers.Entry entry;
+    private final boolean settlementsStand;
     private final Consumer<Judged> done;
     private final Job job;
     private final Trial underInForce = new Trial();
     private final Trial underTried = new Trial();
     private int unended;
 
-    Retrial(Workbench bench, SavedTransfers.Entry entry, Consumer<Judged> done) {
+    Retrial(Workbench bench, SavedTransfers.Entry entry, boolean settlementsStand, Consumer<Judged> done) {
         this.bench = bench;
         this.entry = entry;
+        this.settlementsStand = settlementsStand;
         this.done = done;
         this.job = bench.newJob(this::report);
     }
@@ -96,7 +98,9 @@ final class Retrial {
 
     private Subject subject(Rules rules) {
         return new Subject(
-                entry.position(), entry.transfer(), new Policy(rules, entry.highRiskCountries(), entry.cutoff()));
+                entry.position(),
+                entry.transfer(),
+                new Policy(rules, entry.highRiskCountries(), entry.cutoff(), settlementsStand));
     }
 
     private <T> Search<T> begin(BiConsumer<Reads, Consumer<Optional<T>>> work) {

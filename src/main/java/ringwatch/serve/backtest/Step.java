@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
 import ringwatch.cluster.reads.FailureLog;
 import ringwatch.cluster.reads.Job;
@@ -37,6 +37,7 @@ final class Step {
     private final List<Judged> judged = new ArrayList<>();
     private long lastBeginNanos;
     private int underWay;
+    private boolean settlementsStand;
 
     Step(Router router, Notice notice, Workbench bench, Rules inForce, Rules tried, Consumer<Read<Result>> done) {
         this.router = router;
@@ -48,8 +49,9 @@ final class Step {
         this.done = done;
     }
 
-    void start(SavedTransfers archive, long[] positions, Cutoff cutoff) {
-        router.run(finding, reads -> archive.find(positions, cutoff, reads, this::onFound));
+    void start(SavedTransfers archive, long[] positions, Policy present) {
+        settlementsStand = present.settlementsStand();
+        router.run(finding, reads -> archive.find(positions, present.cutoff(), reads, this::onFound));
         router.loop().after(FINDING_NANOS, () -> {
             if (!finding.isCalledOff()) {
                 finding.callOff();
@@ -74,7 +76,7 @@ final class Step {
     private void goOn() {
         boolean inTime = judged.isEmpty() || router.loop().nowNanos() - lastBeginNanos < 0;
         for (; inTime && underWay < SIDE_BY_SIDE && !waiting.isEmpty(); underWay++) {
-            new Retrial(bench, waiting.remove(), this::onJudged).start(router.loop(), inForce, tried);
+            new Retrial(bench, waiting.remove(), settlementsStand, this::onJudged).start(router.loop(), inForce, tried);
         }
         if (underWay == 0) {
             judged.sort(Comparator.comparingLong(Judged::position));

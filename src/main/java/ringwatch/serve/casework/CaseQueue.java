@@ -109,14 +109,14 @@ public final class CaseQueue {
         boolean byLargest = filter.view == View.MINE || filter.view == View.CLOSED;
         new ListMerge<Hit, Hits>(
                         reads,
-                        limit,
+                        limit + 1,
                         filter.view == View.UNRESOLVED ? search::sift : (hits, then) -> then.accept(hits),
                         hits -> reads.<Hit, Row>askAll(
                                 hits.items(),
                                 hit -> AlertSink.shardOf(archive.keys, hit.caseId),
                                 hit -> new RowOf(hit.caseId, hit.number, byLargest, through),
-                                rows -> done.accept(
-                                        new Listing<>(rows, hits.gaveUpAt() == null && search.isComplete()))))
+                                rows -> done.accept(new Listing<>(rows, hits.gaveUpAt() == null && search.isComplete())
+                                        .first(limit))))
                 .gather(sources, Rank.FIRST);
     }
 

@@ -213,14 +213,13 @@ public final class Casework {
 
     /** Where a transfer's money went. */
     public CompletableFuture<Read<Trace>> trace(TransferFile origin, int hops, long withinMicros) {
-        CompletableFuture<Read<Trace>> traced = inquiries.ofShards(
-                ledger -> new Tracer.Bounds(hops, withinMicros, ledger.format() >= 5),
-                bounds -> (moment, reads, done) -> readers.tracer.trace(reads, origin, bounds, moment, found(done)));
+        CompletableFuture<Read<Trace>> traced = inquiries.ofShards((moment, reads, done) ->
+                readers.tracer.trace(reads, origin, new Tracer.Bounds(hops, withinMicros), moment, found(done)));
         // The ledger is asked last, since a cutoff may come while the edges are read.
         return after(
                 traced,
                 trace -> inquiries.ofLedger(
-                        ledger -> !origin.isUndone() && Tracer.mayHaveForgotten(ledger, origin, trace, withinMicros)
+                        ledger -> origin.keptMinor() > 0 && Tracer.mayHaveForgotten(ledger, origin, trace, withinMicros)
                                 ? trace.overForgottenEdges()
                                 : trace));
     }

@@ -37,7 +37,7 @@ record Checked(long through, LongPredicate isOwed, Map<Long, OutcomeSink.Told> w
     Checked withWaitingUndoings(Ledger ledger) {
         var found = new HashMap<Long, OutcomeSink.Told>();
         ledger.approvals().waiting().forEach(request -> {
-            if (request.change().event() instanceof Event.OutcomeTold(var outcome)) {
+            if (request.change().event() instanceof Event.OutcomeTold(var outcome) && outcome.undoes()) {
                 found.put(outcome.transferPosition(), new OutcomeSink.Told(request.position(), outcome));
             }
         });

@@ -49,6 +49,10 @@ final class MoneyFlow {
             movableMinor += hop < money.length - 1 ? minor : 0;
         }
 
+        int fewestHops() {
+            return (int) Arrays.stream(money).takeWhile(minor -> minor == 0).count();
+        }
+
         boolean lacksNext() {
             return !hasPaymentDue && (movableMinor > 0 || money[money.length - 1] > 0);
         }
@@ -67,9 +71,10 @@ final class MoneyFlow {
     private final List<Unread> unread = new ArrayList<>();
     private final LongSet withoutDetails = new LongLinkedOpenHashSet();
     private final List<Trace.Leg> legs = new ArrayList<>();
+    private final List<Trace.Leg> waiting = new ArrayList<>();
 
     /** If it {@code guesses}, it goes on past what it lacks, as if that led nowhere. That finds more to read at once, but no answer. */
-    MoneyFlow(Tracer.Leg origin, Place place, int hops, Payments payments, boolean guesses) {
+    MoneyFlow(TransferFile origin, Place place, int hops, Payments payments, boolean guesses) {
         var first = payments.account(origin.transfer().payee());
         this.payments = payments;
         this.hops = hops;
@@ -92,7 +97,7 @@ final class MoneyFlow {
 
     Trace trace() {
         var all = holders.stream().map(Holder::rest).toList();
-        return new Trace(legs, all, all.stream().allMatch(rest -> rest.end() == null));
+        return new Trace(legs, waiting, all, all.stream().allMatch(rest -> rest.end() == null));
     }
 
     private boolean isNextSure() {
@@ -126,13 +131,22 @@ final class MoneyFlow {
             withoutDetails.add(payment.ref);
             return;
         }
+        if (detailed.isWaiting) {
+            long atStake = Math.min(from.movableMinor, detailed.transfer.amountMinor());
+            waiting.add(new Trace.Leg(detailed.transfer, Ref.position(payment.ref), atStake, from.fewestHops() + 1));
+            return;
+        }
         legs.add(new Trace.Leg(detailed.transfer, Ref.position(payment.ref), traced, fewest));
         if (to.lacksNext()) {
             expect(to, payments.nextOfPayee(detailed));
         }
     }
 
-    private void expect(Holder holder, Next next) {
+    private void expect(Holder holder, Next first) {
+        var next = first;
+        while (holder.movableMinor == 0 && next instanceof Detailed known && known.isWaiting) {
+            next = payments.nextOfPayer(known);
+        }
         if (next instanceof Paid payment && holder.movableMinor > 0) {
             holder.hasPaymentDue = true;
             due.add(payment);

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.sink.Movement;
 
 /**
  * What a trace has read so far: stretches of accounts' outgoing edges, and the transfers of those that carry its money. It keeps few
@@ -109,7 +110,7 @@ final class Payments {
     /** Its payments after this place have not been read. */
     record Unread(Account account, Place after) implements Next {}
 
-    /** Until it is {@link Detailed}, it may yet turn out to be undone or another account's. */
+    /** Until it is {@link Detailed}, it may yet turn out to be undone, waiting or another account's. */
     static sealed class Paid implements Next {
         final Account payer;
         final long timeMicros;
@@ -136,12 +137,14 @@ final class Payments {
     static final class Detailed extends Paid {
         final Transfer transfer;
         final Account payee;
+        final boolean isWaiting;
         private @Nullable Next payersNext;
         private @Nullable Next payeesNext;
 
-        private Detailed(long ref, Transfer transfer, Account payer, Account payee, long keptMinor) {
-            super(payer, transfer.timeMicros(), ref, keptMinor);
-            this.transfer = transfer;
+        private Detailed(long ref, TransferFile file, Account payer, Account payee) {
+            super(payer, file.transfer().timeMicros(), ref, file.keptMinor());
+            this.transfer = file.transfer();
+            this.isWaiting = file.movement() == Movement.WAITING;
             this.payee = payee;
         }
     }
@@ -153,11 +156,11 @@ final class Payments {
         return accounts.computeIfAbsent(name, _ -> new Account(name, accounts.size()));
     }
 
-    /** @param keptMinor how much of it stayed with its payee */
-    void add(long ref, Transfer transfer, long keptMinor) {
+    void add(long ref, TransferFile file) {
+        var transfer = file.transfer();
         var payer = account(transfer.payer());
-        payer.cameBack += keptMinor < transfer.amountMinor() ? 1 : 0;
-        byRef.put(ref, new Detailed(ref, transfer, payer, account(transfer.payee()), keptMinor));
+        payer.cameBack += file.keptMinor() < transfer.amountMinor() ? 1 : 0;
+        byRef.put(ref, new Detailed(ref, file, payer, account(transfer.payee())));
     }
 
     int accountsMet() {
@@ -210,7 +213,7 @@ final class Payments {
             var detailed = byRef.get(place.ref);
             if (detailed == null) {
                 return new Paid(account, place.timeMicros, place.ref, stretch.edges[i * STRIDE + 1]);
-            } else if (detailed.amountMinor > 0 && detailed.payer.number == account.number) {
+            } else if ((detailed.amountMinor > 0 || detailed.isWaiting) && detailed.payer.number == account.number) {
                 return detailed;
             }
         }

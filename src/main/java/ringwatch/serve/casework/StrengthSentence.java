@@ -98,6 +98,8 @@ public final class StrengthSentence {
 
     private Optional<String> rejectedLeg() {
         return exhibit.gradedLegs(rules).stream()
+                .filter(leg -> leg.outcomes().entries().stream()
+                        .allMatch(told -> told.position() > exhibit.alert().position()))
                 .flatMap(leg -> leg.history().resolution().stream())
                 .filter(entry -> entry.action().verb() == Action.Verb.REJECT
                         && entry.position() < exhibit.alert().position())

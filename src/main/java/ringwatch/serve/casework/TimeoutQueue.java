@@ -13,11 +13,12 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.Movement;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
-/** Lists the transfers that timed out and that nobody has released or rejected, in the order of their decisions. */
+/** Lists the transfers that timed out and still wait, in the order of their decisions. */
 public final class TimeoutQueue {
     /** Only other shards can tell the clean from the flagged, so many are asked for once the first have not filled the page. */
     private static final int MIN_PER_FURTHER_QUESTION = 125;
@@ -53,7 +54,7 @@ public final class TimeoutQueue {
     private final Archive archive;
     private final Standings standings;
 
-    /** In the feed of decisions. A resolution is final, as is forgetting, and the feed grows only at its end. So they stay true. */
+    /** In the feed of decisions. The end of a wait is final, as is forgetting, and the feed grows only at its end. So they stay true. */
     private final ShardMemory<Runs<Long>> resolved;
 
     TimeoutQueue(Archive archive, Standings standings, Supplier<Object> holdings) {
@@ -93,10 +94,10 @@ public final class TimeoutQueue {
                             .filter(hit -> rows.containsKey(hit.rank))
                             .toList());
                 });
-        new ListMerge<Hit, Hits>(reads, limit, sieve, hits -> {
+        new ListMerge<Hit, Hits>(reads, limit + 1, sieve, hits -> {
                     var page = hits.items().stream().map(hit -> Objects.requireNonNull(rows.get(hit.rank)));
                     done.accept(new Page(
-                            new Listing<>(page.toList(), hits.gaveUpAt() == null),
+                            new Listing<>(page.toList(), hits.gaveUpAt() == null).first(limit),
                             moment.lastPosition(),
                             checkedThrough));
                 })
@@ -138,7 +139,7 @@ public final class TimeoutQueue {
                                 return Optional.empty();
                             }
                             var file = archive.transfer(shard, position);
-                            boolean isResolved = file.history().resolution().isPresent();
+                            boolean isResolved = file.movement() != Movement.WAITING;
                             runs.add(after[0], isResolved ? number : number - 1);
                             return Optional.of(new Hit(Rank.of(number), file))
                                     .filter(_ -> !isResolved

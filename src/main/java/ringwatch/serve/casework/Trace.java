@@ -11,10 +11,11 @@ import ringwatch.base.model.Transfer;
  * Where one transfer's money went. What rests adds up to its amount.
  *
  * @param legs the later payments that carry some, by time and then position
+ * @param waiting the payments that would have carried some, had they been paid. That money is still counted with their payers
  * @param resting largest first
  * @param complete false if some of the money went on beyond a bound, or may have from an exempt account or by a forgotten payment
  */
-public record Trace(List<Leg> legs, List<Rest> resting, boolean complete) {
+public record Trace(List<Leg> legs, List<Leg> waiting, List<Rest> resting, boolean complete) {
     public Trace {
         resting = resting.stream()
                 .filter(rest -> rest.amountMinor > 0)
@@ -38,7 +39,7 @@ public record Trace(List<Leg> legs, List<Rest> resting, boolean complete) {
         FORGOTTEN
     }
 
-    /** With a part of the transfer that has gone back to its payer, and is not followed from there. */
+    /** With a part of the transfer that is with its payer, and is not followed from there. */
     Trace withReturn(Name payer, long returnedMinor) {
         var all = new LinkedHashMap<Name, Rest>();
         resting.forEach(rest -> all.put(rest.account, rest));
@@ -46,13 +47,14 @@ public record Trace(List<Leg> legs, List<Rest> resting, boolean complete) {
                 payer,
                 new Rest(payer, returnedMinor, null),
                 (had, _) -> new Rest(payer, had.amountMinor + returnedMinor, had.end));
-        return new Trace(legs, List.copyOf(all.values()), complete);
+        return new Trace(legs, waiting, List.copyOf(all.values()), complete);
     }
 
     /** A missing payment changes what every later one carries, so no account's sum is sure. */
     Trace overForgottenEdges() {
         return new Trace(
                 legs,
+                waiting,
                 resting.stream()
                         .map(rest -> new Rest(rest.account, rest.amountMinor, End.FORGOTTEN))
                         .toList(),

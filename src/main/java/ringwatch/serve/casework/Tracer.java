@@ -13,15 +13,13 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
-import ringwatch.pipeline.sink.OutcomeSink;
-import ringwatch.pipeline.sink.Undoings;
+import ringwatch.pipeline.sink.Movement;
 import ringwatch.serve.casework.Payments.Place;
 import ringwatch.serve.casework.Payments.Stretch;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
-import ringwatch.store.Transfers;
 
 /**
  * Reads what a {@link MoneyFlow} needs. It plays the flow on what it has, reads all that this lacked in one round, and plays it again.
@@ -40,22 +38,18 @@ final class Tracer {
     private static final int MAX_TRANSFERS = 50_000;
     private static final int MAX_EDGES = 500_000;
 
-    /** @param lessReturns whether partial returns can be asked for, which takes format 5 */
-    record Bounds(int hops, long withinMicros, boolean lessReturns) {}
+    record Bounds(int hops, long withinMicros) {}
 
     @WireId(744)
     record PaidAfter(Name account, Place after, long untilMicros, int most, long announcedThrough, long position)
             implements Question.Query<Stretch> {}
 
+    /** Only nodes of 0.3.0 ask this. */
     @WireId(745)
     record LegAt(long savedAt, long position, @Since(5) boolean withReturns) implements Question.Query<Leg> {}
 
     record Leg(
-            Transfer transfer, boolean isUndone, @Since(5) long returnedMinor) {
-        long keptMinor() {
-            return isUndone ? 0 : transfer.amountMinor() - returnedMinor;
-        }
-    }
+            Transfer transfer, boolean isUndone, @Since(5) long returnedMinor) {}
 
     private final Archive archive;
     private final Edges edges;
@@ -68,36 +62,28 @@ final class Tracer {
     void serve(Answers answers) {
         answers.serve(PaidAfter.class, Stretch.class, (_, ask) -> stretch(ask));
         answers.serve(LegAt.class, Leg.class, (shard, ask) -> {
-            var transfer = Transfers.at(archive.facts, shard, ask.savedAt).transfer();
+            var file = archive.transfer(shard, ask.savedAt);
             return new Leg(
-                    transfer,
-                    Undoings.isUndone(archive.keys, archive.facts, transfer.id(), ask.savedAt, ask.position),
-                    ask.withReturns
-                            ? new OutcomeHistory(OutcomeSink.of(archive.facts, shard, ask.savedAt, ask.position))
-                                    .returnedMinor()
-                            : 0);
+                    file.transfer(), file.keptMinor() == 0, file.outcomes().returnedMinor());
         });
     }
 
-    /** What was rejected or returned rests with its payer. */
+    /** What waits, or was rejected or returned, rests with its payer. */
     void trace(Reads reads, TransferFile origin, Bounds bounds, Inquiries.Moment moment, Consumer<Trace> done) {
         var transfer = origin.transfer();
-        int shard = archive.keys.shard(transfer.id());
-        reads.ask(shard, new LegAt(origin.position(), moment.lastPosition(), bounds.lessReturns), leg -> {
-            Consumer<Trace> then =
-                    trace -> done.accept(trace.withReturn(transfer.payer(), transfer.amountMinor() - leg.keptMinor()));
-            if (leg.isUndone) {
-                then.accept(new Trace(List.of(), List.of(), true));
-            } else if (origin.position() <= moment.cutoff().edges()) {
-                then.accept(new Trace(
-                        List.of(),
-                        List.of(new Trace.Rest(transfer.payee(), leg.keptMinor(), Trace.End.FORGOTTEN)),
-                        false));
-            } else {
-                var start = new Place(transfer.timeMicros(), Ref.of(origin.position(), shard));
-                new Search(reads, leg, start, bounds, moment, then).goOn();
-            }
-        });
+        Consumer<Trace> then =
+                trace -> done.accept(trace.withReturn(transfer.payer(), transfer.amountMinor() - origin.keptMinor()));
+        if (origin.movement() != Movement.PAID) {
+            var itself = new Trace.Leg(transfer, origin.position(), transfer.amountMinor(), 0);
+            then.accept(new Trace(
+                    List.of(), origin.movement() == Movement.WAITING ? List.of(itself) : List.of(), List.of(), true));
+        } else if (origin.position() <= moment.cutoff().edges()) {
+            var rest = new Trace.Rest(transfer.payee(), origin.keptMinor(), Trace.End.FORGOTTEN);
+            then.accept(new Trace(List.of(), List.of(), List.of(rest), false));
+        } else {
+            var start = new Place(transfer.timeMicros(), Ref.of(origin.position(), archive.keys.shard(transfer.id())));
+            new Search(reads, origin, start, bounds, moment, then).goOn();
+        }
     }
 
     /** Whether a payment that belongs in a trace may have left the graph. */
@@ -140,7 +126,7 @@ final class Tracer {
 
     private final class Search {
         private final Reads reads;
-        private final Leg origin;
+        private final TransferFile origin;
         private final Place start;
         private final Bounds bounds;
         private final Inquiries.Moment moment;
@@ -150,7 +136,13 @@ final class Tracer {
         private int edgesRead;
         private int awaited;
 
-        Search(Reads reads, Leg origin, Place start, Bounds bounds, Inquiries.Moment moment, Consumer<Trace> done) {
+        Search(
+                Reads reads,
+                TransferFile origin,
+                Place start,
+                Bounds bounds,
+                Inquiries.Moment moment,
+                Consumer<Trace> done) {
             this.reads = reads;
             this.origin = origin;
             this.start = start;
@@ -172,16 +164,9 @@ final class Tracer {
             }
             awaited = 2;
             readStretches(flow.unread());
-            reads.<Long, Leg>askAll(
-                    refs,
-                    Ref::idShard,
-                    ref -> new LegAt(Ref.position(ref), moment.lastPosition(), bounds.lessReturns),
-                    legs -> {
-                        IntStream.range(0, refs.size())
-                                .forEach(i -> payments.add(
-                                        refs.get(i),
-                                        legs.get(i).transfer,
-                                        legs.get(i).keptMinor()));
+            reads.<Long, TransferFile>askAll(
+                    refs, Ref::idShard, ref -> new Archive.TransferAt(Ref.position(ref)), files -> {
+                        IntStream.range(0, refs.size()).forEach(i -> payments.add(refs.get(i), files.get(i)));
                         onRead();
                     });
         }

@@ -1,8 +1,8 @@
 package ringwatch.serve.casework;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
@@ -10,6 +10,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.Movement;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.StoredTransfer;
 
@@ -69,21 +70,33 @@ public record TransferFile(
         return findings.isEmpty() && stored.position() > checkedThrough;
     }
 
-    /** Rejected, here or by a bank, or returned in full. */
-    boolean isUndone() {
-        return outcomes.undoing().isPresent()
-                || history.resolution()
-                        .filter(entry -> entry.action().verb() == Action.Verb.REJECT)
-                        .isPresent();
+    public Movement movement() {
+        return Movement.of(
+                outcomes.entries(),
+                history.resolution().map(entry -> entry.action().verb()).orElse(null),
+                !lacksRow() && !wasStopped());
+    }
+
+    /** How much of it is with its payee. */
+    long keptMinor() {
+        return movement() == Movement.PAID ? transfer().amountMinor() - outcomes.returnedMinor() : 0;
+    }
+
+    /** For a refusal to release or reject one that is not {@linkplain #isWaiting waiting}. */
+    public String whyNotWaiting() {
+        return outcomes.kind()
+                .map(kind -> "the transfer waits no longer: its bank has said that it was "
+                        + kind.name().toLowerCase(Locale.ROOT))
+                .orElse(wasStopped() ? "the transfer waits no longer" : "the transfer is neither held nor in review");
     }
 
     public boolean lacksRow() {
         return stored.row() == null && stored.payment() instanceof Event.Live;
     }
 
-    /** Held or in review, and neither released nor rejected. */
+    /** Held or in review, with neither a resolution nor an outcome. */
     public boolean isWaiting() {
-        return wasStopped() && history.resolution().isEmpty();
+        return wasStopped() && movement() == Movement.WAITING;
     }
 
     /** Held or in review, whether or not someone has resolved it since. */

@@ -2,6 +2,8 @@ package ringwatch.tools.oracle;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 
@@ -22,8 +24,12 @@ final class Leg implements Step {
 
     private long returned;
 
-    /** The position of its rejection, or of the return that made it whole. */
-    long undoneAt = Long.MAX_VALUE;
+    private long rejectedHereAt = Long.MAX_VALUE;
+
+    /** For the position of each outcome, whether the outcomes through it undo the transfer. */
+    private @Nullable TreeMap<Long, Boolean> outcomes;
+
+    private boolean wasRejectedByABank;
 
     Leg(Name id, long position, long forgottenThrough, Account payer, Account payee, long amount, long time) {
         this.id = id;
@@ -36,16 +42,23 @@ final class Leg implements Step {
     }
 
     void resolve(long at, boolean rejected) {
-        undoneAt = !resolved && rejected ? Math.min(undoneAt, at) : undoneAt;
+        rejectedHereAt = !resolved && rejected ? at : rejectedHereAt;
         resolved = true;
     }
 
     /** It adds the returns up itself, and does not take the event's word that it undoes the transfer. */
     void conclude(long at, PaymentOutcome outcome) {
         returned += outcome.amountMinor();
-        if (outcome.kind() == PaymentOutcome.Kind.REJECTED || returned >= amount) {
-            undoneAt = Math.min(undoneAt, at);
+        wasRejectedByABank |= outcome.kind() == PaymentOutcome.Kind.REJECTED;
+        if (outcomes == null) {
+            outcomes = new TreeMap<>();
         }
+        outcomes.put(at, wasRejectedByABank || returned >= amount);
+    }
+
+    boolean isUndoneBefore(long judged, boolean settlementsStand) {
+        var told = outcomes == null ? null : outcomes.lowerEntry(judged);
+        return (told != null && told.getValue()) || (rejectedHereAt < judged && (told == null || !settlementsStand));
     }
 
     boolean sees(Leg other) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Invariant;
@@ -25,7 +26,7 @@ import ringwatch.base.model.Transfer;
 public final class Oracle {
     private record Entry(Leg leg, Transfer transfer, Policy policy) {
         Strength strength() {
-            return new Strength(leg, policy.rules());
+            return new Strength(leg, policy.rules(), policy.settlementsStand());
         }
     }
 
@@ -45,7 +46,16 @@ public final class Oracle {
     }
 
     public Oracle(Rules first) {
-        policy = new Policy(first, List.of());
+        this(new Policy(first, List.of(), Cutoff.NONE, true));
+    }
+
+    public Oracle(Policy first) {
+        policy = first;
+    }
+
+    /** The events that follow are of this format. */
+    public void reach(int format) {
+        policy = policy.inFormat(format);
     }
 
     /** Takes the events in the order of their positions, with their stamps, and without the void ones. */

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import ringwatch.base.model.Rules;
 
 /** The definitions of a strong ring, chain and path for one judged transfer, under the graded policy. It searches for none. */
-record Strength(Leg judged, Rules rules) {
+record Strength(Leg judged, Rules rules, boolean settlementsStand) {
     private static final long HOUR = TimeUnit.HOURS.toMicros(1);
     private static final int MOST_HOLDERS = 10;
 
@@ -51,7 +51,7 @@ record Strength(Leg judged, Rules rules) {
     }
 
     boolean isUndone(Leg leg) {
-        return leg.undoneAt < judged.position;
+        return leg.isUndoneBefore(judged.position, settlementsStand);
     }
 
     private boolean isClose(Step step, Account mule, List<Leg> legs) {

@@ -56,15 +56,15 @@ class QueuesTest {
                                 && reasons.contains(alert.evidence().kind()))
                         .sorted(ORDERS.get(view))
                         .filter(alert -> listed.add(alert.caseId()))
-                        .limit(limit);
+                        .toList();
 
                 var queue = office.queue(view, reasons, least, limit);
 
-                assertThat(queue.complete()).isTrue();
+                assertThat(queue.complete()).isEqualTo(expected.size() <= limit);
                 assertThat(queue.items())
                         .as("seed %d, %s", seed, view)
                         .map(CaseQueue.Row::alert)
-                        .isEqualTo(expected.toList());
+                        .isEqualTo(expected.stream().limit(limit).toList());
             }
         }
     }

@@ -101,14 +101,14 @@ class StandingsTest {
     }
 
     @Test
-    void aTimeoutThatItsBankHasUndoneIsNotClean() {
+    void aTimeoutThatItsBankHasUndoneWaitsNoLonger() {
         var rejected = office.timeout("rejected");
         var returned = office.timeout("returned");
         var other = office.timeout("other");
         office.undo(rejected, PaymentOutcome.Kind.REJECTED);
         office.undo(returned, PaymentOutcome.Kind.RETURNED);
 
-        assertThat(listed(office, LateCheck.FLAGGED)).containsExactly(rejected, returned);
+        assertThat(listed(office, LateCheck.FLAGGED)).isEmpty();
         assertThat(listed(office, LateCheck.CLEAN)).containsExactly(other);
     }
 
