@@ -11,6 +11,7 @@ import ringwatch.base.input.EventParser;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 import ringwatch.tools.dataset.EarlierReleases;
+import ringwatch.tools.dataset.FileOptions;
 import ringwatch.tools.dataset.Importer;
 import ringwatch.tools.legacy.EarlierImports;
 

@@ -12,6 +12,7 @@ import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.dataset.FileOptions;
 import ringwatch.tools.dataset.Submitter;
 
 @Command(name = "submit", description = "Submits a file of transfers in order, and prints one JSON line for each.")

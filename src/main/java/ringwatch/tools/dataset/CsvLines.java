@@ -41,6 +41,11 @@ final class CsvLines implements Closeable {
             return new Line(number, new String[0], false, problem);
         }
 
+        /** Empty beyond its last. */
+        String cell(int place) {
+            return place < cells.length ? cells[place] : "";
+        }
+
         /** As does a line of a table that has another separator. */
         boolean holdsOneCell() {
             int last = cells.length - 1;

@@ -3,9 +3,11 @@ package ringwatch.tools.dataset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * All that decides what a CSV file's bytes mean. A cluster stores it as JSON, so the names of its components, and of theirs,
@@ -13,15 +15,20 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param stated those of the user's options that matter for this file
  * @param surplusCells how many empty cells every row has beyond its header's
- * @param currencyPlaces those of the unknown columns that hold nothing but units of money, counted from 0
+ * @param unnamedColumns how many columns with values follow the last one that has a name
+ * @param isClosed it accounts for every column. One of release 0.3.0 does not: that release went by the others' names and values
  */
 public record Dialect(
         ReadOptions stated,
         char separator,
         long headerLine,
         int surplusCells,
-        List<Integer> currencyPlaces,
-        Conventions conventions) {
+        int unnamedColumns,
+        Conventions conventions,
+        boolean isClosed) {
+    /** Release 0.3.0 needs this field, should a cluster go back to it. */
+    private static final String CURRENCY_PLACES = "currencyPlaces";
+
     /**
      * For the cells that can be read two ways. Where one is empty, such cells are refused.
      *
@@ -39,15 +46,36 @@ public record Dialect(
     }
 
     static Dialect fromJson(String json) {
-        return JsonMapper.shared().readValue(json, Dialect.class);
+        var tree = (ObjectNode) JsonMapper.shared().readTree(json);
+        tree.remove(CURRENCY_PLACES);
+        if (!tree.has("isClosed")) {
+            tree.put("isClosed", false)
+                    .put("unnamedColumns", 0)
+                    .withObject("/stated/meanings")
+                    .put("ignoresOthers", false)
+                    .set("directions", JsonMapper.shared().valueToTree(Directions.NONE));
+        }
+        return JsonMapper.shared().treeToValue(tree, Dialect.class);
     }
 
     String toJson() {
-        return JsonMapper.shared().writeValueAsString(this);
+        ObjectNode tree = JsonMapper.shared().valueToTree(this);
+        tree.putArray(CURRENCY_PLACES);
+        return tree.toString();
     }
 
-    Dialect with(int surplus, List<Integer> currencies, Conventions settled) {
-        return new Dialect(stated, separator, headerLine, surplus, currencies, settled);
+    Dialect with(int surplus, Conventions settled) {
+        return new Dialect(stated, separator, headerLine, surplus, unnamedColumns, settled, isClosed);
+    }
+
+    /** As it is, but without the guesses of release 0.3.0. */
+    Dialect closed() {
+        return new Dialect(stated, separator, headerLine, surplusCells, unnamedColumns, conventions, true);
+    }
+
+    /** The options that give its rows today. Release 0.3.0 read no history's bank. */
+    ReadOptions options() {
+        return isClosed ? stated : stated.with(stated.meanings().over(Meanings.ignoring(Set.of("bank"))));
     }
 
     /** In words, for a person to check. */

@@ -2,22 +2,19 @@ package ringwatch.tools.dataset;
 
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.input.Currencies;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.input.NonValues;
 import ringwatch.tools.dataset.Dialect.Conventions;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
+import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /**
  * Settles a file's {@link Dialect} from the user's options and what the whole file shows. Nothing else infers how a file is read.
@@ -36,7 +33,6 @@ final class DialectSurvey {
     private final Hints<DateOrder> dottedOrders;
     private final Header header;
     private int surplusCells;
-    private List<Integer> currencyPlaces = List.of();
 
     DialectSurvey(DataFile file, FileKind kind, ReadOptions options, EventParser parser) throws IOException {
         this.file = file;
@@ -44,7 +40,9 @@ final class DialectSurvey {
         this.parser = parser;
         header = new Layout(file, kind, options, null).header();
         boolean needsQuotes = options.quotes().isPresent() && hasStrayQuotes(file, header, options);
-        var stated = options.narrowedTo(file, header, needsQuotes);
+        UnseenLineEnds.requireNothingAppended(file, header);
+        int unnamedColumns = unnamedColumns(options, options.quotes().filter(_ -> needsQuotes));
+        var stated = options.narrowedTo(file, header, needsQuotes, unnamedColumns);
         marks = new Hints<>(
                 "amount",
                 stated.decimalMark(),
@@ -57,13 +55,13 @@ final class DialectSurvey {
                 header.separator(),
                 header.line(),
                 0,
-                List.of(),
-                new Conventions(stated.decimalMark(), false, stated.dateOrder(), stated.dateOrder()));
+                unnamedColumns,
+                new Conventions(stated.decimalMark(), false, stated.dateOrder(), stated.dateOrder()),
+                true);
     }
 
     Dialect settle() throws IOException {
         surplusCells = surplusOfEveryRow();
-        currencyPlaces = kind.hasValues() ? placesOfCurrencies() : List.of();
         var open = Stream.<Hints<?>>of(marks, orders, dottedOrders)
                 .filter(hints -> kind.hasValues() && hints.stated.isEmpty())
                 .collect(Collectors.toSet());
@@ -110,35 +108,24 @@ final class DialectSurvey {
         return found.stream().min(Integer::compare).orElse(0);
     }
 
-    /** No list has every name for a currency. The pass ends when each column has shown other text, mostly in the first row. */
-    private List<Integer> placesOfCurrencies() throws IOException {
-        var stated = outline.stated();
-        var left = new TreeSet<>(new QualifierColumns(header, stated.meanings(), List.of()).unknownPlaces());
-        var filled = new HashSet<Integer>();
-        try (var records = new Records(file.copy(), header, stated, stated.quotes())) {
-            for (var line = records.next(); line != null && !left.isEmpty(); line = records.next()) {
-                var cells = line.cells();
-                boolean fits = cells.length >= header.namedWidth()
-                        && cells.length <= header.names().size() + surplusCells;
-                if (fits && line.problem() == null) {
-                    left.removeIf(place -> isOtherText(cells[place].strip()));
-                    left.stream()
-                            .filter(place -> isCurrency(cells[place].strip()))
-                            .forEach(filled::add);
+    /** Where some rows stop short of the header's empty cells, a separator inside a value may have filled those of the others. */
+    private int unnamedColumns(ReadOptions options, Optional<Quotes> quotes) throws IOException {
+        int named = header.namedWidth();
+        int all = header.names().size();
+        int filled = named;
+        try (var records = new Records(file.copy(), header, options, quotes)) {
+            for (var line = records.next(); line != null && named < all; line = records.next()) {
+                if (line.cells().length >= named && line.cells().length < all) {
+                    return 0;
+                }
+                for (int place = filled; place < all && line.cells().length == all; place++) {
+                    filled = line.cell(place).isBlank() ? filled : place + 1;
                 }
             }
         } catch (BadInput _) {
             // The reading that counts stops at the same place, and says why.
         }
-        return left.stream().filter(filled::contains).toList();
-    }
-
-    private static boolean isOtherText(String cell) {
-        return !cell.isEmpty() && !isCurrency(cell) && !NonValues.isNone(cell);
-    }
-
-    private static boolean isCurrency(String cell) {
-        return Currencies.isUnit(cell) || Currencies.isUnmistakable(cell);
+        return filled - named;
     }
 
     /** Each pass but the last drops a convention, and the last ends at the first rows that back the others. */
@@ -172,9 +159,7 @@ final class DialectSurvey {
                 outline.separator() == ',' && outline.stated().hasThreeDecimals() && marks.allow(DecimalMark.POINT);
         var dotted = dottedOrders.stated.or(() -> Optional.of(DateOrder.DMY).filter(dottedOrders::allow));
         return outline.with(
-                surplusCells,
-                currencyPlaces,
-                new Conventions(marks.convention(), isPointUsual, orders.convention(), dotted));
+                surplusCells, new Conventions(marks.convention(), isPointUsual, orders.convention(), dotted));
     }
 
     /** What the cells of a column that can be read only one way show about those that can be read both ways. */

@@ -2,11 +2,9 @@ package ringwatch.tools.dataset;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.input.States;
 
 /** The files of a data set, in the order they are loaded: history comes last, so that a backtest of it sees the flags. */
 public enum FileKind {
@@ -14,15 +12,25 @@ public enum FileKind {
     IDENTIFIERS(List.of("customer", "kind", "value"), List.of("remove")),
     HIGH_RISK(List.of("country"), List.of("remove")),
     FLAGS(List.of("subject", "flag"), List.of("remove")),
-    HISTORY(List.of("id", "payer", "payee", "amount", "time"), List.of("currency", "payee_country")),
+    HISTORY(
+            List.of("id", "payer", "payee", "amount", "time"),
+            List.of("currency", "payee_country", FileKind.TIME_ZONE)),
     LIVE(
             List.of("id", "payer", "payee", "amount"),
-            List.of("time", "currency", "payee_country", EventParser.RESEND_TIME, EventParser.RESEND_KEY));
+            List.of(
+                    "time",
+                    "currency",
+                    "payee_country",
+                    EventParser.RESEND_TIME,
+                    EventParser.RESEND_KEY,
+                    FileKind.TIME_ZONE));
+
+    static final String TIME_ZONE = "time_zone";
 
     private static final Pattern ANY = Pattern.compile(".+");
     private static final Pattern KEYWORD = Pattern.compile("(?i)\"?(mule|exempt|phone|email|address|device)\"?");
     private static final Pattern TWO_LETTERS = Pattern.compile("\\p{Alpha}{2}");
-    private static final Pattern NUMBER = Pattern.compile("[+.-]?\\d[\\d\\h.,'\\u2019eE+-]*");
+    private static final Pattern NUMBER = Pattern.compile("[(+.\\u2212\\u2013-]?\\d[\\d\\h.,'\\u2019eE)+-]*");
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<String> required, columns;
@@ -46,18 +54,9 @@ public enum FileKind {
         return this == HISTORY || this == LIVE;
     }
 
-    /**
-     * Those in which its rows hold. An account's row does in any. A file with states is an export, in which a payment that is
-     * still pending may never settle.
-     */
-    Optional<States> states() {
-        return switch (this) {
-            case ACCOUNTS -> Optional.empty();
-            case IDENTIFIERS -> Optional.of(States.NOT_ENDED);
-            case HIGH_RISK -> Optional.of(States.HIGH_RISK);
-            case FLAGS -> Optional.of(States.MULE);
-            case HISTORY, LIVE -> Optional.of(States.SETTLED);
-        };
+    /** Whether release 0.3.0 did not read this column under its name. A file may have it in another sense, so it can be ignored. */
+    boolean isRecent(String column) {
+        return column.equals(TIME_ZONE) || (this == HISTORY && column.equals("bank"));
     }
 
     /** The column by which a row is best told from prose. */

@@ -3,6 +3,7 @@ package ringwatch.tools.dataset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
@@ -35,20 +36,73 @@ public record Header(FileKind kind, long line, char separator, List<String> name
         return !Source.of(given, normal(names)).equals(Source.NONE);
     }
 
-    /** Where each of the kind's columns comes from. */
+    /** Where each of the columns comes from that the first releases knew. */
     public String places() {
-        return sources.toString();
+        return kind.columns().stream()
+                .filter(column -> !kind.isRecent(column))
+                .map(this::sourceOf)
+                .toList()
+                .toString();
     }
 
-    /** Those of the named columns that are none of the kind's, and that no mapping has replaced. */
-    List<Integer> otherPlaces() {
-        var places = cells().map(Source.Cell::place).toList();
-        var own = normal(kind.columns());
-        return IntStream.range(0, names.size())
-                .filter(cell ->
-                        !places.contains(cell) && !names.get(cell).isBlank() && !own.contains(normal(names.get(cell))))
+    Source sourceOf(String column) {
+        int index = kind.columns().indexOf(column);
+        return index < 0 ? Source.NONE : sources.get(index);
+    }
+
+    /** Whether the column is read from anything but a header of its own name. */
+    boolean isPicked(String column) {
+        var source = sourceOf(column);
+        return source.pieces().size() != source.cells().size()
+                || source.cells().stream().anyMatch(cell -> !spells(names.get(cell.place()), normal(column)));
+    }
+
+    /** Those that nothing is read from, unless a mapping has taken their place. Some that have no name may follow the last named one. */
+    List<Integer> otherPlaces(int unnamedColumns) {
+        var read = cells().map(Source.Cell::place).toList();
+        var replaced = normal(kind.columns().stream()
+                .filter(column -> !sourceOf(column).equals(Source.NONE))
+                .toList());
+        return IntStream.range(0, namedWidth() + unnamedColumns)
+                .filter(place -> !read.contains(place) && !replaced.contains(normal(names.get(place))))
                 .boxed()
                 .toList();
+    }
+
+    /** Those that an option means by a name or by {@code #3}, either perhaps after {@code history.csv:} or the like. */
+    List<Integer> placesOf(String reference) {
+        var ofFile = kind.fileName() + ":";
+        var name = normal(reference.startsWith(ofFile) ? reference.substring(ofFile.length()) : reference);
+        return IntStream.range(0, names.size())
+                .filter(place -> name.equals("#" + (place + 1)) || (!name.isEmpty() && spells(names.get(place), name)))
+                .boxed()
+                .toList();
+    }
+
+    List<Integer> placesOf(Set<String> references) {
+        return references.stream().flatMap(it -> placesOf(it).stream()).toList();
+    }
+
+    boolean hasOwnNameAt(int place) {
+        return normal(kind.columns()).contains(normal(names.get(place)));
+    }
+
+    /** Its name, or its place if that does not tell it from the others. */
+    String referenceTo(int place) {
+        return placesOf(names.get(place)).equals(List.of(place)) ? names.get(place) : "#" + (place + 1);
+    }
+
+    /** Without those of the {@linkplain FileKind#isRecent recent} columns that the user has ignored. */
+    Header ignoring(Set<String> references) {
+        var ignored = placesOf(references);
+        var left = kind.columns().stream()
+                .map(column -> kind.isRecent(column)
+                                && !isPicked(column)
+                                && sourceOf(column).cells().stream().anyMatch(cell -> ignored.contains(cell.place()))
+                        ? Source.NONE
+                        : sourceOf(column))
+                .toList();
+        return new Header(kind, line, separator, names, left);
     }
 
     static Header of(CsvLines.Line line, char separator, FileKind kind, Map<String, String> mapping) {
@@ -98,7 +152,7 @@ public record Header(FileKind kind, long line, char separator, List<String> name
     }
 
     private Source telling() {
-        return sources.get(kind.columns().indexOf(kind.tellingColumn()));
+        return sourceOf(kind.tellingColumn());
     }
 
     boolean isSameAs(CsvLines.Line row) {
@@ -111,7 +165,7 @@ public record Header(FileKind kind, long line, char separator, List<String> name
 
     List<String> missing() {
         return kind.required().stream()
-                .filter(column -> sources.get(kind.columns().indexOf(column)).equals(Source.NONE))
+                .filter(column -> sourceOf(column).equals(Source.NONE))
                 .toList();
     }
 

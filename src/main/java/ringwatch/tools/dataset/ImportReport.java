@@ -75,7 +75,7 @@ final class ImportReport {
         listener.progress(tally, readBytes);
     }
 
-    void onNotSent(int savedEarlier, int leftOut) {
+    void onNotSent(long savedEarlier, int leftOut) {
         count(0, savedEarlier, 0);
         hasUnprovenRows |= savedEarlier > 0;
         skipped += leftOut;

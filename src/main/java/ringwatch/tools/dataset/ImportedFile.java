@@ -16,8 +16,12 @@ final class ImportedFile {
     /** A stored dialect must always give the same rows and chunks. Raise this with any change to that, and treat the last as legacy. */
     private static final String READER = "3-";
 
-    /** How a run reads the file, and what the cluster has of that reading and of the others that matter. */
-    record Reading(Table table, SavedChunks saved, List<OtherReading> others) {}
+    /**
+     * How a run reads the file, and what the cluster has of that reading and of the others that matter.
+     *
+     * @param guessed those of release 0.3.0 that this one carries on
+     */
+    record Reading(Table table, SavedChunks saved, List<OtherReading> others, List<OtherReading> guessed) {}
 
     private final RingwatchClient client;
     private final DataFile file;
@@ -41,7 +45,7 @@ final class ImportedFile {
 
     /** Takes the dialect that was stored for these options. Any others are added to those of the latest. */
     Reading resume(ReadOptions given, EventParser parser) throws IOException {
-        var options = dialects.isEmpty() ? given : given.over(dialects.getLast().stated());
+        var options = dialects.isEmpty() ? given : given.over(dialects.getLast().options());
         var stored = storedFor(given).or(() -> storedFor(options));
         return stored.isPresent()
                 ? readingOf(new Table(file, kind, stored.get(), parser), dialects.lastIndexOf(stored.get()))
@@ -51,13 +55,18 @@ final class ImportedFile {
     /** Goes by these options alone. Reference data needs a new reading if a later one may have replaced its rows. */
     Reading settle(ReadOptions options, EventParser parser) throws IOException {
         var table = new Table(file, kind, options, parser);
-        int own = dialects.lastIndexOf(table.dialect());
-        return readingOf(table, kind == FileKind.HISTORY || own == dialects.size() - 1 ? own : -1);
+        int own = dialects.stream().map(Dialect::closed).toList().lastIndexOf(table.dialect());
+        return own >= 0 && (kind == FileKind.HISTORY || own == dialects.size() - 1)
+                ? readingOf(table.readWith(dialects.get(own)), own)
+                : readingOf(table, -1);
     }
 
+    /** One of release 0.3.0 counts only until this release has begun another. */
     private Optional<Dialect> storedFor(ReadOptions options) {
+        boolean hasClosed = dialects.stream().anyMatch(Dialect::isClosed);
         return dialects.stream()
-                .filter(dialect -> dialect.stated().equals(options))
+                .filter(dialect ->
+                        dialect.isClosed() == hasClosed && dialect.stated().equals(options))
                 .findFirst();
     }
 
@@ -67,11 +76,22 @@ final class ImportedFile {
      */
     private Reading readingOf(Table table, int own) throws IOException {
         var others = new ArrayList<OtherReading>();
-        for (int index = 0; index < begun.size() && kind == FileKind.HISTORY; index++) {
-            if (index != own && !begun.get(index).numbers().isEmpty()) {
-                others.add(new StoredReading(table.readWith(dialects.get(index)), begun.get(index)));
+        var guessed = new ArrayList<OtherReading>();
+        for (int index = 0; index < begun.size(); index++) {
+            var dialect = dialects.get(index);
+            boolean isCarriedOn = !dialect.isClosed()
+                    && (kind == FileKind.HISTORY
+                            || dialect.stated()
+                                    .columns()
+                                    .equals(table.dialect().stated().columns()));
+            if (index != own
+                    && (isCarriedOn
+                            || (kind == FileKind.HISTORY
+                                    && !begun.get(index).numbers().isEmpty()))) {
+                (isCarriedOn ? guessed : others).add(new StoredReading(table.readWith(dialect), begun.get(index)));
             }
         }
-        return new Reading(table, own >= 0 ? begun.get(own) : SavedChunks.ask(client, name + begun.size()), others);
+        return new Reading(
+                table, own >= 0 ? begun.get(own) : SavedChunks.ask(client, name + begun.size()), others, guessed);
     }
 }

@@ -9,7 +9,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.client.RingwatchClient;
 
-/** Loads a data set's reference data and history. A bad row or file is reported, and spoils nothing else. */
+/** Loads a data set's reference data and history. A bad row or file is reported, and spoils nothing else. An {@linkplain OpenQuestions open question} stops all. */
 public final class Importer {
     /** Hears how an import goes, on the thread that runs it. */
     public interface Listener {
@@ -50,6 +50,14 @@ public final class Importer {
 
     /** Returns when all that can be saved is, and tells whether that was everything. */
     public boolean load(Request request) throws IOException {
+        try {
+            return loadFolder(request);
+        } catch (MissingColumns e) {
+            throw e.asBadInput();
+        }
+    }
+
+    private boolean loadFolder(Request request) throws IOException {
         var folder = new DataSetFolder(request.dataSet);
         var run = new TableImport.Run(
                 client, listener, ChunkLoader.position(client), request.overwrites, sharedValues::add);
@@ -68,6 +76,7 @@ public final class Importer {
             var current = each;
             if (each.table().file().hasChanged()) {
                 current = open(each.table().file().path(), each.table().kind(), request, run);
+                OpenQuestions.requireNone(current.openQuestions().stream().toList());
                 current.begin(List.of(current));
             }
             BankIds.requireNoTwins(client, current.table(), request.options);
@@ -100,9 +109,14 @@ public final class Importer {
                             + " flags.csv, plain or .gz");
         }
         if (clean) {
-            Table.requireMapped(
+            Table.requireOptionsApply(
                     request.options, imports.stream().map(TableImport::table).toList());
         }
+        var questions = new ArrayList<OpenQuestions>();
+        for (var each : imports) {
+            each.openQuestions().ifPresent(questions::add);
+        }
+        OpenQuestions.requireNone(questions);
         return imports;
     }
 

@@ -40,17 +40,21 @@ final class Layout {
         for (int i = 0; i < SEPARATORS.length(); i++) {
             top.addAll(topLines(SEPARATORS.charAt(i)));
         }
+        Header found;
         if (settled != null) {
-            header = best(top.stream()
+            found = best(top.stream()
                     .filter(line -> line.line() == settled.headerLine() && line.separator() == settled.separator()));
         } else {
-            header = isStated
+            found = isStated
                     ? best(top.stream().filter(line -> line.line() == stated.get()))
                     : belowTitle(best(top.stream()), top);
         }
+        header = found.ignoring(options.meanings().ignoredColumns());
         title = top.stream().filter(line -> line.line() < header.line()).toList();
         requireColumns();
-        requireNoRowsInHeader(
+        UnseenLineEnds.requireNoneInHeader(
+                file,
+                header,
                 top.stream().noneMatch(line -> line.line() > header.line() && line.separator() == header.separator()));
         if (!isStated && settled == null) {
             requireNoTableInTitle();
@@ -125,19 +129,13 @@ final class Layout {
     private void requireColumns() {
         var missing = header.missing();
         if (!missing.isEmpty()) {
-            throw new BadInput(lacks(header));
+            throw new MissingColumns(lacks(header));
         } else if (header.known() == 0) {
             throw new BadInput(
                     file.at(header.line()) + "this may be a row and no header, since no column is found by its"
                             + " name. Give the file a header, and pick at least one column by name");
         }
         header.requireEachOnce(file);
-    }
-
-    private void requireNoRowsInHeader(boolean isAlone) {
-        (isAlone ? UnseenLineEnds.inLoneHeader(header) : UnseenLineEnds.inHeader(header)).ifPresent(cause -> {
-            throw new BadInput(file.at(header.line()) + cause);
-        });
     }
 
     private String lacks(Header line) {

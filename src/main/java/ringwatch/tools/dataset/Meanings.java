@@ -1,29 +1,34 @@
 package ringwatch.tools.dataset;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import ringwatch.base.input.Qualifiers;
 
 /**
- * What a user says about the columns and values that change a row's meaning. Letter case does not matter.
+ * What a user says about a file's other columns, and about the values that change a row's meaning. Letter case does not matter.
  *
  * @param zones what a zone's name in the file stands for. Under the empty name is the zone of times that name none
- * @param keptStates rows in these states are read. Each is {@code STATE} or {@code COLUMN=STATE}
+ * @param keptStates rows in these states are read. Each is {@code COLUMN=STATE}
  * @param skippedStates rows in these states are left out
- * @param ignoredColumns these change nothing, whatever their names say
+ * @param ignoredColumns these change nothing
  * @param bankDigits the length of a bank's id that is a number
+ * @param ignoresOthers nor does any column of which nothing else is said
  */
 public record Meanings(
         Map<String, String> zones,
         Set<String> keptStates,
         Set<String> skippedStates,
         Set<String> ignoredColumns,
-        Optional<Integer> bankDigits) {
-    public static final Meanings NONE = new Meanings(Map.of(), Set.of(), Set.of(), Set.of(), Optional.empty());
+        Optional<Integer> bankDigits,
+        Directions directions,
+        boolean ignoresOthers) {
+    public static final Meanings NONE = ignoring(Set.of());
+
+    static Meanings ignoring(Set<String> columns) {
+        return new Meanings(Map.of(), Set.of(), Set.of(), columns, Optional.empty(), Directions.NONE, false);
+    }
 
     /** The name itself, unless the user has said what it stands for. */
     String zoneOf(String name) {
@@ -34,65 +39,64 @@ public record Meanings(
                 .orElse(name);
     }
 
-    boolean keeps(String column, String state) {
-        return has(keptStates, state) || has(keptStates, column + "=" + state);
-    }
-
-    /** A column whose name says nothing may be a payer's free text, so it must be named. */
-    boolean skips(String column, String state) {
-        return (has(skippedStates, state) && !Qualifiers.saysNothingInFile(column))
-                || has(skippedStates, column + "=" + state);
-    }
-
-    /** Those that are kept or skipped in whichever column holds them. */
-    Stream<String> statesWithNoColumn() {
-        return Stream.concat(keptStates.stream(), skippedStates.stream()).filter(state -> !state.contains("="));
-    }
-
-    boolean ignores(String column) {
-        return has(ignoredColumns, column);
+    /** All that are of the form {@code COLUMN=VALUE}. */
+    Stream<String> statements() {
+        return Stream.concat(Stream.concat(keptStates.stream(), skippedStates.stream()), directions.statements());
     }
 
     /** These, and what the earlier ones say of all else. */
     Meanings over(Meanings earlier) {
         return new Meanings(
                 ReadOptions.over(zones, earlier.zones),
-                joined(keptStates, earlier.keptStates.stream().filter(this::leavesOpen)),
-                joined(skippedStates, earlier.skippedStates.stream().filter(this::leavesOpen)),
-                joined(ignoredColumns, earlier.ignoredColumns.stream()),
-                bankDigits.or(earlier::bankDigits));
+                over(keptStates, earlier.keptStates, skippedStates),
+                over(skippedStates, earlier.skippedStates, keptStates),
+                over(ignoredColumns, earlier.ignoredColumns, Set.of()),
+                bankDigits.or(earlier::bankDigits),
+                directions.over(earlier.directions),
+                ignoresOthers || earlier.ignoresOthers);
     }
 
-    /** Only those that can matter below this header. */
-    Meanings narrowedTo(Header header) {
-        boolean hasStates = Stream.concat(keptStates.stream(), skippedStates.stream())
-                .map(Meanings::withoutColumn)
-                .anyMatch(new QualifierColumns(header, this, List.of())::mayHold);
+    /** An earlier statement gives way to its opposite. */
+    static Set<String> over(Set<String> later, Set<String> earlier, Set<String> laterOpposites) {
+        return Stream.concat(
+                        later.stream(),
+                        earlier.stream()
+                                .filter(it ->
+                                        laterOpposites.stream().noneMatch(other -> Choice.areOfOneValue(it, other))))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Only those that can matter below this header. A list of all other columns, for which a stored dialect may have no room, becomes one word. */
+    Meanings narrowedTo(Header header, int unnamedColumns) {
+        var narrowed = directions.narrowedTo(header);
+        var kept = about(header, keptStates);
+        var skipped = about(header, skippedStates);
+        var heeded = Stream.concat(Stream.concat(kept.stream(), skipped.stream()), narrowed.statements())
+                .flatMap(statement -> header.placesOf(Choice.columnOf(statement)).stream())
+                .toList();
+        var named = header.placesOf(ignoredColumns);
+        var others = header.otherPlaces(unnamedColumns).stream()
+                .filter(place -> !heeded.contains(place))
+                .toList();
+        boolean ignoresAll = !others.isEmpty() && (ignoresOthers || named.containsAll(others));
         return new Meanings(
                 header.kind().hasValues() ? zones : Map.of(),
-                hasStates ? keptStates : Set.of(),
-                hasStates ? skippedStates : Set.of(),
-                header.names().stream().filter(this::ignores).collect(Collectors.toUnmodifiableSet()),
+                kept,
+                skipped,
+                others.stream()
+                        .filter(place -> named.contains(place) && (!ignoresAll || header.hasOwnNameAt(place)))
+                        .map(header::referenceTo)
+                        .collect(Collectors.toUnmodifiableSet()),
                 bankDigits.filter(digits -> digits != BankIds.AS_WRITTEN
-                        && header.kind().columns().stream().anyMatch(NameCells::isAccount)));
+                        && header.kind().columns().stream().anyMatch(NameCells::isAccount)),
+                narrowed,
+                ignoresAll);
     }
 
-    /** A state that is now given with its column replaces one that was given without. */
-    private boolean leavesOpen(String earlier) {
-        return Stream.concat(keptStates.stream(), skippedStates.stream())
-                .flatMap(state -> Stream.of(state, withoutColumn(state)))
-                .noneMatch(state -> Header.spells(earlier, Header.normal(state)));
-    }
-
-    private static String withoutColumn(String state) {
-        return state.substring(state.lastIndexOf('=') + 1);
-    }
-
-    private static boolean has(Set<String> words, String word) {
-        return !words.isEmpty() && words.stream().anyMatch(it -> Header.spells(word, Header.normal(it)));
-    }
-
-    private static Set<String> joined(Set<String> some, Stream<String> more) {
-        return Stream.concat(some.stream(), more).collect(Collectors.toUnmodifiableSet());
+    static Set<String> about(Header header, Set<String> statements) {
+        return statements.stream()
+                .filter(statement ->
+                        !header.placesOf(Choice.columnOf(statement)).isEmpty())
+                .collect(Collectors.toUnmodifiableSet());
     }
 }

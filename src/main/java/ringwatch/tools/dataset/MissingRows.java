@@ -64,8 +64,13 @@ final class MissingRows implements Closeable {
                     .filter(row -> sent.contains(row.line()) && fate.apply(row) == Fate.SENT)
                     .map(TableRow::line)
                     .collect(Collectors.toSet()));
-            ImportReport.nameConflicts(
-                    itsOwn, stored.confirm(itsOwn.events(), others.get(i).saved()));
+            var loaded = stored.confirm(itsOwn.events(), others.get(i).saved());
+            if (others.get(i).mayHaveRefused()) {
+                missing.addAll(lookUp(itsOwn.only(
+                        loaded.conflicts().stream().map(itsOwn.lines()::get).collect(Collectors.toSet()))));
+            } else {
+                ImportReport.nameConflicts(itsOwn, loaded);
+            }
         }
         return all.only(missing);
     }

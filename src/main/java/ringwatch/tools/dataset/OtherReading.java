@@ -20,6 +20,11 @@ public interface OtherReading extends Closeable {
 
     SavedChunks saved();
 
+    /** Whether it may have refused a row that is {@link Fate#SENT}, for a column that is ignored today. */
+    default boolean mayHaveRefused() {
+        return false;
+    }
+
     /** Takes the chunks of today's reading in order. The function is for their valid rows, on any thread. */
     Function<TableRow, Fate> fatesOf(Chunks.Rows chunk) throws IOException;
 

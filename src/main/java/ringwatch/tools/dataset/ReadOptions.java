@@ -71,7 +71,7 @@ public record ReadOptions(
     }
 
     /** Only those that matter for this file, so that an option for one file of a data set gives no other a new dialect. */
-    ReadOptions narrowedTo(DataFile file, Header header, boolean needsQuotes) {
+    ReadOptions narrowedTo(DataFile file, Header header, boolean needsQuotes, int unnamedColumns) {
         var mapped = new TreeMap<>(columns);
         mapped.entrySet().removeIf(it -> !header.kind().columns().contains(it.getKey()) || !header.has(it.getValue()));
         var values = header.kind().hasValues() ? this : NONE;
@@ -87,7 +87,21 @@ public record ReadOptions(
                 headerLine(file)
                         .map(line -> Map.of(String.valueOf(file.path().getFileName()), line))
                         .orElse(Map.of()),
-                meanings.narrowedTo(header));
+                meanings.narrowedTo(header, unnamedColumns));
+    }
+
+    public ReadOptions with(Meanings other) {
+        return new ReadOptions(
+                columns,
+                decimalMark,
+                dateOrder,
+                timeUnit,
+                roundTo,
+                exactExponents,
+                quotes,
+                hasThreeDecimals,
+                headerLines,
+                other);
     }
 
     /** As a command line has them, but for those that show in a dialect's other traits. */
@@ -104,6 +118,14 @@ public record ReadOptions(
         meanings.keptStates().forEach(state -> words.add("--keep-state " + state));
         meanings.skippedStates().forEach(state -> words.add("--skip-state " + state));
         meanings.ignoredColumns().forEach(column -> words.add("--ignore-column " + column));
+        if (meanings.ignoresOthers()) {
+            words.add("--ignore-other-columns");
+        }
+        meanings.directions().debits().forEach(value -> words.add("--debit " + value));
+        meanings.directions().credits().forEach(value -> words.add("--credit " + value));
+        meanings.directions()
+                .minus()
+                .ifPresent(way -> words.add("--minus " + way.name().toLowerCase(Locale.ROOT)));
         meanings.bankDigits().ifPresent(digits -> words.add("--bank-digits " + digits));
         return words.stream().map(BadInput::shown).toList();
     }

@@ -16,12 +16,6 @@ final class SecondTables {
     private static final Pattern SEPARATOR = Pattern.compile("[" + Layout.SEPARATORS + "]");
     private static final int SHORTEST_HEADING = 3;
 
-    /** What other headers call an account, its holder, its bank and its country, in their normal form. */
-    private static final Pattern HEADING = Pattern.compile("(?:n[°º]|id|num[eé]ro|no|nr)?(?:de|du)?"
-            + "(?:account|acct|iban|konto|compte|cuenta|cont[oa]|rekening|rachunek|customer|cust|cliente?|kunden?|klant|klient"
-            + "|owner|holder|inhaber|titula(?:ire|r)|banque|banc[oa]|bic|land|pays|pa[ií]s|paese){1,2}"
-            + "(?:id|no|nr|num|number|nummer|name|ref|key|code)?\\.?");
-
     /** Those whose header can be told in a file of any kind, since it has several required names. */
     private static final List<FileKind> WIDE_KINDS =
             Stream.of(FileKind.values()).filter(it -> it.required().size() > 1).toList();
@@ -107,19 +101,12 @@ final class SecondTables {
                         .anyMatch(SecondTables::isWord);
     }
 
-    /** Any text is an account, so a header in words of its own shows only by those words, or by lacking the digits of the rows around it. */
+    /** Any text is an account, so a header in words of its own shows only by lacking the digits of the rows around it. */
     private void watchAccounts(Line line) {
         if (hasNumberedAccount(line)) {
             if (words != null) {
                 throw mayBeHeader(words);
             }
-        } else if (Arrays.stream(line.cells())
-                        .map(Header::normal)
-                        .distinct()
-                        .filter(HEADING.asMatchPredicate())
-                        .count()
-                > 1) {
-            throw mayBeHeader(line);
         } else if (words == null && numbered != null && hasWordsAt(numbered, line)) {
             words = line;
         }

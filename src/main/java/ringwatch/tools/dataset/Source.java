@@ -17,7 +17,7 @@ record Source(List<Piece> pieces) {
     /** It is {@code named} if the header gave its place, and not the user. */
     record Cell(int place, boolean named) implements Piece {
         String in(CsvLines.Line line) {
-            return place < line.cells().length ? line.cells()[place] : "";
+            return line.cell(place);
         }
     }
 

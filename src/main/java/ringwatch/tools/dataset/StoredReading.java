@@ -23,6 +23,11 @@ final class StoredReading implements OtherReading {
     }
 
     @Override
+    public boolean mayHaveRefused() {
+        return !table.dialect().isClosed();
+    }
+
+    @Override
     public Function<TableRow, Fate> fatesOf(Chunks.Rows chunk) throws IOException {
         if (chunks == null) {
             chunks = new Chunks(table);
@@ -39,7 +44,10 @@ final class StoredReading implements OtherReading {
         }
         return row -> {
             var then = sent.get(row.line());
-            return then != null && then.validEvent().equals(row.validEvent()) ? Fate.SENT : Fate.NOT_SENT;
+            if (then == null || then.validEvent().equals(row.validEvent())) {
+                return then == null ? Fate.NOT_SENT : Fate.SENT;
+            }
+            return mayHaveRefused() && table.kind() == FileKind.HISTORY ? Fate.IN_DOUBT : Fate.NOT_SENT;
         };
     }
 

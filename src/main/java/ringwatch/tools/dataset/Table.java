@@ -2,10 +2,11 @@ package ringwatch.tools.dataset;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -20,7 +21,8 @@ public final class Table {
     private final Dialect dialect;
     private final EventParser parser;
     private final Layout layout;
-    private final QualifierColumns qualifierColumns;
+    private final Choice states;
+    private final Choice directions;
     private final AmountCells amounts;
     private final TimeCells times;
 
@@ -34,24 +36,34 @@ public final class Table {
         this.kind = kind;
         this.dialect = dialect;
         this.parser = parser;
-        layout = new Layout(file, kind, dialect.stated(), dialect);
-        qualifierColumns =
-                new QualifierColumns(layout.header(), dialect.stated().meanings(), dialect.currencyPlaces());
+        layout = new Layout(file, kind, dialect.options(), dialect);
+        states = Choice.ofStates(layout.header(), dialect.stated().meanings());
+        directions = Choice.ofDirections(layout.header(), dialect.stated().meanings());
         amounts = new AmountCells(dialect);
         times = new TimeCells(dialect, parser.zone());
     }
 
-    /** A mapping with a slip of the pen would otherwise drop an optional column without a word. */
-    static void requireMapped(ReadOptions options, Collection<Table> tables) throws IOException {
-        StateCodes.requireOneColumnEach(tables);
-        tables.forEach(table -> table.qualifierColumns
-                .unreadCountry()
-                .map(BadInput::shown)
-                .ifPresent(name -> {
-                    throw new BadInput(table.file.path().getFileName() + ": the column " + name
-                            + " may name a high-risk country. Give --column 'payee_country=" + name
-                            + "' to read it, or --ignore-column '" + name + "'");
-                }));
+    /** For a file that is of no data set. Throws unless the options account for all of it. */
+    static Table alone(DataFile file, FileKind kind, ReadOptions options, EventParser parser) throws IOException {
+        try {
+            var table = new Table(file, kind, options, parser);
+            requireOptionsApply(options, List.of(table));
+            OpenQuestions.requireNone(List.of(table.openQuestions()));
+            return table;
+        } catch (MissingColumns e) {
+            throw e.asBadInput();
+        }
+    }
+
+    /** An option with a slip of the pen would otherwise do nothing, without a word. */
+    static void requireOptionsApply(ReadOptions options, Collection<Table> tables) {
+        options.meanings().statements().forEach(statement -> {
+            var column = Choice.columnOf(statement);
+            if (tables.stream()
+                    .allMatch(table -> table.header().placesOf(column).isEmpty())) {
+                throw new BadInput(statement + ": no file has a column " + column);
+            }
+        });
         options.headerLines().forEach((name, line) -> {
             if (tables.stream().noneMatch(table -> table.file.path().endsWith(name))) {
                 throw new BadInput("--header-line " + name + "=" + line + ": no file of this name is read");
@@ -97,8 +109,17 @@ public final class Table {
         return layout.isHeaderMoved();
     }
 
-    QualifierColumns qualifierColumns() {
-        return qualifierColumns;
+    Choice states() {
+        return states;
+    }
+
+    Choice directions() {
+        return directions;
+    }
+
+    /** Passes over the file, as far as it has to. */
+    OpenQuestions openQuestions() throws IOException {
+        return new OpenQuestions(this, parser);
     }
 
     TimeCells times() {
@@ -107,23 +128,26 @@ public final class Table {
 
     /** How it is read, in one line. */
     String description() {
-        var traits = new ArrayList<>(dialect.traits());
-        for (var column : qualifierColumns.qualifiers().all()) {
-            var meaning = column.kind().isState() ? "state" : column.kind().isZone() ? "zone" : "currency";
-            traits.add(meaning + " from " + BadInput.shown(column.name()));
-        }
-        return String.join(", ", traits);
+        return String.join(", ", dialect.traits());
     }
 
-    /** What is not read. An optional column under another name, such as {@code timestamp}, would be dropped without a word. */
+    /** What is not read. */
     List<String> notes() {
-        var notes = new ArrayList<String>();
-        layout.titleNote().ifPresent(notes::add);
-        var ignored = qualifierColumns.ignored();
-        if (!ignored.isEmpty()) {
-            notes.add(file.path().getFileName() + ": ignoring the columns " + String.join(", ", ignored));
-        }
-        return notes;
+        var ignored = unreadPlaces()
+                .map(place -> BadInput.shown(header().names().get(place).strip()))
+                .filter(name -> !name.isEmpty())
+                .collect(Collectors.joining(", "));
+        return Stream.concat(
+                        layout.titleNote().stream(),
+                        Stream.of(file.path().getFileName() + ": ignoring the columns " + ignored)
+                                .filter(_ -> !ignored.isEmpty()))
+                .toList();
+    }
+
+    Stream<Integer> unreadPlaces() {
+        return header().otherPlaces(dialect.unnamedColumns()).stream()
+                .filter(place ->
+                        !states.places().contains(place) && !directions.places().contains(place));
     }
 
     String skipNote(long rows) {
@@ -156,6 +180,17 @@ public final class Table {
 
     void passOverFitting(Predicate<TableRow> goesOn) throws IOException {
         passOverAll(row -> !row.fits() || goesOn.test(row));
+    }
+
+    void passOverFittingLines(Predicate<CsvLines.Line> goesOn) throws IOException {
+        try (var rows = new Rows(file.copy())) {
+            var line = rows.records.next();
+            while (line != null && (!new TableRow(this, line, false).fits() || goesOn.test(line))) {
+                line = rows.records.next();
+            }
+        } catch (BadInput _) {
+            // The reading that counts stops at the same place, and says why after the rows before it.
+        }
     }
 
     /** Also over the rows that do not fit the header. */

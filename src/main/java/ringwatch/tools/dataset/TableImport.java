@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -53,11 +54,15 @@ final class TableImport {
     /** It is the rest of an earlier release's import, whose beginning is not known. */
     private boolean isRemainder;
 
+    /** How many rows it has, if an earlier release has saved every one, and it is not to be read again. */
+    private OptionalLong allStored = OptionalLong.empty();
+
     private Map<Event, StaleRows.LastRow> stale = Map.of();
 
     TableImport(Run run, ImportedFile.Reading reading, List<OtherReading> earlierReleases) {
         this.run = run;
-        this.earlierReleases = earlierReleases;
+        this.earlierReleases = Stream.concat(earlierReleases.stream(), reading.guessed().stream())
+                .toList();
         table = reading.table();
         saved = reading.saved();
         otherDialects = reading.others();
@@ -83,8 +88,49 @@ final class TableImport {
                 && earlierBeginning().isEmpty();
     }
 
+    /**
+     * Empty if there is none. Earlier releases asked nothing, so a file that one of them has saved whole is asked nothing either,
+     * and none of it is sent.
+     */
+    Optional<OpenQuestions> openQuestions() throws IOException {
+        if (saved.exists() && table.dialect().isClosed()) {
+            return Optional.empty();
+        }
+        var questions = Optional.of(table.openQuestions()).filter(OpenQuestions::anyOpen);
+        var earlier = Stream.concat(Stream.of(saved), earlierReleases.stream().map(OtherReading::saved))
+                .filter(it -> !it.numbers().isEmpty())
+                .findFirst();
+        if (questions.isPresent() && earlier.isPresent()) {
+            allStored = countIfAllStored(earlier.get());
+        }
+        return questions.filter(_ -> allStored.isEmpty());
+    }
+
+    private OptionalLong countIfAllStored(SavedChunks earlier) throws IOException {
+        var stored = new StoredRows(run.client);
+        long rows = 0;
+        try (var chunks = new Chunks(table)) {
+            for (var chunk = chunks.next(); chunk != null; chunk = chunks.next()) {
+                var parsed = Parsed.of(chunk.rows());
+                if (!parsed.problems().isEmpty()
+                        || !earlier.numbers().contains(chunk.number())
+                        || !stored.confirm(parsed.events(), earlier).conflicts().isEmpty()) {
+                    return OptionalLong.empty();
+                }
+                rows += parsed.size();
+            }
+            boolean isWhole = chunks.stopped().isEmpty()
+                    && (!hasVersions
+                            || find(StaleRows.notInForce(run.client), _ -> true).isEmpty());
+            return isWhole ? OptionalLong.of(rows) : OptionalLong.empty();
+        }
+    }
+
     /** Begins the file's import in the cluster, and saves no row yet. Takes the data set's files up to this one. */
     void begin(List<TableImport> soFar) {
+        if (allStored.isPresent()) {
+            return;
+        }
         // That import may have stopped anywhere, also between two files. So nothing that the cluster has may be
         // replaced.
         boolean isUnknown = saved.began().isEmpty() && soFar.stream().anyMatch(TableImport::isLeftOver);
@@ -103,6 +149,10 @@ final class TableImport {
     /** Once it is begun. Tells whether every row is saved. */
     boolean run() throws IOException {
         report.start();
+        if (allStored.isPresent()) {
+            report.onNotSent(allStored.getAsLong(), 0);
+            return report.finish();
+        }
         if (hasVersions && (!run.overwrites || savesAgain)) {
             stale = find(loader.staleRows(), _ -> true);
         }

@@ -6,15 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.input.CountryCodes;
 import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
-import ringwatch.base.input.Qualifiers;
-import ringwatch.base.input.States;
 import ringwatch.base.model.Event;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
@@ -26,11 +22,12 @@ public final class TableRow implements Fields {
     private final Table table;
     private final long line;
     private final String[] cells;
-    private final Qualifiers qualifiers;
-    private final List<String> qualifierCells;
     private final @Nullable String problem;
     private final boolean isRecounted;
-    private final Optional<String> otherCountry;
+    private final boolean isSkipped;
+
+    /** Why its state or its direction is not known. */
+    private final @Nullable String doubt;
 
     /** Negative if the row lacks a cell, or has a value too many. */
     private final int surplusCells;
@@ -46,15 +43,24 @@ public final class TableRow implements Fields {
         line = record.number();
         surplusCells = surplusIn(record.cells());
         problem = record.problem() != null ? record.problem() : misfit(record.cells());
-        qualifiers = table.qualifierColumns().qualifiersOf(record);
-        qualifierCells = table.qualifierColumns().cellsOf(qualifiers, record);
-        otherCountry = table.qualifierColumns().countryIn(record);
+        isSkipped = problem == null && table.states().goesOtherWay(record);
+        var signed = meanings().directions().goBySign()
+                ? SignedAmount.in(table.header().sourceOf("amount").read(record, ":"))
+                : Optional.<SignedAmount>empty();
+        boolean isCreditBySign = meanings().directions().goBySign()
+                && signed.filter(SignedAmount::isNegative).isPresent()
+                        == meanings().directions().minus().equals(Optional.of(Directions.Minus.CREDIT));
+        boolean isCredit = isCreditBySign || table.directions().goesOtherWay(record);
+        doubt = doubtIn(record, isCredit, isCreditBySign);
         cells = new String[table.header().sources().size()];
         for (int i = 0; i < cells.length; i++) {
             var column = table.kind().columns().get(i);
-            var source = table.header().sources().get(i);
-            cells[i] = source.read(record, column.equals("time") ? " " : ":");
-            chars += cells[i].length();
+            var source =
+                    isCredit ? sourceInCredit(column) : table.header().sources().get(i);
+            cells[i] = signed.isPresent() && column.equals("amount")
+                    ? signed.get().digits()
+                    : source.read(record, column.equals("time") ? " " : ":");
+            chars += table.kind().isRecent(column) ? 0 : cells[i].length();
             if (source.pieces().size() > 1) {
                 joined = joined.isEmpty() ? new HashMap<>() : joined;
                 joined.put(
@@ -75,8 +81,10 @@ public final class TableRow implements Fields {
     /** A few letters become two or three characters in the form in which names are saved. */
     int composedChars() {
         int composed = 0;
-        for (var cell : cells) {
-            composed += Names.composed(cell).length();
+        for (int i = 0; i < cells.length; i++) {
+            composed += table.kind().isRecent(table.kind().columns().get(i))
+                    ? 0
+                    : Names.composed(cells[i]).length();
         }
         return composed;
     }
@@ -112,16 +120,7 @@ public final class TableRow implements Fields {
 
     /** Whether the user has said that rows in its state are left out. */
     boolean isSkipped() {
-        return !qualifierCells.isEmpty()
-                && fits()
-                && states().anyMatch(state -> meanings().skips(state.getKey(), state.getValue()));
-    }
-
-    /** Each column of states by its name, with its cell. */
-    Stream<Map.Entry<String, String>> states() {
-        return IntStream.range(0, qualifierCells.size())
-                .filter(i -> qualifiers.all().get(i).kind().isState())
-                .mapToObj(i -> Map.entry(qualifiers.all().get(i).name(), qualifierCells.get(i)));
+        return isSkipped;
     }
 
     Event event() {
@@ -142,23 +141,12 @@ public final class TableRow implements Fields {
     }
 
     @Override
-    public Qualifiers qualifiers() {
-        return qualifiers;
-    }
-
-    @Override
     public String get(String name) {
         requireFit();
         var text = cell(name);
         // Two ids that differ only in such bytes would be taken for one.
         if (text.indexOf(UNDECODABLE) >= 0) {
             throw new BadInput(name, text, "UTF-8 text. Save the file as UTF-8");
-        }
-        if (otherCountry.isPresent()
-                && name.equals("payee_country")
-                && CountryCodes.meantBy(text).isEmpty()) {
-            throw new BadInput("payee_country: got no code, but " + BadInput.shown(otherCountry.get())
-                    + " names a country. Fill it in, or give --ignore-column for that one");
         }
         var parts = joined.get(name);
         if (parts != null && !NameCells.isPresent(name, parts)) {
@@ -167,7 +155,9 @@ public final class TableRow implements Fields {
             requireUnchanged(name, text, parts);
         }
         if (name.equals("time")) {
-            return table.times().inItsZone(table.plain(name, text), this);
+            return table.times().inItsZone(table.plain(name, text), cell(FileKind.TIME_ZONE));
+        } else if (name.equals(FileKind.TIME_ZONE)) {
+            return ""; // It has gone into the time.
         }
         var digits = meanings().bankDigits();
         return digits.isPresent() && NameCells.isAccount(name)
@@ -175,35 +165,23 @@ public final class TableRow implements Fields {
                 : table.plain(name, text);
     }
 
-    /** As the user has said that it is meant. A state in which the row holds is none, since only the whole header shows how to judge it. */
-    @Override
-    public String anyValue(String name) {
-        requireFit();
-        int index = 0;
-        while (!qualifiers().all().get(index).name().equals(name)) {
-            index++;
+    /** A statement's payee is the other party, and so is the payee's country. A credit's payee is the statement's own account. */
+    private Source sourceInCredit(String column) {
+        return switch (column) {
+            case "payer" -> table.header().sourceOf("payee");
+            case "payee" -> table.header().sourceOf("payer");
+            case "payee_country" -> Source.NONE;
+            default -> table.header().sourceOf(column);
+        };
+    }
+
+    private @Nullable String doubtIn(CsvLines.Line record, boolean isCredit, boolean isCreditBySign) {
+        if (table.states().hasUnsaidIn(record) || table.directions().hasUnsaidIn(record)) {
+            return "no option says what its state or direction means";
         }
-        var column = qualifiers().all().get(index);
-        var cell = qualifierCells.get(index);
-        var text = Qualifiers.valueOf(_ -> cell, column);
-        if (text.isEmpty() || (column.kind().isState() && meanings().keeps(column.name(), text))) {
-            return "";
-        }
-        var states = table.kind() == FileKind.FLAGS
-                ? States.ofFlag(cell("flag"))
-                : table.kind().states().orElseThrow();
-        if (column.kind().isState() && !states.admit(column.kind(), text)) {
-            throw states.refusal(
-                    column,
-                    text,
-                    "Give --skip-state " + (Qualifiers.saysNothingInFile(name) ? "COLUMN=" : "")
-                            + "STATE to leave such rows out, --keep-state STATE to read them,"
-                            + " or --ignore-column NAME if this is no state");
-        }
-        if (column.kind().isState()) {
-            return "";
-        }
-        return column.kind().isZone() ? meanings().zoneOf(text) : text;
+        boolean isDebit = table.directions().goesUsualWay(record)
+                || (meanings().directions().goBySign() && !isCreditBySign);
+        return isCredit && isDebit ? "it is both a debit and a credit, by its columns or its sign" : null;
     }
 
     private Meanings meanings() {
@@ -211,8 +189,9 @@ public final class TableRow implements Fields {
     }
 
     private void requireFit() {
-        if (problem != null) {
-            throw new BadInput(problem);
+        var cause = problem != null ? problem : doubt;
+        if (cause != null) {
+            throw new BadInput(cause);
         }
     }
 
@@ -227,8 +206,8 @@ public final class TableRow implements Fields {
 
     private int surplusIn(String[] found) {
         int namedWidth = table.header().namedWidth();
-        boolean fits = found.length >= namedWidth;
-        for (int i = namedWidth; fits && i < found.length; i++) {
+        boolean fits = found.length >= namedWidth + table.dialect().unnamedColumns();
+        for (int i = namedWidth + table.dialect().unnamedColumns(); fits && i < found.length; i++) {
             fits = found[i].isBlank();
         }
         return fits ? Math.max(0, found.length - table.header().names().size()) : -1;
@@ -236,8 +215,13 @@ public final class TableRow implements Fields {
 
     /** A row with a cell too many or too few has its values under the wrong names. */
     private @Nullable String misfit(String[] found) {
-        if (surplusCells == 0 || (surplusCells == table.dialect().surplusCells() && !mayHaveSplitAmount(found))) {
-            return UnseenLineEnds.inRow(table.header(), found).orElse(null);
+        boolean isPlain = surplusCells == 0
+                && (table.dialect().unnamedColumns() == 0
+                        || found[table.header().namedWidth()].isBlank());
+        if (isPlain
+                || ((surplusCells == 0 || surplusCells == table.dialect().surplusCells())
+                        && !mayHaveSplitAmount(found))) {
+            return null;
         }
         int namedWidth = table.header().namedWidth();
         return "the row has " + found.length + " cells, but the header names " + namedWidth
@@ -249,7 +233,8 @@ public final class TableRow implements Fields {
     private boolean mayHaveSplitAmount(String[] found) {
         return table.header().separator() == ','
                 && table.kind().hasValues()
-                && table.header().sources().get(table.kind().columns().indexOf("amount")).cells().stream()
+                && table.header().sourceOf("amount").cells().stream()
+                        .filter(cell -> cell.place() + 1 < found.length)
                         .anyMatch(cell -> SPLIT_AMOUNT
                                 .matcher(found[cell.place()] + "," + found[cell.place() + 1])
                                 .matches());

@@ -13,9 +13,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.input.Fields;
 import ringwatch.base.input.NonValues;
-import ringwatch.base.input.Qualifiers;
 import ringwatch.base.input.Times;
 import ringwatch.base.input.Zones;
 import ringwatch.base.model.Transfer;
@@ -75,20 +73,16 @@ public final class TimeCells {
                 .orElseGet(() -> rewrite(cell));
     }
 
-    /**
-     * Gives a plain time the offset of the file's zone, unless it or its row has one. A row's zone is left to the parser, so that
-     * a node can still tell the resend of a transfer whose zone an earlier release ignored.
-     */
-    String inItsZone(String time, Fields row) {
-        var columns = row.qualifiers().zones(row);
-        for (var column : columns) {
-            var _ = inZone(time, BadInput.shown(column.name()), Qualifiers.valueOf(row, column));
+    /** Gives a plain time that has no offset that of its row's zone, or else of the file's. */
+    String inItsZone(String time, String rowsZone) {
+        if (!rowsZone.isBlank() && !NonValues.isNone(rowsZone)) {
+            return inZone(time, FileKind.TIME_ZONE, options.meanings().zoneOf(NonValues.unpadded(rowsZone)));
         }
         var zone = options.meanings().zones().get("");
-        if (zone == null && columns.isEmpty() && !clustersZone.getRules().isFixedOffset()) {
+        if (zone == null && !clustersZone.getRules().isFixedOffset()) {
             local(time).ifPresent(local -> requireOnce(local, clustersZone.getId()));
         }
-        return zone == null || !columns.isEmpty() ? time : inZone(time, "--zone", zone);
+        return zone == null ? time : inZone(time, "--zone", zone);
     }
 
     private static String inZone(String time, String field, String zone) {

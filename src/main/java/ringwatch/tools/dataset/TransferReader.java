@@ -59,7 +59,7 @@ final class TransferReader {
     /** Throws {@link BadInput} where the file cannot be read on. */
     void read(ReadOptions options, TableCheck check) {
         try {
-            int first = firstCharacter();
+            int first = firstCharacter(file);
             if ((first == '<' || first == '{') && options.anyGiven()) {
                 throw new BadInput(
                         file.path() + " is " + (first == '<' ? "XML" : "NDJSON")
@@ -76,7 +76,7 @@ final class TransferReader {
     }
 
     /** Or that which the file's name promises. Throws for JSON that cannot be read by lines. */
-    private int firstCharacter() throws IOException {
+    static int firstCharacter(DataFile file) throws IOException {
         String start;
         try (var in = file.open()) {
             start = new String(in.readNBytes(SNIFF_BYTES), ISO_8859_1);
@@ -93,11 +93,10 @@ final class TransferReader {
     }
 
     private void readTable(ReadOptions options, TableCheck check) throws IOException {
-        var table = new Table(file, FileKind.LIVE, options, parser);
-        Table.requireMapped(options, List.of(table));
+        var table = Table.alone(file, FileKind.LIVE, options, parser);
         check.require(table);
         table.notes().forEach(notes);
-        if (!table.qualifierColumns().qualifiers().all().isEmpty()) {
+        if (options.anyGiven()) {
             notes.accept(file.path().getFileName() + ": " + table.description());
         }
         long skipped = 0;
@@ -124,7 +123,6 @@ final class TransferReader {
                     json.put(column, text);
                 }
             }
-            row.qualifiers().all().forEach(column -> json.put(column.name(), row.anyValue(column.name())));
         } catch (BadInput e) {
             return invalid(place, json.path("id").asString(""), String.valueOf(e.getMessage()));
         }

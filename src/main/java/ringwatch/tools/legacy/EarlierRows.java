@@ -27,7 +27,8 @@ final class EarlierRows {
         return today.dialect().surplusCells() == 0
                 && meanings.zones().isEmpty()
                 && meanings.bankDigits().isEmpty()
-                && row.qualifiers().zones(row).isEmpty()
+                && today.dialect().unnamedColumns() == 0
+                && meanings.directions().minus().isEmpty()
                 && today.kind().columns().stream().allMatch(column -> thirdTookAlike(column, row.cell(column)));
     }
 
@@ -41,6 +42,7 @@ final class EarlierRows {
 
     private boolean thirdTookAlike(String column, String cell) {
         return switch (column) {
+            case "time_zone" -> cell.isBlank();
             case "amount" -> readsAlike(column, cell);
             case "time" -> TimeCells.withoutZoneName(cell).equals(cell) && readsAlike(column, cell);
             case "currency" ->

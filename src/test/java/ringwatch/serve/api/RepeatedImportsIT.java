@@ -81,14 +81,15 @@ class RepeatedImportsIT extends CaseworkStory {
     @Test
     void goingBackToTheFirstDialectNamesTheRowsThatAnotherHasReplaced() throws Exception {
         var folder = dataSet("accounts.csv", "account,customer,contract", 1, _ -> "BACK,right,wrong");
-        cluster.run("import", folder).succeeded();
+        cluster.run("import", folder, "--ignore-other-columns").succeeded();
         cluster.run("import", folder, "--column", "customer=contract").succeeded();
 
-        var result = cluster.run("import", folder, "--new-dialect");
+        var result = cluster.run("import", folder, "--new-dialect", "--ignore-other-columns");
 
         assertThat(result.status()).isOne();
         assertThat(result.err()).contains("accounts.csv:2: ", "--overwrite");
-        cluster.run("import", folder, "--new-dialect", "--overwrite").succeeded();
+        cluster.run("import", folder, "--new-dialect", "--ignore-other-columns", "--overwrite")
+                .succeeded();
         assertThat(admin.get("/v1/accounts/BACK").body()).contains("right");
     }
 

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Digests;
@@ -54,6 +55,7 @@ abstract class ImportStory {
     volatile Runnable afterChunk = () -> {};
     volatile Predicate<String> isLost = _ -> false;
     Runnable onStarted = () -> {};
+    volatile boolean looksUpTransfers;
     volatile int largestBodyBytes;
     volatile long forgottenThrough;
     volatile int lastChunkKept = Integer.MAX_VALUE;
@@ -133,6 +135,16 @@ abstract class ImportStory {
 
     Set<Integer> chunksOf(String digest) {
         return chunks.computeIfAbsent(digest, _ -> ConcurrentHashMap.newKeySet());
+    }
+
+    static ReadOptions options(String... arguments) {
+        var options = new FileOptions();
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+        return options.options(Currency.getInstance("EUR"));
+    }
+
+    boolean load(String... arguments) throws IOException {
+        return load(options(arguments));
     }
 
     boolean load(ReadOptions options) throws IOException {
@@ -238,7 +250,10 @@ abstract class ImportStory {
             saved.addAll(rows);
             afterChunk.run();
         }
-        return "{\"conflicts\":[],\"new\":" + isNew + ",\"overtaken\":" + overtaken + "}";
+        var absent =
+                looksUpTransfers ? among(call, row -> row instanceof Event.History && !saved.contains(row)) : List.of();
+        return "{\"conflicts\":" + absent + ",\"absent\":" + absent + ",\"new\":" + isNew + ",\"overtaken\":"
+                + overtaken + "}";
     }
 
     static List<Integer> among(FakeNode.Seen call, Predicate<Event> test) {

@@ -66,7 +66,7 @@ class ImporterTest extends ImportStory {
         importedEarlier("history.csv", HEADER.replace("\n", ",memo\n") + rows, HISTORY_AS_READ + " ");
         readable.put("/v1/transfers/H20", transfer("5.00").replace("null", "\"DE\""));
 
-        load(ReadOptions.NONE);
+        load("--ignore-column=memo");
 
         assertThat(savedIds()).hasSize(17).startsWith("H3").endsWith("H19");
         assertThat(tallies).containsExactly(new Tally(17, 2, 1));

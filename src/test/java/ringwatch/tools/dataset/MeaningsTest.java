@@ -1,269 +1,255 @@
 package ringwatch.tools.dataset;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
 
-/** Columns and values that change what a row means, and what a user can say about them. */
+/** Every column is known, mapped or ignored, and a user says what the values mean that change a row. */
 class MeaningsTest extends ImportStory {
-    @ParameterizedTest
-    @CsvSource({
-        "Ccy, EUR, JPY",
-        "Para Birimi, EUR, TRY",
-        "Para Birimi, eur, usd",
-        "Payment Currency, Euro, Yen",
-        "State, COMPLETED, REVERTED",
-        "status, Booked, pending",
-        "multiplier, 1, 1000",
-        "settled, TRUE, FALSO",
-        "is_test, false, true",
-        "is_reversed, 0, 1"
-    })
-    void aRowThatSuchAColumnRulesOutIsNamedUntilTheUserSaysThatItMeansSomethingElse(
-            String column, String good, String bad) throws IOException {
-        writeHistory(column, good, bad);
-
-        assertThat(load(ReadOptions.NONE)).isFalse();
-
-        assertThat(savedIds()).containsExactly("H0");
-        assertThat(problems)
-                .singleElement()
-                .asString()
-                .containsPattern("history.csv:3: " + column + "( currency)?: got \"" + bad);
-        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
-                .isTrue();
-        assertThat(savedIds()).containsExactly("H0", "H1");
-    }
+    private static final String[] STATEMENT = {"--column=payer=own", "--column=payee=other"};
 
     @ParameterizedTest
-    @CsvSource({
-        "Durum, rent of a failed shop, DECLINED",
-        "Saat Dilimi, UTC, Asia/Tokyo",
-        "reason, rent, declined",
-        "country, EST, failed"
-    })
-    void underAnUnknownNameTheWholeValueDecides(String column, String good, String bad) throws IOException {
-        writeHistory(column, good, bad);
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Ccy              | JPY
+            status           | declined
+            Af Bij           | Bij
+            it's             | a
+            -x               | a
+            a=b              | a
+            memo,memo        | a,b
+            ,note            | 7,a
+            note,            | a,7
+            C:\\path,#1,@list | a,b,c
+            """)
+    void anUnknownColumnStopsTheWholeDataSetUntilTheLastLineOfTheMessageIsPasted(String columns, String values)
+            throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account,country\nA,DE\n");
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,country\nM,mule,FR\n");
+        writeHistory(columns, values);
 
-        assertThat(load(ReadOptions.NONE)).isFalse();
+        var message = catchThrowableOfType(BadInput.class, this::load).getMessage();
+
+        assertThat(message).contains("flags.csv: unknown column country, with \"FR\"", "history.csv: unknown column");
+        assertThat(saved).isEmpty();
+        assertThat(began).isEmpty();
+        var mapping = Files.writeString(
+                dir.resolve("mapping.txt"), message.lines().toList().getLast());
+        assertThat(load("--mapping", mapping.toString())).isTrue();
+        assertThat(saved).hasSize(3).contains(new Event.Account(Name.of("A"), null, null, "DE"));
+    }
+
+    @Test
+    void soDoesAColumnThatIsMissing() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account\nA\n");
+        Files.writeString(dir.resolve("flags.csv"), "iban,flag\nM,mule\n");
+
+        assertThatThrownBy(this::load).isInstanceOf(BadInput.class).hasMessageContaining("--column subject=NAME");
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    void aColumnWithNoNameNeedsNothingUntilItHasAValueHoweverFarDown() throws IOException {
+        var text = ",account,,customer,\n" + ",A,,c,\n".repeat(3000);
+        Files.writeString(dir.resolve("accounts.csv"), text);
+        assertThat(load()).isTrue();
+
+        Files.writeString(dir.resolve("accounts.csv"), text + ",B,x,c,\n");
+
+        assertThatThrownBy(this::load).hasMessageEndingWith("\n  --ignore-column '#3'");
+    }
+
+    @Test
+    void aValueThatASeparatorPushedBehindTheLastNameIsABadRowAndNoColumn() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account,name,customer,\nA,Ann,c\nB,Bob, Jr,d\n");
+
+        assertThat(load("--ignore-other-columns")).isFalse();
+
+        assertThat(saved).containsExactly(new Event.Account(Name.of("A"), Name.of("c"), null, null));
+    }
+
+    @Test
+    void aKeptMappingServesTomorrowsFileUntilThatHasANewColumnOrValue() throws IOException {
+        var mapping = Files.writeString(dir.resolve("mapping.txt"), """
+                # The nightly export
+                --column "payee_country=Land van de ontvanger" --ignore-column memo
+                --keep-state status=done --skip-state status=failed
+                """);
+        var columns = "Land van de ontvanger,memo,status";
+        writeHistory(columns, "KP,rent,done", "KP,gas,failed");
+        assertThat(load("--mapping=" + mapping)).isTrue();
+
+        writeHistory(columns, "KP,gas,failed", "IR,rent,DONE", "DE,rent,on hold");
+        assertThatThrownBy(() -> load("--mapping=" + mapping))
+                .hasMessageContaining("--keep-state 'status=on hold' or --skip-state 'status=on hold'");
+        assertThat(load("--mapping=" + mapping, "--skip-state=status=on hold")).isTrue();
+        writeHistory(columns + ",Ccy", "KP,rent,done,USD");
+        assertThatThrownBy(() -> load("--mapping=" + mapping)).hasMessageContaining("unknown column Ccy");
+
+        assertThat(savedTransfers()).map(Transfer::payeeCountry).containsExactly("KP", "IR");
+    }
+
+    @Test
+    void theDialectOfAWideFileStaysSmall() throws IOException {
+        var names = IntStream.range(0, 900).mapToObj(i -> "attribute_" + i).toList();
+        writeHistory(String.join(",", names), ",".repeat(names.size() - 1));
+
+        load(names.stream().map(name -> "--ignore-column=" + name).toArray(String[]::new));
 
         assertThat(savedIds()).containsExactly("H0");
-        assertThat(problems.getLast()).contains("history.csv:3: " + column, bad);
-        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(column), Optional.empty()))))
-                .isTrue();
-        assertThat(savedIds()).containsExactly("H0", "H1");
+        assertThat(dialects.values()).singleElement().asString().hasSizeLessThan(1000);
     }
 
     @Test
-    void aFlagThatItsOwnColumnDeniesIsNamed() throws IOException {
-        Files.writeString(dir.resolve("flags.csv"), "subject,flag,exempt\nSHOP,exempt,false\nM1,mule,false\n");
+    void aMappedCurrencyIsChecked() throws IOException {
+        writeHistory("Ccy", "EUR", "JPY");
 
-        assertThat(load(ReadOptions.NONE)).isFalse();
-        assertThat(problems).singleElement().asString().contains("flags.csv:2: exempt");
+        assertThat(load("--column=currency=Ccy", "--ignore-other-columns")).isFalse();
+
+        assertThat(savedIds()).containsExactly("H0");
     }
 
     @Test
-    void aFlagsReasonIsNoState() throws IOException {
-        Files.writeString(dir.resolve("flags.csv"), "subject,flag,Reason\nM1,mule,Suspended\n");
+    void aRowIsSkippedIfAnyColumnSaysSo() throws IOException {
+        writeHistory("status,cancelled_at", "1,", "1,2026-06-14", "-1,");
 
-        assertThat(load(ReadOptions.NONE)).isTrue();
-        assertThat(saved).containsExactly(mule("M1", false));
+        load(
+                "--keep-state=status=1",
+                "--skip-state=status=-1",
+                "--keep-state=cancelled_at=",
+                "--skip-state=cancelled_at=*");
+
+        assertThat(savedIds()).containsExactly("H0");
+        assertThat(problems).containsExactly("history.csv: rows left out by --skip-state: 2");
     }
 
     @Test
-    void aColumnInWhichOnlySomeValuesAreCurrenciesIsIgnored() throws IOException {
-        writeHistory("memo", "USD", "", "rent");
+    void aStateCanBeGivenForOneFile() throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account,status\nA,closed\n");
+        Files.writeString(dir.resolve("flags.csv"), "subject,flag,Status\nA,mule,open\nB,mule,closed\n");
 
-        assertThat(load(ReadOptions.NONE)).isTrue();
-        assertThat(savedIds()).hasSize(3);
+        load("--keep-state=flags.csv:status=open", "--skip-state=flags.csv:status=closed", "--ignore-column=status");
+
+        assertThat(saved).hasSize(2).contains(mule("A", false));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--skip-state=failed, its column too",
+        "--skip-state=staus=failed, no file has a column staus",
+        "--keep-state=status=a --skip-state=Status=A, both have"
+    })
+    void aStateThatCannotApplyIsRefused(String arguments, String cause) throws IOException {
+        writeHistory("status", "failed");
+
+        assertThatThrownBy(() -> load(("--ignore-other-columns " + arguments).split(" ", -1)))
+                .hasMessageContaining(cause);
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    void aStatementsCreditRunsToItsOwnAccountAndHasNotTheOtherPartysCountry() throws IOException {
+        writeStatement("Af Bij;payee_country", "5;Af;IR", "7;Bij;IR");
+
+        assertThatThrownBy(() -> load(STATEMENT)).hasMessageContaining("unknown column Af Bij, with \"Af\", \"Bij\"");
+        assertThatThrownBy(() -> loadStatement("--debit=Af Bij=Af")).hasMessageContaining("--credit 'Af Bij=Bij'");
+        assertThat(loadStatement("--debit=Af Bij=Af", "--credit=Af Bij=Bij")).isTrue();
+
+        assertThat(savedLegs()).containsExactly("OWN>OTHER 500", "OTHER>OWN 700");
+        assertThat(savedTransfers()).map(Transfer::payeeCountry).containsExactly("IR", null);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            Amount Received | Receiving Currency | Payment Currency
-            Amount Paid     | Payment Currency   | Receiving Currency
-            InstdAmt        | InstdCcy           | SttlmCcy
-            INSTDAMT        | INSTDCCY           | STTLMCCY
-            original_amount | orig_currency      | fee_currency
-            payee_amount    | payee_currency     | payer_currency
-            settled_amount  | settlement_ccy     | transaction_ccy
-            amount_sent     | currency_sent      | currency_received
-            fee             | fee_currency       | payment_currency
+            -82,49    | +1.500
+            82,49-    | 1.500
+            (82,49)   | 1.500
+            \u221282,49 | 1.500+
             """)
-    void aPickedAmountIsInTheCurrencyThatIsNamedLikeIt(String amount, String its, String other) throws IOException {
-        writeHistory(amount + "," + its + "," + other, "7,EUR,JPY", "16000,JPY,EUR");
+    void signedAmountsStopAMappedFileUntilTheUserSaysWhichWayTheyRun(String out, String in) throws IOException {
+        writeStatement("memo", in + ";pay", out + ";gas");
 
-        assertThat(load(mapped(Map.of("amount", amount)))).isFalse();
+        assertThatThrownBy(() -> loadStatement("--ignore-other-columns")).hasMessageContaining("--minus debit");
+        assertThat(loadStatement("--ignore-other-columns", "--minus=debit")).isTrue();
 
-        assertThat(savedIds()).containsExactly("H0");
-        assertThat(problems.getLast()).contains("history.csv:3: " + its, "JPY");
+        assertThat(savedLegs()).containsExactly("OTHER>OWN 150000", "OWN>OTHER 8249");
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "original_amount, original_currency, JPY, original_currency",
-        "credited, target_currency, JPY, target_currency",
-        "value, original_currency, JPY, original_currency",
-        "amount_usd, note, rent, amount_usd",
-        "Amount ($), note, rent, Amount ($)",
-        "The amount as it was first instructed by the customer at the counter in £, note, rent, The amount as it was first instructed by the customer at the counter in £"
-    })
-    void theCurrencyOfAnotherAmountDoesNotVouchForAPickedOne(String amount, String column, String value, String cause)
-            throws IOException {
-        writeHistory("currency," + amount + "," + column, "EUR,16000," + value);
+    @CsvSource({"credit, OWN>OTHER 500|OTHER>OWN 700", "invalid, OWN>OTHER 500"})
+    void aMinusMayMeanOtherThings(String meaning, String legs) throws IOException {
+        writeStatement("memo", "5;a", "-7;b");
 
-        assertThat(load(mapped(Map.of("amount", amount)))).isFalse();
-        assertThat(problems.getLast()).contains("(currency of the amount): got", "expected EUR");
-        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(cause), Optional.empty()))))
-                .isTrue();
+        loadStatement("--ignore-column=memo", "--minus=" + meaning);
+
+        assertThat(savedLegs()).containsExactly(legs.split("\\|", -1));
     }
 
     @Test
-    void aSignInTheAmountsHeaderPassesIfItMayBeTheClustersAndSettlesNothing() throws IOException {
-        writeHistory("Amount (€),Payment Currency", "7,EUR", "7,JPY");
+    void aRowWhoseSignAndColumnDisagreeIsRefused() throws IOException {
+        writeStatement("side", "-5;D", "7;D", "-9;C", "11;C");
 
-        load(mapped(Map.of("amount", "Amount (€)")));
+        assertThat(loadStatement("--debit=side=D", "--credit=side=C", "--minus=debit"))
+                .isFalse();
 
-        assertThat(savedIds()).containsExactly("H0");
+        assertThat(savedLegs()).containsExactly("OWN>OTHER 500", "OTHER>OWN 1100");
     }
 
     @Test
-    void aPickedTimeIsInTheZoneThatIsNamedLikeIt() throws IOException {
-        writeHistory("device_time,device_timezone", "2026-06-13 12:00,Asia/Tokyo");
+    void underItsOwnHeadersANegativeAmountIsOnlyABadRow() throws IOException {
+        Files.writeString(
+                dir.resolve("history.csv"),
+                HEADER + row("H1", "") + row("H2", "").replace(",5,", ",-5,"));
 
-        load(mapped(Map.of("time", "device_time")));
+        assertThat(load()).isFalse();
 
-        assertThat(savedClockTimes()).containsExactly("03:00");
+        assertThat(savedIds()).containsExactly("H1");
     }
 
     @Test
-    void centsAreNotSavedAsEuros() throws IOException {
-        Files.writeString(dir.resolve("history.csv"), "id,payer,payee,amount_cents,time\nH,A,B,500,2026-06-13 10:00\n");
+    void soMustAZoneInAPickedTimesHeader() throws IOException {
+        writeHistory("Time (UTC+2)", "2026-06-13 12:00");
 
-        assertThat(load(mapped(Map.of("amount", "amount_cents")))).isFalse();
-        assertThat(problems).singleElement().asString().contains("got \"CENTS\", expected EUR");
-    }
+        assertThatThrownBy(() -> load("--column=time=#6")).hasMessageContaining("names UTC+2");
+        load("--column=time=#6", "--zone=+02:00");
 
-    @Test
-    void theUserSaysWhichStatesCount() throws IOException {
-        writeHistory("State", "COMPLETED", "REVERTED", "S7");
-
-        assertThat(load(with(new Meanings(Map.of(), Set.of("s7"), Set.of("Reverted"), Set.of(), Optional.empty()))))
-                .isTrue();
-
-        assertThat(savedIds()).containsExactly("H0", "H2");
-        assertThat(problems).containsExactly("history.csv: rows left out by --skip-state: 1");
-    }
-
-    @Test
-    void alsoUnderAnUnknownName() throws IOException {
-        writeHistory("Durum", "tamam", "declined", "pending");
-
-        assertThat(load(states(Set.of("pending"), Set.of("Durum=declined")))).isTrue();
-        assertThat(savedIds()).containsExactly("H0", "H2");
-    }
-
-    @Test
-    void aMemoIsNoStateBesideTheRowsOwn() throws IOException {
-        writeHistory("status,memo", "completed,Cancelled", "cancelled,rent");
-
-        assertThat(load(states(Set.of(), Set.of("cancelled")))).isTrue();
-        assertThat(savedIds()).containsExactly("H0");
-    }
-
-    @Test
-    void whatMayBeAMemoLeavesNoRowOutUnreported() throws IOException {
-        writeHistory("memo", "Cancelled");
-
-        assertThat(load(states(Set.of(), Set.of("cancelled")))).isFalse();
-        assertThat(problems.getLast()).contains("history.csv:2: memo", "--skip-state COLUMN=STATE");
-    }
-
-    @Test
-    void aCodeThatTwoColumnsHoldMustBeGivenWithItsColumn() throws IOException {
-        writeHistory("status,reversed", "1,0", "1,1", "0,0");
-
-        assertThatThrownBy(() -> load(states(Set.of("1"), Set.of()))).hasMessageContaining("status=1");
-        assertThatThrownBy(() -> load(states(Set.of(), Set.of("0")))).hasMessageContaining("status=0");
-        assertThat(load(states(Set.of("status=1"), Set.of("Status=0", "reversed=1"))))
-                .isTrue();
-        assertThat(savedIds()).containsExactly("H0");
-    }
-
-    @Test
-    void aPlainWordNeedsNoColumn() throws IOException {
-        writeHistory("status,gateway_status", "S7,ok", "failed,failed");
-
-        assertThat(load(states(Set.of("S7"), Set.of("failed")))).isTrue();
-        assertThat(savedIds()).containsExactly("H0");
-    }
-
-    @Test
-    void submitSendsAFilesResendKeyAndNoColumnThatSaysNothing() throws IOException {
-        var file = Files.writeString(
-                dir.resolve("live.csv"), "id,payer,payee,amount,Resend Key,resend_time,memo\nT,A,B,5,INV-1,any,rent\n");
-        var sent = new ArrayList<String>();
-        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
-
-        new TransferReader(new DataFile(file), parser, entry -> sent.add(new String(entry.json(), UTF_8)), _ -> {})
-                .read(ReadOptions.NONE);
-
-        assertThat(sent).containsExactly("""
-                {"id":"T","payer":"A","payee":"B","amount":"5","resend_time":"any","resend_key":"INV-1"}""");
+        assertThat(savedClockTimes()).containsExactly("10:00");
     }
 
     @Test
     void aTimeIsInItsRowsZoneOrElseInTheFiles() throws IOException {
-        writeHistory("TimeZone", "PDT", "IST", "");
+        writeHistory("tz", "PDT", "IST", "");
 
-        load(with(new Meanings(
-                Map.of("", "Europe/Berlin", "IST", "Asia/Kolkata"), Set.of(), Set.of(), Set.of(), Optional.empty())));
+        load("--column=time_zone=tz", "--zone=Europe/Berlin", "--zone=IST=Asia/Kolkata");
 
         assertThat(savedClockTimes()).containsExactly("17:00", "04:30", "08:00");
     }
 
     @Test
-    void aUnitInAHeaderCountsLikeAColumn() throws IOException {
-        Files.writeString(
-                dir.resolve("history.csv"),
-                "id,payer,payee,amount_usd,amountEur,Time (UTC+2)\nH,A,B,6,5,2026-06-13 10:00\n");
+    void aColumnOfZonesCanBeIgnored() throws IOException {
+        writeHistory("TimeZone", "PDT");
 
-        assertThat(load(mapped(Map.of("amount", "amount_usd", "time", "#6")))).isFalse();
-        assertThat(load(mapped(Map.of("amount", "amountEur")))).isTrue();
+        load("--ignore-column=timezone");
 
-        assertThat(problems).anyMatch(it -> it.contains("got \"USD\", expected EUR"));
-        assertThat(savedClockTimes()).containsExactly("08:00");
-    }
-
-    @Test
-    void aFlagThatHasEndedIsNotSetAndAnAccountsStateChangesNothing() throws IOException {
-        Files.writeString(dir.resolve("accounts.csv"), "account,state,currency\nA,CA,USD\n");
-        Files.writeString(dir.resolve("flags.csv"), "subject,flag,Status\nA,mule,active\nB,mule,cleared\n");
-
-        load(ReadOptions.NONE);
-
-        assertThat(saved).hasSize(2).contains(mule("A", false));
-        assertThat(problems.getLast()).contains("flags.csv:3: Status", "--skip-state");
+        assertThat(savedClockTimes()).containsExactly("10:00");
     }
 
     @Test
@@ -271,7 +257,7 @@ class MeaningsTest extends ImportStory {
         Files.writeString(
                 dir.resolve("history.csv"), "id,payer,payee,time,amount,note\nH,A,B,2026-06-13 10:00,12,50,\n");
 
-        assertThat(load(ReadOptions.NONE)).isFalse();
+        assertThat(load("--ignore-column=note")).isFalse();
 
         assertThat(saved).isEmpty();
     }
@@ -300,66 +286,15 @@ class MeaningsTest extends ImportStory {
 
         assertThatThrownBy(() -> load(ReadOptions.NONE))
                 .hasMessageContainingAll("20:0800ABC", "020:0800ABC", "--bank-digits 3");
-        assertThat(load(with(new Meanings(Map.of(), Set.of(), Set.of(), Set.of(), Optional.of(digits)))))
-                .isTrue();
+        assertThat(load("--bank-digits=" + digits)).isTrue();
 
         assertThat(saved).containsExactly(mule(meant, false));
     }
 
     @Test
-    void aStatementsCreditIsNotReadAsItsHoldersPayment() throws IOException {
-        Files.writeString(dir.resolve("history.csv"), """
-                id,Account,Other,amount,time,CdtDbtInd
-                H0,A,B,5,2026-06-13 10:00,DBIT
-                H1,A,C,5,2026-06-13 10:00,CRDT
-                """);
-
-        assertThat(load(mapped(Map.of("payer", "Account", "payee", "Other")))).isFalse();
-
-        assertThat(savedIds()).containsExactly("H0");
-        assertThat(problems).singleElement().asString().contains("history.csv:3: CdtDbtInd", "swap");
-    }
-
-    @Test
-    void aFileThatNamesItsPayersItselfNeedsNoDirection() throws IOException {
-        writeHistory("CdtDbtInd", "DBIT", "CRDT");
-
-        assertThat(load(ReadOptions.NONE)).isTrue();
-        assertThat(savedIds()).hasSize(2);
-    }
-
-    @Test
-    void aPayeesCountryUnderAnotherNameIsNotDropped() throws IOException {
-        writeHistory("beneficiary_country", "KP");
-
-        assertThatThrownBy(() -> load(ReadOptions.NONE)).hasMessageContaining("payee_country=beneficiary_country");
-        assertThat(load(mapped(Map.of("payee_country", "beneficiary_country")))).isTrue();
-
-        assertThat(saved)
-                .map(event -> ((Event.History) event).transfer().payeeCountry())
-                .containsExactly("KP");
-    }
-
-    @Test
-    void norIsItBesideAnEmptyCell() throws IOException {
-        var file = Files.writeString(dir.resolve("live.csv"), """
-                id,payer,payee,amount,payee_country,beneficiary_country
-                T1,A,B,5,,IR
-                T2,A,B,5,DE,IR
-                T3,A,B,5,,
-                """);
-        var rows = new ArrayList<TableRow>();
-
-        new Table(new DataFile(file), FileKind.LIVE, ReadOptions.NONE, TransferReaderTest.PARSER)
-                .passOverAll(rows::add);
-
-        assertThat(rows).map(TableRow::isValid).containsExactly(false, true, true);
-    }
-
-    @Test
     void aTimeThatItsZoneHadTwiceNeedsAnOffset() throws IOException {
         var file = Files.writeString(dir.resolve("live.csv"), """
-                id,payer,payee,amount,time,tz
+                id,payer,payee,amount,time,time_zone
                 T0,A,B,5,2026-10-25 02:30,
                 T1,A,B,5,2026-11-01 01:30,America/New_York
                 T2,A,B,5,2026-10-25 02:30,CET
@@ -389,25 +324,25 @@ class MeaningsTest extends ImportStory {
                         .collect(Collectors.joining("", "id,payer,payee,amount,time," + column + "\n", "")));
     }
 
-    private static ReadOptions states(Set<String> kept, Set<String> skipped) {
-        return with(new Meanings(Map.of(), kept, skipped, Set.of(), Optional.empty()));
+    private void writeStatement(String columns, String... rows) throws IOException {
+        Files.writeString(
+                dir.resolve("history.csv"),
+                IntStream.range(0, rows.length)
+                        .mapToObj(i -> "H" + i + ";OWN;OTHER;2026-06-13 10:00;" + rows[i] + "\n")
+                        .collect(Collectors.joining("", "id;own;other;time;amount;" + columns + "\n", "")));
     }
 
-    private static ReadOptions mapped(Map<String, String> columns) {
-        return new ReadOptions(columns, Optional.empty(), Optional.empty());
+    private boolean loadStatement(String... arguments) throws IOException {
+        return load(Stream.concat(Stream.of(STATEMENT), Stream.of(arguments)).toArray(String[]::new));
     }
 
-    static ReadOptions with(Meanings meanings) {
-        return new ReadOptions(
-                Map.of(),
-                Optional.empty(),
-                Optional.empty(),
-                Optional.empty(),
-                OptionalInt.empty(),
-                false,
-                Optional.empty(),
-                false,
-                Map.of(),
-                meanings);
+    private List<Transfer> savedTransfers() {
+        return saved.stream().map(event -> ((Event.History) event).transfer()).toList();
+    }
+
+    private List<String> savedLegs() {
+        return savedTransfers().stream()
+                .map(leg -> leg.payer() + ">" + leg.payee() + " " + leg.amountMinor())
+                .toList();
     }
 }

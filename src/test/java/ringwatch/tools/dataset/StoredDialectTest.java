@@ -1,17 +1,20 @@
 package ringwatch.tools.dataset;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.model.Event;
 import ringwatch.tools.dataset.Importer.Tally;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A file is its bytes, and the cluster has the dialect of each import of it that this release began. */
 class StoredDialectTest extends ImportStory {
@@ -41,11 +44,11 @@ class StoredDialectTest extends ImportStory {
         Files.writeString(
                 dir.resolve("history.csv"),
                 HEADER.replace("payee_country", "state") + row("H1", "paid") + row("H2", "done"));
-        load(MeaningsTest.with(new Meanings(Map.of(), Set.of(), Set.of("done"), Set.of(), Optional.empty())));
+        load("--skip-state=state=done", "--keep-state=state=paid");
         load(ReadOptions.NONE);
         assertThat(savedIds()).containsExactly("H1");
 
-        load(new Importer.Request(dir, ReadOptions.NONE, false, true));
+        load(new Importer.Request(dir, options("--ignore-column=state"), false, true));
 
         assertThat(savedIds()).containsExactly("H1", "H2");
     }
@@ -54,8 +57,8 @@ class StoredDialectTest extends ImportStory {
     void oneFileCanGiveOtherRowsUnderOtherColumns() throws IOException {
         Files.writeString(dir.resolve("identifiers.csv"), "customer,Tel,Mail\nc,+49305550100,c@example.org\n");
 
-        load(new ReadOptions(Map.of("kind", "'phone'", "value", "Tel"), Optional.empty(), Optional.empty()));
-        load(new ReadOptions(Map.of("kind", "'email'", "value", "Mail"), Optional.empty(), Optional.empty()));
+        load("--column=kind='phone'", "--column=value=Tel", "--ignore-other-columns");
+        load("--column=kind='email'", "--column=value=Mail", "--ignore-other-columns");
         load(MONTH_FIRST);
 
         assertThat(saved).hasSize(2).doesNotHaveDuplicates();
@@ -125,6 +128,84 @@ class StoredDialectTest extends ImportStory {
         assertThat(load(ReadOptions.NONE)).isFalse();
 
         assertThat(saved).hasSize(4).endsWith(mule("BEFORE", true));
+    }
+
+    @Test
+    void anImportThatRelease030LeftUnfinishedGoesOnWithNoOption() throws IOException {
+        var digest = beganByRelease030(
+                FileKind.HISTORY, HEADER + row("H1", "").repeat(ChunkLoader.CHUNK_EVENTS) + row("H2", ""));
+
+        assertThat(load()).isTrue();
+
+        assertThat(savedIds()).containsExactly("H2");
+        assertThat(began).containsOnlyKeys(digest);
+    }
+
+    @Test
+    void aFileThatItSavedWholeIsAskedNothing() throws IOException {
+        beganByRelease030(FileKind.HISTORY, HEADER.replace("payee_country", "memo") + row("H1", "rent"));
+        beganByRelease030(FileKind.FLAGS, "subject,flag,why\nM,mule,police\n");
+        saved.addAll(List.of(mule("M", false), history("H1")));
+
+        assertThat(load()).isTrue();
+
+        assertThat(saved).hasSize(2);
+        assertThat(tallies).containsOnly(new Tally(0, 1, 0));
+    }
+
+    @Test
+    void aRowThatItRefusedForAnotherColumnIsSavedOnlyOnceTheUserSaysSo() throws IOException {
+        beganByRelease030(
+                FileKind.HISTORY,
+                HEADER.replace("payee_country", "status") + row("H1", "paid") + row("H2", "failed") + row("H3", "S7"));
+        saved.add(history("H1"));
+
+        assertThatThrownBy(this::load).hasMessageContaining("unknown column status");
+        assertThat(load("--skip-state=status=failed", "--keep-state=status=*")).isTrue();
+        assertThat(load()).isTrue();
+
+        assertThat(savedIds()).containsExactly("H1", "H3");
+    }
+
+    @Test
+    void soIsAFlagAndOneThatWasClearedSinceStaysSo() throws IOException {
+        beganByRelease030(FileKind.FLAGS, "subject,flag,status\nA,mule,active\nB,mule,S7\nC,mule,active\n");
+        saved.addAll(List.of(mule("A", false), mule("C", false), mule("C", true)));
+
+        assertThatThrownBy(this::load).hasMessageContaining("unknown column status");
+        load("--ignore-other-columns");
+
+        assertThat(saved).hasSize(4).endsWith(mule("C", true), mule("B", false));
+    }
+
+    @Test
+    void aDialectKeepsTheFieldsThatRelease030Needs() throws IOException {
+        Files.writeString(dir.resolve("history.csv"), DUMP);
+
+        load();
+
+        assertThat(dialects.values()).singleElement().asString().contains("currencyPlaces");
+    }
+
+    private static Event history(String id) {
+        var cells = Map.of("id", id, "payer", "A", "payee", "B", "amount", "5", "time", "2026-01-01T10:00:00Z");
+        return TransferReaderTest.PARSER.history(cells::get);
+    }
+
+    /** With its first chunk saved. */
+    private String beganByRelease030(FileKind kind, String text) throws IOException {
+        var file = new DataFile(Files.writeString(dir.resolve(kind.fileName()), text));
+        var digest = "3-" + file.sha256After(kind + "\n") + "-0";
+        looksUpTransfers = text.length() < 1000;
+        began.put(digest, 0);
+        chunksOf(digest).add(0);
+        dialects.put(digest, JsonMapper.shared().valueToTree("""
+                {"stated":{"columns":{},"decimalMark":null,"dateOrder":null,"timeUnit":null,"roundTo":null,
+                "exactExponents":false,"quotes":null,"hasThreeDecimals":false,"headerLines":{},
+                "meanings":{"zones":{},"keptStates":[],"skippedStates":[],"ignoredColumns":[],"bankDigits":null}},
+                "separator":",","headerLine":1,"surplusCells":0,"currencyPlaces":[],
+                "conventions":{"mark":null,"isPointUsual":false,"order":null,"dottedOrder":null}}"""));
+        return digest;
     }
 
     private String importedByThirdRelease(String name, String text, String reading) throws IOException {

@@ -62,7 +62,7 @@ class TableTest {
                 HEADER + "T1,A,B,1234.5,13.06.2026 22:05 Europe/London",
                 "id;payer;payee;amount;time\nT1;A;B;1234.50;2026-06-13 21:05;\n",
                 "id,payer,payee,amount,time,currency\n" + ROW + ",Euro,\n",
-                "id,payer,payee,amount,time,Ccy,State,TimeZone\nT1,A,B,1234.5,2026-06-13 14:05,978,COMPLETED,PDT",
+                "id,payer,payee,amount,time,Currency,TimeZone\nT1,A,B,1234.5,2026-06-13 14:05,978,PDT",
             })
     void readsTheSameTransferHoweverItWasSaved(String text) throws IOException {
         assertThat(read(text)).containsExactly(MEANING);

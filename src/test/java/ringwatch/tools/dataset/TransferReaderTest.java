@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,37 +23,37 @@ class TransferReaderTest {
     static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
 
     @Test
-    void namesTheColumnsThatItLeavesOut(@TempDir Path dir) throws IOException {
+    void sendsNothingOfAFileWithUnknownColumns(@TempDir Path dir) throws IOException {
         var file = Files.writeString(
                 dir.resolve("live.csv"), "id,payer,payee,amount,timestamp,country\nT1,A,B,5,2026-06-13T21:05:00Z,KP\n");
         var entries = new ArrayList<TransferReader.Entry>();
-        var notes = new ArrayList<String>();
+        var reader = new TransferReader(new DataFile(file), PARSER, entries::add, _ -> {});
 
-        new TransferReader(new DataFile(file), PARSER, entries::add, notes::add).read(ReadOptions.NONE);
-
-        assertThat(entries).hasSize(1);
-        assertThat(notes).containsExactly("live.csv: ignoring the columns timestamp, country");
+        assertThatThrownBy(() -> reader.read(ReadOptions.NONE))
+                .hasMessageContainingAll("unknown column timestamp", "unknown column country");
+        assertThat(entries).isEmpty();
     }
 
     @Test
-    void passesOnTheColumnsThatChangeARowsMeaningAndLeavesOutTheStatesItIsToldTo(@TempDir Path dir) throws IOException {
-        var file = Files.writeString(
-                dir.resolve("live.csv"), "id,payer,payee,amount,Ccy,State\nT1,A,B,5,JPY,paid\nT2,A,B,5,EUR,void\n");
+    void sendsOnlyTheApisOwnFieldsAndLeavesOutTheStatesItIsToldTo(@TempDir Path dir) throws IOException {
+        var file = Files.writeString(dir.resolve("live.csv"), """
+                id,payer,payee,amount,Ccy,State,time,Time Zone,Resend Key,memo
+                T1,A,B,5,JPY,paid,2026-06-13 10:00,Asia/Tokyo,INV-1,rent
+                T2,A,B,5,EUR,void,,,,
+                """);
         var entries = new ArrayList<TransferReader.Entry>();
         var notes = new ArrayList<String>();
-        var options = MeaningsTest.with(new Meanings(Map.of(), Set.of(), Set.of("void"), Set.of(), Optional.empty()));
 
-        new TransferReader(new DataFile(file), PARSER, entries::add, notes::add).read(options);
+        new TransferReader(new DataFile(file), PARSER, entries::add, notes::add)
+                .read(ImportStory.options(
+                        "--column=currency=Ccy",
+                        "--keep-state=state=paid",
+                        "--skip-state=state=void",
+                        "--ignore-other-columns"));
 
-        assertThat(entries)
-                .map(entry -> new String(entry.json(), UTF_8))
-                .singleElement()
-                .asString()
-                .contains("\"Ccy\":\"JPY\"");
-        assertThat(notes)
-                .containsExactly(
-                        "live.csv: separated by ',', --skip-state void, currency from Ccy, state from State",
-                        "live.csv: rows left out by --skip-state: 1");
+        assertThat(entries).map(entry -> new String(entry.json(), UTF_8)).containsExactly("""
+                {"id":"T1","payer":"A","payee":"B","amount":"5","time":"2026-06-13T10:00:00+09:00","currency":"JPY","resend_key":"INV-1"}""");
+        assertThat(notes).endsWith("live.csv: rows left out by --skip-state: 1");
     }
 
     @Test

@@ -20,8 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
-import ringwatch.base.input.BadInput;
 
 class UnseenLineEndsTest {
     private static final String COUNTRIES = "country,source~IR,FATF~KP,UN~";
@@ -53,9 +51,12 @@ class UnseenLineEndsTest {
             LIVE      | id,payer,payee,amount,memo T,Ann,Bob,5.00,rent
             ACCOUNTS  | account,customer,branch;A1,C1,North;
             HIGH_RISK | country,source,note~IR,FATF,a~KP,FATF,b~MM,FATF,c
+            HIGH_RISK | country,source~IR,FATF~KP,UN~
+            HIGH_RISK | country,source IR,FATF
             """)
     void rowsOnTheHeadersLineAreRefused(FileKind kind, String text) {
-        assertThatThrownBy(() -> rows(kind, file(text + "\n", UTF_8))).hasMessageContaining("may be a row's value");
+        assertThatThrownBy(() -> Table.alone(new DataFile(file(text + "\n", UTF_8)), kind, ReadOptions.NONE, PARSER))
+                .hasMessageContaining("unknown column");
     }
 
     @ParameterizedTest
@@ -80,46 +81,27 @@ class UnseenLineEndsTest {
             LIVE     | id,payer,payee,amount,memo~T,A,B,5,  | ~"U","C","D","7","café"~
             FLAGS    | subject,flag,source~Ann,mule,desk    | ~Bob,mule,desk~
             ACCOUNTS | account,name~A10,Ann                 | ~A11,Bob~A12,Cy
+            ACCOUNTS | account,name~ANN,Ann                 | ~BOB,Bob
+            ACCOUNTS | account~ANN~                         | BOB~CY
             """)
-    void aRowOfUtf16ThatUtf8WasAppendedToIsRefused(FileKind kind, String text, String appended) throws IOException {
+    void aFileInUtf16ThatUtf8WasAppendedToIsRefused(FileKind kind, String text, String appended) throws IOException {
         for (var order : List.of(UTF_16LE, UTF_16BE)) {
             var file = file("\uFEFF" + text.replace('~', '\n'), order);
-            var rows = rows(kind, Files.writeString(file, appended.replace('~', '\n'), APPEND));
+            Files.writeString(file, appended.replace('~', '\n'), APPEND);
 
-            assertThatThrownBy(rows.getLast()::event).hasMessageContaining("rows in UTF-8");
+            assertThatThrownBy(() -> rows(kind, file)).hasMessageContaining("rows in UTF-8");
         }
-    }
-
-    @Test
-    void rowsOfPlainWordsOnTheHeadersLineAreRefused() throws IOException {
-        var file = file(COUNTRIES, UTF_8);
-
-        assertThatThrownBy(() -> rows(FileKind.HIGH_RISK, file)).isInstanceOf(BadInput.class);
-    }
-
-    @Test
-    @KnownBug("A row of plain words on the header's line passes for names of columns, if nothing ends it")
-    void soIsOneThatNothingEnds() throws IOException {
-        var file = file("country,source IR,FATF", UTF_8);
-
-        assertThatThrownBy(() -> rows(FileKind.HIGH_RISK, file)).isInstanceOf(BadInput.class);
-    }
-
-    @Test
-    @KnownBug("Accounts in UTF-8 that are appended to UTF-16 go unnoticed, unless one has two digits in a row")
-    void appendedAccountsWithNoDigitsAreReadOrRefused() throws IOException {
-        var file = Files.writeString(file("\uFEFFaccount,name\nANN,Ann", UTF_16LE), "\nBOB,Bob", APPEND);
-
-        assertThat(rows(FileKind.ACCOUNTS, file)).map(TableRow::isValid).isNotEqualTo(List.of(true));
     }
 
     /** The bytes of these hold line feeds and commas. */
     @ParameterizedTest
     @ValueSource(strings = {"上本町", "日本", "上海本部", "山本", "ਪੰਜਾਬ", "ЬЊЬ"})
     void otherScriptsAreSound(String name) throws IOException {
-        assertThat(rows(FileKind.ACCOUNTS, file("\uFEFFaccount,name\nA10," + name, UTF_16LE)))
-                .singleElement()
-                .matches(TableRow::isValid);
+        for (var order : List.of(UTF_16LE, UTF_16BE)) {
+            assertThat(rows(FileKind.ACCOUNTS, file("\uFEFFaccount,name\nA10," + name + "\n", order)))
+                    .singleElement()
+                    .matches(TableRow::isValid);
+        }
     }
 
     private Path file(String text, Charset charset) throws IOException {

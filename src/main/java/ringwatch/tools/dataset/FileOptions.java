@@ -1,5 +1,7 @@
-package ringwatch.tools.cli;
+package ringwatch.tools.dataset;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.LinkedHashMap;
@@ -10,15 +12,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Stream;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Zones;
-import ringwatch.tools.dataset.Meanings;
-import ringwatch.tools.dataset.ReadOptions;
 
-/** How {@code import} and {@code submit} read CSV files. */
-final class FileOptions {
+/** How a command reads CSV files. */
+public final class FileOptions {
     private static final int MAX_BANK_DIGITS = 12;
+
+    @Option(
+            names = "--mapping",
+            paramLabel = "FILE",
+            description =
+                    "Take options for columns and values from this file, in which they stand as on a command line.")
+    private Optional<Path> mapping = Optional.empty();
 
     @Option(
             names = "--column",
@@ -74,22 +83,45 @@ final class FileOptions {
 
     @Option(
             names = "--keep-state",
-            paramLabel = "[COLUMN=]STATE",
-            description = "Read the rows that are in this state. May be repeated.")
+            paramLabel = "COLUMN=VALUE",
+            description =
+                    "Read the rows with this value. Each value of the column must be kept or skipped; * is any other. May be repeated.")
     private Set<String> keptStates = new LinkedHashSet<>();
 
     @Option(
             names = "--skip-state",
-            paramLabel = "[COLUMN=]STATE",
-            description = "Leave out the rows that are in this state. May be repeated.")
+            paramLabel = "COLUMN=VALUE",
+            description = "Leave out the rows with this value. May be repeated.")
     private Set<String> skippedStates = new LinkedHashSet<>();
 
     @Option(
             names = "--ignore-column",
             paramLabel = "NAME",
-            description =
-                    "This column is not the row's currency, state or zone, whatever its name says. May be repeated.")
+            description = "This column changes nothing. May be repeated.")
     private Set<String> ignoredColumns = new LinkedHashSet<>();
+
+    @Option(
+            names = "--ignore-other-columns",
+            description = "No column changes anything that is neither known nor named here.")
+    private boolean ignoresOthers;
+
+    @Option(
+            names = "--debit",
+            paramLabel = "COLUMN=VALUE",
+            description = "A statement's rows with this value run from payer to payee. May be repeated.")
+    private Set<String> debits = new LinkedHashSet<>();
+
+    @Option(
+            names = "--credit",
+            paramLabel = "COLUMN=VALUE",
+            description = "A statement's rows with this value run from payee to payer. May be repeated.")
+    private Set<String> credits = new LinkedHashSet<>();
+
+    @Option(
+            names = "--minus",
+            paramLabel = "debit|credit|invalid",
+            description = "What a negative amount is. In a statement, any other amount is the opposite.")
+    private Optional<Directions.Minus> minus = Optional.empty();
 
     @Option(
             names = "--bank-digits",
@@ -98,7 +130,29 @@ final class FileOptions {
                     "In BANK:NUMBER, give a bank's id that is a number N digits, by leading zeros. 0 takes each as it is written.")
     private Optional<Integer> bankDigits = Optional.empty();
 
-    ReadOptions options(Currency currency) {
+    /** Those of the command line, and what a kept mapping says of all else. */
+    public ReadOptions options(Currency currency) {
+        return mapping.map(file -> given(currency).over(keptIn(file).given(currency)))
+                .orElseGet(() -> given(currency));
+    }
+
+    private static FileOptions keptIn(Path file) {
+        if (!Files.isRegularFile(file)) {
+            throw new BadInput("--mapping " + file + ": there is no such file");
+        }
+        var kept = new FileOptions();
+        try {
+            new CommandLine(kept).setCaseInsensitiveEnumValuesAllowed(true).parseArgs("@" + file.toAbsolutePath());
+        } catch (CommandLine.PicocliException e) {
+            throw new BadInput(file + ": " + BadInput.shown(String.valueOf(e.getMessage())));
+        }
+        if (kept.mapping.isPresent()) {
+            throw new BadInput(file + ": a mapping cannot name another");
+        }
+        return kept;
+    }
+
+    private ReadOptions given(Currency currency) {
         var roundTo = roundAmounts ? OptionalInt.of(currency.getDefaultFractionDigits()) : OptionalInt.empty();
         return new ReadOptions(
                 columns,
@@ -124,6 +178,29 @@ final class FileOptions {
             Zones.requireRegionOrOffset("--zone", meant);
             named.put(zone.substring(0, Math.max(sign, 0)).toUpperCase(Locale.ROOT), meant);
         }
-        return new Meanings(named, keptStates, skippedStates, ignoredColumns, bankDigits);
+        requireApart("--keep-state", keptStates, "--skip-state", skippedStates);
+        requireApart("--debit", debits, "--credit", credits);
+        return new Meanings(
+                named,
+                keptStates,
+                skippedStates,
+                ignoredColumns,
+                bankDigits,
+                new Directions(debits, credits, minus),
+                ignoresOthers);
+    }
+
+    private static void requireApart(String option, Set<String> statements, String opposite, Set<String> opposites) {
+        Stream.concat(statements.stream(), opposites.stream()).forEach(statement -> {
+            if (Choice.columnOf(statement).isBlank()) {
+                throw new BadInput(
+                        statements.contains(statement) ? option : opposite,
+                        statement,
+                        "its column too, as COLUMN=VALUE");
+            } else if (statements.contains(statement)
+                    && opposites.stream().anyMatch(other -> Choice.areOfOneValue(statement, other))) {
+                throw new BadInput(option + " and " + opposite + " both have " + BadInput.shown(statement));
+            }
+        });
     }
 }
