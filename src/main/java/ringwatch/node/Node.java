@@ -12,6 +12,8 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.TextRule;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.SignIns;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -31,6 +33,7 @@ import ringwatch.serve.query.Results;
 public final class Node implements Service {
     private final Relay relay;
     private final Parts parts;
+    private volatile TextRule namesInFolder = TextRule.NO_FIELD_NAMES;
 
     /** Throws {@link ringwatch.store.Damaged} if what is stored cannot be read. */
     public Node(ClusterConfig config, int id, Machine machine) {
@@ -64,10 +67,26 @@ public final class Node implements Service {
         parts.keyring.setSecrets(secrets, nowMicros());
     }
 
+    /** From any thread. They count until the rules have some. */
+    public void setFieldNames(TextRule inFolder) {
+        if (!inFolder.equals(namesInFolder)) {
+            namesInFolder = inFolder;
+        }
+    }
+
+    @Override
+    public TextRule fieldNames() {
+        return rules().text(TextRule.FIELD_NAMES).orElse(namesInFolder);
+    }
+
+    @Override
+    public Rules rules() {
+        return parts.ledger.policy().rules();
+    }
+
     @Override
     public boolean isSupervised(String adminTokenHash) {
-        return parts.ledger.policy().rules().hasSecondApprovals()
-                && !adminTokenHash.equals(parts.keyring.adminTokenHash());
+        return rules().hasSecondApprovals() && !adminTokenHash.equals(parts.keyring.adminTokenHash());
     }
 
     @Override

@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.TextRule;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.ledger.SignIns;
 import ringwatch.cluster.mesh.NodeStatus;
@@ -44,6 +46,12 @@ public interface Service {
     }
 
     FolderSecrets folderSecrets();
+
+    /** Those of the rules, or those of the cluster's folder if none were ever saved. Does not wait. */
+    TextRule fieldNames();
+
+    /** As far as this node has followed the log. Does not wait. */
+    Rules rules();
 
     /** Whether second approvals keep an admin with this token from adding what can make a finding weak. Does not wait. */
     boolean isSupervised(String adminTokenHash);

@@ -9,7 +9,6 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,7 +208,7 @@ class ResendsTest {
 
     private static Outcome asRefusedToday(SimulatedCluster cluster, Transfer again) {
         var staff = new Staff(cluster);
-        var readings = new EarlierReadings(again, Optional.of(again));
+        var readings = new EarlierReadings(List.of(again), List.of(again), 0);
         StoredTransfer first = staff.read(node -> node.results().transfer(again.id()));
         return staff.await(
                 then -> staff.keepTrying((_, node) -> node.intake().answerResend(readings, first), _ -> true, then));

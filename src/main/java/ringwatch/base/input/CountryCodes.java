@@ -26,6 +26,12 @@ public final class CountryCodes {
         return index >= 0 && KNOWN.get(index);
     }
 
+    /** In any letter case. */
+    public static boolean isCode(String text) {
+        var code = text.strip().toUpperCase(Locale.ROOT);
+        return code.length() == 2 && startsAt(code, 0);
+    }
+
     static String parse(String field, String text) {
         var code = twoLetters(field, text);
         if (!startsAt(code, 0)) {

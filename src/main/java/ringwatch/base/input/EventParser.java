@@ -11,7 +11,6 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 
@@ -19,6 +18,9 @@ import ringwatch.base.model.Transfer;
 public final class EventParser {
     /** The field for microseconds to add to the time, which put in order transfers that share one. */
     public static final String TIME_OFFSET = "time_offset";
+
+    /** The field for the zone of a time that has no offset. */
+    public static final String TIME_ZONE = "time_zone";
 
     /** The field that says how a resend's time may differ from the first transfer's. */
     public static final String RESEND_TIME = "resend_time";
@@ -40,6 +42,10 @@ public final class EventParser {
         this.zone = zone;
     }
 
+    public Currency currency() {
+        return currency;
+    }
+
     public ZoneId zone() {
         return zone;
     }
@@ -53,15 +59,12 @@ public final class EventParser {
         return transfer(row, idPrefix, true, row.qualifiers(States.LIVE), States.LIVE);
     }
 
-    /** With any printable ids, any two letters as a country and no qualifiers, as release 0.1.0 took them. Empty if it is bad even so. */
+    /**
+     * As earlier releases took it: with any printable ids, any two letters as a country, and the earlier of two instants. Empty if it
+     * is bad even so.
+     */
     public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
         return withAnyNames(row, idPrefix, Qualifiers.NONE);
-    }
-
-    /** The same, but with the currencies, scales and zones that release 0.2.0 knew by their names. */
-    public Optional<Transfer> transferOfFormat4(Fields row, String idPrefix) {
-        var named = row.qualifiers().all().stream().filter(it -> !it.kind().isState());
-        return withAnyNames(row, idPrefix, new Qualifiers(named.toList()));
     }
 
     private Optional<Transfer> withAnyNames(Fields row, String idPrefix, Qualifiers qualifiers) {
@@ -88,24 +91,30 @@ public final class EventParser {
                 payer,
                 payee,
                 amountMinor,
-                time == null ? 0 : Math.min(qualifiers.time(row, time, zone) + offsetMicros, Transfer.MAX_TIME_MICROS),
+                time == null
+                        ? 0
+                        : Math.min(
+                                (qualifiers.hasZone() ? qualifiers.time(row, time, zone) : time(row, time, strict))
+                                        + offsetMicros,
+                                Transfer.MAX_TIME_MICROS),
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
                 fingerprint(row, offsetMicros),
                 reading(row));
     }
 
-    /** Of a row with an {@code outcome}, whose other fields must not change its meaning. 0 if it has no amount. */
-    public long amountIfAny(Fields row, PaymentOutcome.Kind kind) {
+    private long time(Fields row, String text, boolean strict) {
+        return Times.parse(text, local -> {
+            var named = optional(row, TIME_ZONE, (_, given) -> given);
+            var its = named == null ? zone : Zones.named(TIME_ZONE, named, local);
+            return strict ? Zones.onlyOffset(its, local) : its.getRules().getOffset(local);
+        });
+    }
+
+    /** Of an outcome. 0 if it has none. */
+    public long amountIfAny(Fields row) {
         var amount = row.get("amount");
-        Fields others = name -> name.equals("outcome") ? null : row.anyValue(name);
-        var states = kind == PaymentOutcome.Kind.REJECTED ? States.LIVE : States.SETTLED;
-        var echoes = OutcomeEchoes.of(kind);
-        var qualifiers = new Qualifiers(row.qualifiers(states).all().stream()
-                .filter(field -> !(field.kind().isState() && echoes.include(field, Qualifiers.valueOf(others, field))))
-                .toList());
-        requirePlainMoney(others, qualifiers, amount == null ? "1.0" : amount, states);
-        qualifiers.requireFinal(others);
+        requirePlainMoney(row, Qualifiers.NONE, "", States.LIVE);
         return amount == null ? 0 : Amounts.parse(amount, currency);
     }
 

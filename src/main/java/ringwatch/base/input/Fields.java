@@ -9,6 +9,11 @@ public interface Fields {
     @Nullable
     String get(String name);
 
+    /** The same row, but for one field. */
+    default Fields with(String field, @Nullable String text) {
+        return name -> name.equals(field) ? text : get(name);
+    }
+
     /** The row's other columns or fields that change its meaning. */
     default Qualifiers qualifiers() {
         return Qualifiers.NONE;

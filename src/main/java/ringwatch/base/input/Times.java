@@ -49,9 +49,9 @@ public final class Times {
         return known.text;
     }
 
-    /** A time with no offset is in {@code zone}; in the hour that its clocks repeat, it is the earlier of the two. */
+    /** A time with no offset is in {@code zone}; in the hour that its clocks repeat, it is refused. */
     public static long parse(String text, ZoneId zone) {
-        return parse(text, local -> zone.getRules().getOffset(local));
+        return parse(text, local -> Zones.onlyOffset(zone, local));
     }
 
     /** Asks {@code zone} only for a time with no offset. */

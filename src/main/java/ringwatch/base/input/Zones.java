@@ -92,10 +92,23 @@ public final class Zones {
 
     /** The offset that the zone had at this time. In the hour that its clocks repeat, it is the earlier of the two. */
     public static ZoneOffset offsetAt(LocalDateTime time, String field, String text) {
+        return named(field, text, time).getRules().getOffset(time);
+    }
+
+    /** Throws {@link BadInput} if the zone's clocks showed this time twice. */
+    static ZoneOffset onlyOffset(ZoneId zone, LocalDateTime time) {
+        if (zone.getRules().getValidOffsets(time).size() > 1) {
+            throw new BadInput("time", time.toString(), "its offset too, since clocks in " + zone + " showed it twice");
+        }
+        return zone.getRules().getOffset(time);
+    }
+
+    /** A region, or the offset that the text stands for at this time. */
+    static ZoneId named(String field, String text, LocalDateTime time) {
         var name = text.strip().toUpperCase(Locale.ROOT);
         var region = REGION_IDS.get(name);
         if (region != null) {
-            return ZoneId.of(region).getRules().getOffset(time);
+            return ZoneId.of(region);
         }
         var season = ABBREVIATIONS.get(name);
         if (season == null) {

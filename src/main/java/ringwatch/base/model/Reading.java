@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param misread the transfer as an earlier release read it, if that gave it another time
  * @param otherIds those that it may be saved under already, the likeliest first
  * @param numberings those of its accounts that have any qualifier
- * @param mayLackCountry its country is from a field that earlier releases ignored, so a first copy may have none
  */
 public record Reading(
         ResendTime resendTime,
@@ -19,8 +18,7 @@ public record Reading(
         boolean needsItsMessage,
         @Nullable Transfer misread,
         List<Name> otherIds,
-        List<Numbering> numberings,
-        boolean mayLackCountry) {
+        List<Numbering> numberings) {
     public static final Reading PLAIN = of(ResendTime.SAME);
 
     /** The values of the field {@code resend_time}. */
@@ -29,20 +27,6 @@ public record Reading(
         /** It matters only against a transfer whose offset was not stored. */
         ANY_OFFSET,
         ANY
-    }
-
-    public Reading(
-            ResendTime resendTime,
-            boolean followsItsLike,
-            boolean needsItsMessage,
-            @Nullable Transfer misread,
-            List<Name> otherIds,
-            List<Numbering> numberings) {
-        this(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, false);
-    }
-
-    public Reading withInferredCountry() {
-        return new Reading(resendTime, followsItsLike, needsItsMessage, misread, otherIds, numberings, true);
     }
 
     public static Reading of(ResendTime resendTime) {

@@ -10,15 +10,18 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * The settings of the checks and of casework, each as one number. {@link Field} describes them all.
+ * The settings of the checks and of casework. {@link Field} describes all that are one number.
  *
  * @param version the position of the event that made these rules, or 0 for those that the cluster began with
  * @param further the settings after the first four, in the order of the fields. It ends early in rules that were stored before
  *     a field existed. Such a field reads as 0, which must mean that it has no effect
+ * @param texts those of the other settings that were ever set, by name. In a change, those that it sets
  */
 public record Rules(
         long version,
@@ -26,7 +29,8 @@ public record Rules(
         long flowWindowMicros,
         int flowMinLegs,
         boolean ringSkipsExempt,
-        @Since(4) List<Long> further) {
+        @Since(4) List<Long> further,
+        @Since(6) List<TextRule> texts) {
     public static final long NO_WINDOW = Long.MAX_VALUE;
     public static final long NO_AMOUNT = 0;
     public static final int MIN_RING_LEGS = 3;
@@ -137,7 +141,7 @@ public record Rules(
 
     /** Strict rules. */
     public Rules(long version, long ringWindowMicros, long flowWindowMicros, int flowMinLegs, boolean ringSkipsExempt) {
-        this(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, List.of());
+        this(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, List.of(), List.of());
     }
 
     public static Rules ofNewCluster(Currency currency) {
@@ -151,7 +155,7 @@ public record Rules(
     private static Rules of(long version, int fields, ToLongFunction<Field> settings) {
         long[] all = Field.ALL.stream().limit(fields).mapToLong(settings).toArray();
         var further = Arrays.stream(all, FIRST_FURTHER, fields).boxed().toList();
-        return new Rules(version, all[0], all[1], (int) all[2], all[3] != 0, further);
+        return new Rules(version, all[0], all[1], (int) all[2], all[3] != 0, further, List.of());
     }
 
     public long get(Field field) {
@@ -215,20 +219,43 @@ public record Rules(
     }
 
     public Rules with(Field changed, long value) {
-        return of(version, Math.max(size(), changed.ordinal() + 1), field -> field == changed ? value : get(field));
+        return of(version, Math.max(size(), changed.ordinal() + 1), field -> field == changed ? value : get(field))
+                .with(texts);
+    }
+
+    public Optional<TextRule> text(String name) {
+        for (var text : texts) {
+            if (text.name().equals(name)) {
+                return Optional.of(text);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Each takes the place of any with its name. */
+    public Rules with(List<TextRule> changed) {
+        var byName = new TreeMap<String, TextRule>();
+        Stream.concat(texts.stream(), changed.stream()).forEach(text -> byName.put(text.name(), text));
+        var all = List.copyOf(byName.values());
+        return new Rules(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, further, all);
     }
 
     /** With the defaults for the fields that did not exist when these were stored. The policy stays, so they decide as before. */
     public Rules completed(Currency currency) {
-        return of(version, field -> has(field) || field == Field.POLICY ? get(field) : field.defaultIn(currency));
+        return of(version, field -> has(field) || field == Field.POLICY ? get(field) : field.defaultIn(currency))
+                .with(texts);
     }
 
     /** A change also brings the defaults for the fields that these lack, since the ledger does not know the currency. */
     public Rules after(Event.RulesChanged change, long position) {
         return of(
-                position,
-                Math.max(size(), change.values().size()),
-                field -> (has(field) && !change.fields().contains(field) ? this : change.values()).get(field));
+                        position,
+                        Math.max(size(), change.values().size()),
+                        field -> (has(field) && !change.fields().contains(field) ? this : change.values()).get(field))
+                .with(texts)
+                .with(change.values().texts.stream()
+                        .map(text -> text.at(position))
+                        .toList());
     }
 
     /** Whether every setting that bears on a reason is the same in both. */

@@ -80,6 +80,10 @@ public record Transfer(
                 id, otherPayer, otherPayee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
     }
 
+    public Transfer inCountry(String country) {
+        return new Transfer(id, payer, payee, amountMinor, timeMicros, stamped, country, fingerprint, reading);
+    }
+
     public Transfer under(Name otherId) {
         return new Transfer(
                 otherId, payer, payee, amountMinor, timeMicros, stamped, payeeCountry, fingerprint, reading);
@@ -107,8 +111,7 @@ public record Transfer(
                 && payer.equals(first.payer)
                 && payee.equals(first.payee)
                 && amountMinor == first.amountMinor
-                && (Objects.equals(payeeCountry, first.payeeCountry)
-                        || (first.payeeCountry == null && asRead().mayLackCountry()));
+                && Objects.equals(payeeCountry, first.payeeCountry);
     }
 
     /** With no key, it may also be a copy of what the API shows of the first. */

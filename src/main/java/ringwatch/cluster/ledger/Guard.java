@@ -25,7 +25,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Pr
     private Optional<Guarded> loosening(Event event, Signature sender) {
         return switch (event) {
             case Event.Flagged flagged -> when(flagged.loosens(), flagged);
-            case Event.RulesChanged change -> Optional.of(change);
+            case Event.RulesChanged change -> when(!savesTheFile(change), change);
             case Event.ProviderChanged change -> Optional.of(change);
             case Event.Acted acted -> when(loosens(acted.action()), acted);
             // That the folder's token may make an admin, and enable anyone after a restore, keeps all from being locked
@@ -80,6 +80,12 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Pr
             case Event.TokenEnabled enabled -> grantOf(enabled).anyMatch(grant -> grant.role() != Grant.Role.BANK);
             default -> true;
         };
+    }
+
+    /** Only a node marks a rule so, and only one by which it goes already. */
+    private boolean savesTheFile(Event.RulesChanged change) {
+        return change.values().texts().stream()
+                .anyMatch(text -> text.fromFile() && rules.text(text.name()).isEmpty());
     }
 
     private Stream<Grant> grantOf(Event.TokenEnabled enabled) {

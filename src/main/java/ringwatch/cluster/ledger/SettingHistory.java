@@ -70,7 +70,9 @@ public final class SettingHistory {
     private static Stream<Setting> settingsOf(Event event) {
         return switch (event) {
             case Event.RulesChanged(var rules, var fields) ->
-                fields.stream().map(field -> new Setting(field.label(), List.of(rules.get(field))));
+                Stream.concat(
+                        fields.stream().map(field -> new Setting(field.label(), List.of(rules.get(field)))),
+                        rules.texts().stream().map(text -> new Setting(text.name(), List.of(text.digest()))));
             case Event.RetentionChanged(var retention) ->
                 Stream.of(
                         new Setting("the retention", retention.values().boxed().toList()));

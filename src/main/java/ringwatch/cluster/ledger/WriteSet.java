@@ -205,8 +205,12 @@ final class WriteSet {
                 }
                 put(rows, thing.getAsLong(), value(row.isRemoval()));
             }
-            case Event.RulesChanged(var rules, var fields) ->
+            case Event.RulesChanged(var rules, var fields) -> {
                 fields.forEach(field -> put(rule(field), value(rules.get(field))));
+                rules.texts()
+                        .forEach(text ->
+                                put(thing(Kind.RULE).putString(text.name()).getAsLong(), text.digest()));
+            }
             case Event.RetentionChanged(var retention) ->
                 put(
                         thing(Kind.RETENTION).getAsLong(),

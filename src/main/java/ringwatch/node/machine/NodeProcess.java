@@ -68,6 +68,7 @@ public final class NodeProcess {
     private final Path data;
     private final Optional<Credentials> tls;
     private final CertificateWatch certificates;
+    private final FieldNamesWatch fieldNames;
     private volatile Runnable windDown = () -> {};
     private volatile List<Member> added;
     private int unreadableLooks;
@@ -83,6 +84,7 @@ public final class NodeProcess {
         hasAllNodes = members.stream().allMatch(member -> member.host().equals(self.host()));
         tls = folder.credentials(id);
         certificates = new CertificateWatch(tls, self);
+        fieldNames = new FieldNamesWatch(folder);
     }
 
     /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
@@ -208,7 +210,9 @@ public final class NodeProcess {
         try (var machine = newMachine.apply(onFailure)) {
             var node = new Node(config, self.id(), machine);
             followSettings(node);
+            node.setFieldNames(fieldNames.latest());
             var settings = machine.loop("settings");
+            settings.every(SETTINGS_NANOS, () -> node.setFieldNames(fieldNames.latest()));
             settings.every(SETTINGS_NANOS, () -> followSettings(node));
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());

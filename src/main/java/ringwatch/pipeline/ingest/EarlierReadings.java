@@ -1,11 +1,12 @@
 package ringwatch.pipeline.ingest;
 
-import java.util.Optional;
+import java.util.List;
 import ringwatch.base.model.Transfer;
 
 /**
- * A transfer that is refused today, as earlier releases read it.
+ * What a row may have been read as, when it was read by an earlier release or under other declared names.
  *
- * @param inFormat4 empty if that refused it too
+ * @param beforeFormat4 as the releases that knew neither zones nor other names read it
+ * @param namedAt the position of the rule {@code field_names} that is in force
  */
-public record EarlierReadings(Transfer beforeFormat4, Optional<Transfer> inFormat4) {}
+public record EarlierReadings(List<Transfer> beforeFormat4, List<Transfer> later, long namedAt) {}

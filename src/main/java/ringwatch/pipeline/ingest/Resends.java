@@ -1,7 +1,7 @@
 package ringwatch.pipeline.ingest;
 
-import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
@@ -33,9 +33,12 @@ public final class Resends {
     }
 
     void answer(EarlierReadings readings, StoredTransfer first, Job job, Consumer<Outcome> then) {
-        var asThen = lookup.predates(4, first)
-                ? Optional.of(readings.beforeFormat4())
-                : readings.inFormat4().filter(_ -> lookup.predates(5, first));
+        var before4 = readings.beforeFormat4().stream().filter(_ -> lookup.predates(4, first));
+        var later = readings.later().stream()
+                .filter(_ -> lookup.predates(6, first) || first.position() < readings.namedAt());
+        var asThen = Stream.concat(before4, later)
+                .filter(again -> match(again, first) != Match.OTHER)
+                .findFirst();
         asThen.ifPresentOrElse(
                 again -> answer(again, first, job, then), () -> then.accept(outcome(Match.OTHER, first)));
     }

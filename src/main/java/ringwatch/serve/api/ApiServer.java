@@ -119,7 +119,8 @@ public final class ApiServer implements AutoCloseable {
         new RuleRoutes(service, config.currency()).addTo(routes);
         new RetentionRoutes(service, config.currency()).addTo(routes);
         new BacktestRoutes(service, config.currency()).addTo(routes);
-        new TokenRoutes(service, config.currency(), config.deadline()).addTo(routes);
+        var spread = new Spread(service, config.deadline());
+        new TokenRoutes(service, config.currency(), spread).addTo(routes);
         var party = new RelyingParty();
         new ProviderRoutes(service, party, config.currency()).addTo(routes);
         new SignInRoutes(service, party).addTo(routes);
@@ -137,6 +138,7 @@ public final class ApiServer implements AutoCloseable {
         new UpgradeRoutes(service).addTo(routes);
         new ClockRoutes(service).addTo(routes);
         new NodeRoutes(service, config, metrics).addTo(routes);
+        routes.wrap("POST", List.of("/v1/rules", "/v1/approvals/{id}"), spread::ofTextRules);
         return routes;
     }
 

@@ -28,9 +28,10 @@ final class BacktestRoutes {
     }
 
     private CompletionStage<Reply> step(Call call) {
-        var body = call.body().take();
-        var change = RuleRoutes.parse(new JsonRow().read(body, 0, body.length), currency, "positions");
-        long[] positions = positions(JsonMapper.shared().readTree(body).path("positions"));
+        var row = call.json();
+        var change = RuleRoutes.parse(row, currency);
+        long[] positions =
+                positions(JsonMapper.shared().readTree(row.json("positions").orElse("")));
         call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);
         return call.read(
                 service.backtests().step(positions, change, currency),

@@ -23,6 +23,10 @@ final class Body {
         return type;
     }
 
+    boolean isEmpty() {
+        return size == 0;
+    }
+
     boolean isSmall() {
         return size <= SMALL_BYTES;
     }

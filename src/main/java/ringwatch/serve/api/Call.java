@@ -68,10 +68,10 @@ record Call(
         }
     }
 
-    /** The body as one JSON object. */
+    /** The body as one JSON object, which has only fields that this call knows. */
     JsonRow json() {
         var bytes = body.take();
-        return new JsonRow().read(bytes, 0, bytes.length);
+        return new JsonRow(route.schema(), Declarations.NONE).read(bytes, 0, bytes.length);
     }
 
     /** Claims memory for a large answer before it is fetched. */

@@ -110,7 +110,7 @@ record ChangeViews(Currency currency) {
             case Event.HighRisk risk -> row("high_risk", risk, texts("country", risk.country()));
             case Event.Numbered row -> row("numbering", row, numbering(row.numbering()));
             case Event.RulesChanged(var values, var fields) ->
-                new What("rules", RuleRoutes.settings(values, fields, currency));
+                new What("rules", both(RuleRoutes.settings(values, fields, currency), TextRules.setBy(values)));
             case Event.RetentionChanged(var kept) ->
                 new What(
                         "retention",

@@ -270,10 +270,7 @@ final class ImportRoutes {
 
     /** Only the command reads it. */
     private static @Nullable String dialect(Call call) {
-        var body = call.body().take();
-        var text = body.length == 0
-                ? null
-                : new JsonRow().read(body, 0, body.length).get("dialect");
+        var text = call.body().isEmpty() ? null : call.json().get("dialect");
         if (text != null && text.length() > MAX_DIALECT_CHARS) {
             throw new BadInput("dialect", text, "at most " + MAX_DIALECT_CHARS + " characters. Give fewer options");
         }

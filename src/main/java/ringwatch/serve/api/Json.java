@@ -1,5 +1,7 @@
 package ringwatch.serve.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,5 +74,10 @@ final class Json {
         json.writeStartObject();
         members.write(json);
         json.writeEndObject();
+    }
+
+    /** The array or object at whose start the parser stands, as compact text. */
+    static String copy(JsonParser parser) {
+        return new String(bytes(json -> json.copyCurrentStructure(parser)), UTF_8);
     }
 }

@@ -1,70 +1,46 @@
 package ringwatch.serve.api;
 
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.input.Qualifiers;
-import ringwatch.base.input.States;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-/** The fields of one JSON object. What is wrong with a field matters only if it is asked for, so unknown ones never do. */
+/** The fields of one JSON object. There is no way to read one without the {@link Schema} of its call. */
 final class JsonRow implements Fields {
     static final int MAX_BYTES = 1 << 20;
 
     private static final int MAX_STRINGS = 100;
 
-    static final String AN_ARRAY = "an array";
+    private final Schema schema;
+    private final Declarations declared;
+    private final @Nullable JsonValue[] own;
+    private @Nullable FurtherFields further;
+    private boolean isWhole;
 
-    /** Of a nested field's path, so that long names cannot multiply a row's size. */
-    private static final int MAX_PARENT_CHARS = 64;
-
-    /** Beyond this no exponent gives a valid amount, and writing its zeros out could take gigabytes. */
-    private static final int MAX_SCALE = 1000;
-
-    /** It {@code isHollow} if it is an array or object with nothing in it. Only a short array of strings has {@code strings}. */
-    private record Value(
-            JsonToken token,
-            String text,
-            boolean isHollow,
-            @Nullable List<String> strings) {
-        boolean isLeaf() {
-            return !isHollow && token != JsonToken.VALUE_NULL && token != JsonToken.START_OBJECT;
-        }
-
-        String plainText() {
-            return token.isNumeric() ? withoutExponent(text) : text;
-        }
+    JsonRow(Schema schema, Declarations declared) {
+        this.schema = schema;
+        this.declared = declared;
+        own = new JsonValue[schema.fields().size()];
     }
 
-    private static final Value REPEATED = new Value(JsonToken.NOT_AVAILABLE, "", false, null);
-
-    private final Map<String, Value> values = new HashMap<>();
-
-    /** The fields of its objects, under paths such as {@code fee.currency}. */
-    private Map<String, Value> nested = Map.of();
-
-    private @Nullable States judgedFor;
-    private Qualifiers judged = Qualifiers.NONE;
-
-    /** Throws {@link BadInput} unless the bytes are exactly one object. The fields before the fault can still be read. */
+    /**
+     * Throws {@link BadInput} unless the bytes are exactly one object, all of whose fields are known or declared. What was read
+     * until then can still be asked for.
+     */
     JsonRow read(byte[] bytes, int from, int to) {
         if (to - from > MAX_BYTES) {
             throw new BadInput("JSON: got " + (to - from) + " bytes, expected an object of at most 1 MiB");
         }
         try (var json = Json.parser(bytes, from, to)) {
             readObject(json);
-            return this;
         } catch (StreamConstraintsException _) {
             throw new BadInput("JSON: nested over " + Json.MAX_DEPTH + " deep, or with an overlong number or name");
         } catch (JacksonException e) {
@@ -72,38 +48,84 @@ final class JsonRow implements Fields {
                     e.getLocation() == null ? "" : " at byte " + e.getLocation().getByteOffset();
             throw new BadInput("JSON: malformed" + at + ": " + BadInput.shown(e.getOriginalMessage()));
         }
+        isWhole = true;
+        if (further != null) {
+            further.requireSound(own);
+        }
+        return this;
+    }
+
+    /** Whether it was one object, if perhaps with fields that are refused. */
+    boolean isWhole() {
+        return isWhole;
+    }
+
+    /** Null if it has only its call's own. */
+    @Nullable
+    FurtherFields further() {
+        return further;
+    }
+
+    /** The row as it would be without its further fields. */
+    Fields ownFields() {
+        return name -> textOf(name, ownValue(name));
+    }
+
+    /** The same refusal, but it also has the name under which its field came. */
+    BadInput asSent(BadInput refusal) {
+        var message = String.valueOf(refusal.getMessage());
+        var field = message.substring(0, Math.max(0, message.indexOf(':')));
+        var given = givenFor(field);
+        return given == null ? refusal : new BadInput(given.name() + ", as " + message);
     }
 
     /** Whether the field is there at all, if only as null. */
     boolean has(String name) {
-        return values.containsKey(name);
-    }
-
-    /** For settings, where a misspelt field would otherwise leave things as they are without a word. */
-    void requireOnly(List<String> known) {
-        values.keySet().stream()
-                .filter(name -> !known.contains(name))
-                .min(String::compareTo)
-                .ifPresent(name -> {
-                    throw unknownField(name, known);
-                });
-    }
-
-    static BadInput unknownField(String name, List<String> known) {
-        return new BadInput(BadInput.shown(name) + ": unknown field, expected " + String.join(", ", known));
-    }
-
-    /** The path and text of each field that has a value and is no object. */
-    Stream<Map.Entry<String, String>> leaves() {
-        return Stream.concat(values.entrySet().stream(), nested.entrySet().stream())
-                .filter(field -> field.getValue().isLeaf())
-                .map(field -> Map.entry(field.getKey(), field.getValue().plainText()));
+        return valueOf(name) != null;
     }
 
     /** A whole number serves as text. A fraction does only as an amount, where {@code 1.0} and {@code 1.00} are one. */
     @Override
     public @Nullable String get(String name) {
-        var value = values.get(name);
+        return textOf(name, valueOf(name));
+    }
+
+    @Nullable
+    String decimal(String name) {
+        var value = valueOf(name);
+        return value != null && value.token().isNumeric() ? value.withoutExponent() : get(name);
+    }
+
+    @Nullable
+    Boolean bool(String name) {
+        var value = valueOf(name);
+        var text = value != null && value.token().isBoolean() ? value.text() : get(name);
+        return text == null ? null : EventParser.bool(name, text);
+    }
+
+    /** The JSON of a field that is an array or an object. Empty if it is absent or null. */
+    Optional<String> json(String name) {
+        var value = valueOf(name);
+        if (value == null || value.isNull()) {
+            return Optional.empty();
+        } else if (!value.token().isStructStart()) {
+            throw new BadInput(name, String.valueOf(get(name)), "an array or an object");
+        }
+        return Optional.of(value.text());
+    }
+
+    /** Empty if the field is absent or null. */
+    List<String> strings(String name) {
+        var array = JsonMapper.shared().readTree(json(name).orElse("[]"));
+        if (!array.isArray()
+                || array.size() > MAX_STRINGS
+                || !array.valueStream().allMatch(JsonNode::isString)) {
+            throw new BadInput(name + ": expected one array of up to " + MAX_STRINGS + " strings");
+        }
+        return array.valueStream().map(JsonNode::asString).toList();
+    }
+
+    private static @Nullable String textOf(String name, @Nullable JsonValue value) {
         if (value == null) {
             return null;
         }
@@ -113,68 +135,30 @@ final class JsonRow implements Fields {
             case NOT_AVAILABLE -> throw new BadInput(name + ": came twice, expected it once");
             default -> {
                 if (value.token().isNumeric() && name.equals("amount")) {
-                    yield withoutExponent(value.text());
+                    yield value.withoutExponent();
                 } else if (value.token().isBoolean() && name.equals("remove")) {
                     yield value.text();
                 }
-                throw new BadInput(name + ": got " + value.text() + ", expected a string or a whole number");
+                throw new BadInput(name + ": got " + value.shown() + ", expected a string or a whole number");
             }
         };
     }
 
-    @Nullable
-    String decimal(String name) {
-        var value = values.get(name);
-        return value != null && value.token().isNumeric() ? withoutExponent(value.text()) : get(name);
+    private @Nullable JsonValue valueOf(String name) {
+        var given = givenFor(name);
+        return given == null ? ownValue(name) : given.value();
     }
 
-    @Override
-    public Qualifiers qualifiers() {
-        return Qualifiers.among(values.keySet());
+    /** Null unless the field has its value from another name. */
+    private FurtherFields.@Nullable Given givenFor(String name) {
+        var given = further == null ? null : further.givenFor(name);
+        var value = given == null ? null : ownValue(name);
+        return value == null || value.statesNothing() ? given : null;
     }
 
-    @Override
-    public Qualifiers qualifiers(States states) {
-        if (states != judgedFor) {
-            judged = Qualifiers.among(values.keySet(), this::textAt, states).andNested(nested.keySet(), this::textAt);
-            judgedFor = states;
-        }
-        return judged;
-    }
-
-    private String textAt(String path) {
-        return Objects.requireNonNull(valueAt(path)).text();
-    }
-
-    private @Nullable Value valueAt(String path) {
-        var value = values.get(path);
-        return value != null ? value : nested.get(path);
-    }
-
-    @Override
-    public @Nullable String anyValue(String name) {
-        var value = valueAt(name);
-        return value == null || value.token() == JsonToken.VALUE_NULL || value.equals(REPEATED)
-                ? get(name)
-                : value.isHollow() ? null : value.text();
-    }
-
-    @Nullable
-    Boolean bool(String name) {
-        var value = values.get(name);
-        var text = value != null && value.token().isBoolean() ? value.text() : get(name);
-        return text == null ? null : EventParser.bool(name, text);
-    }
-
-    /** Empty if the field is absent or null. */
-    List<String> strings(String name) {
-        var value = values.get(name);
-        if (value == null || value.token() == JsonToken.VALUE_NULL) {
-            return List.of();
-        } else if (value.strings() == null) {
-            throw new BadInput(name + ": expected one array of up to " + MAX_STRINGS + " strings");
-        }
-        return List.copyOf(value.strings());
+    private @Nullable JsonValue ownValue(String name) {
+        int slot = schema.slotOf(name);
+        return slot == Schema.UNKNOWN ? null : own[slot];
     }
 
     private void readObject(JsonParser json) {
@@ -182,52 +166,20 @@ final class JsonRow implements Fields {
             throw new BadInput("JSON: expected an object. Send many as " + Reply.NDJSON + ", one on each line");
         }
         for (var name = json.nextName(); name != null; name = json.nextName()) {
-            values.merge(name, readValue(json, name), (_, _) -> REPEATED);
+            json.nextToken();
+            int slot = schema.slotOf(name);
+            if (slot != Schema.UNKNOWN) {
+                var value = JsonValue.read(json);
+                own[slot] = own[slot] == null ? value : JsonValue.REPEATED;
+            } else if (name.equals(Schema.METADATA)) {
+                json.skipChildren();
+            } else {
+                further = further == null ? new FurtherFields(schema, declared) : further;
+                further.read(json, name);
+            }
         }
         if (json.nextToken() != null) {
             throw new BadInput("JSON: got more after the object. Send many as " + Reply.NDJSON + ", one on each line");
-        }
-    }
-
-    private Value readValue(JsonParser json, String path) {
-        var token = json.nextToken();
-        return switch (token) {
-            case START_OBJECT -> readNested(json, path.substring(0, Math.min(path.length(), MAX_PARENT_CHARS)));
-            case START_ARRAY -> readArray(json);
-            default -> new Value(token, json.getString(), false, null);
-        };
-    }
-
-    private Value readNested(JsonParser json, String parent) {
-        boolean isHollow = true;
-        for (var name = json.nextName(); name != null; name = json.nextName()) {
-            var path = parent + "." + name;
-            var value = readValue(json, path);
-            nested = nested.isEmpty() ? new HashMap<>() : nested;
-            nested.put(path, value);
-            isHollow = false;
-        }
-        return new Value(JsonToken.START_OBJECT, "an object", isHollow, null);
-    }
-
-    private static Value readArray(JsonParser json) {
-        var strings = new ArrayList<String>();
-        int items = 0;
-        for (; !json.nextToken().isStructEnd(); items++) {
-            if (json.currentToken() == JsonToken.VALUE_STRING && items < MAX_STRINGS) {
-                strings.add(json.getString());
-            }
-            json.skipChildren();
-        }
-        return new Value(JsonToken.START_ARRAY, AN_ARRAY, items == 0, strings.size() == items ? strings : null);
-    }
-
-    private static String withoutExponent(String number) {
-        try {
-            var exact = new BigDecimal(number);
-            return Math.abs((long) exact.scale()) <= MAX_SCALE ? exact.toPlainString() : number;
-        } catch (NumberFormatException _) {
-            return number;
         }
     }
 }

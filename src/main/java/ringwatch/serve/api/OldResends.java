@@ -1,24 +1,24 @@
 package ringwatch.serve.api;
 
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
-import ringwatch.base.input.Inferences;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
-import ringwatch.pipeline.ingest.EarlierReadings;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
@@ -27,71 +27,80 @@ import ringwatch.serve.iso.Transaction;
 import ringwatch.serve.query.Read;
 
 /**
- * Reads one request's transfers. One with a value that an earlier release took and that is now refused, such as the country
- * {@code UK}, may be the resend of a transfer that stands. Then it must get its row, and not a 400, which says "not saved".
+ * Reads one request's transfers. A row may be refused or read otherwise today, although an earlier release saved it, or this one
+ * did under other declared names. Then it must get its row, and not a 400 or 409, which say "not saved".
  */
-final class OldResends {
+final class OldResends implements RequestRows.Parser<Transfer> {
     /** Of one request, so that bad input cannot crowd out the readers. */
     private static final int LOOKUPS_AT_ONCE = 100;
-
-    /** With the value that stands for it in the batch. */
-    private record Doubt(Transfer value, EarlierReadings readings) {}
 
     private final EventParser parser;
     private final String idPrefix;
     private final boolean mayHaveAny;
+    private final long namedAt;
 
-    /** False while a node of 0.2.0 may get the resend, which would read it otherwise. */
-    private final boolean infers;
+    /** The rows that may be such resends, by the values that stand for them in the batch. */
+    private Map<Transfer, Fields> doubts = Map.of();
 
-    private final List<Doubt> doubts = new ArrayList<>();
     private Map<Transfer, Problem> faults = Map.of();
 
-    OldResends(EventParser parser, String idPrefix, boolean mayHaveAny, boolean infers) {
-        this.infers = infers;
-        this.mayHaveAny = mayHaveAny;
+    /** Takes whether an earlier release may have saved anything, and the position of the rule {@code field_names}. */
+    OldResends(EventParser parser, String idPrefix, boolean mayHaveOld, long namedAt) {
+        this.mayHaveAny = mayHaveOld || namedAt > 0;
+        this.namedAt = namedAt;
         this.parser = parser;
         this.idPrefix = idPrefix;
     }
 
-    Transfer parse(Fields line) {
+    @Override
+    public Transfer parse(Fields line) {
         var row = Relayed.orItself(line);
-        try {
-            var transfer = identified(row, parser.transfer(row, idPrefix));
-            return infers ? Inferences.addTo(row, transfer) : transfer;
-        } catch (BadInput refusal) {
-            if (!mayHaveAny) {
-                throw refusal;
-            }
-            var transfer =
-                    identified(row, parser.transferWithAnyNames(row, idPrefix).orElseThrow(() -> refusal));
-            var inFormat4 = parser.transferOfFormat4(row, idPrefix).map(it -> asWritten(identified(row, it)));
-            doubts.add(new Doubt(transfer, new EarlierReadings(asWritten(transfer), inFormat4)));
-            faults = faults.isEmpty() ? new IdentityHashMap<>() : faults;
-            faults.put(transfer, new Problem(400, String.valueOf(refusal.getMessage())));
-            return transfer;
+        var transfer = identified(row, parser.transfer(row, idPrefix));
+        if (mayHaveAny && row instanceof JsonRow json && (json.further() != null || json.has(EventParser.TIME_ZONE))) {
+            doubt(transfer, row);
         }
+        return transfer;
     }
 
-    /** An earlier release saved it under its id as that was written. */
-    private static Transfer asWritten(Transfer transfer) {
-        return transfer.under(transfer.asRead().otherIds().stream().findFirst().orElse(transfer.id()));
+    @Override
+    public Transfer recover(Fields line, BadInput refusal) {
+        if (!mayHaveAny || (line instanceof JsonRow json && !json.isWhole())) {
+            throw refusal;
+        }
+        var row = Relayed.orItself(line);
+        var transfer = rereading(row).any().orElseThrow(() -> refusal);
+        doubt(transfer, row);
+        faults = faults.isEmpty() ? new IdentityHashMap<>() : faults;
+        faults.put(transfer, new Problem(400, String.valueOf(refusal.getMessage())));
+        return transfer;
+    }
+
+    private void doubt(Transfer value, Fields row) {
+        doubts = doubts.isEmpty() ? new IdentityHashMap<>() : doubts;
+        doubts.put(value, row);
+    }
+
+    private Rereading rereading(Fields row) {
+        return new Rereading(
+                row, each -> parser.transferWithAnyNames(each, idPrefix).map(it -> identified(each, it)));
     }
 
     private Transfer identified(Fields row, Transfer parsed) {
         if (row instanceof Transaction transaction) {
             return transaction.identify(parsed, parser, idPrefix);
         }
-        var spellings = Uuids.inSmallLettersIfNot(parsed.id())
-                .map(uetr -> List.of(parsed.id(), uetr))
-                .orElse(List.of());
-        boolean mayBeMisread = mayHaveAny && row.qualifiers().hasZone(); // Earlier releases ignored the zone.
-        if (spellings.isEmpty() && !mayBeMisread) {
-            return parsed;
-        }
-        var misread = mayBeMisread ? parser.transferWithAnyNames(row, idPrefix).orElse(null) : null;
-        return parsed.with(
-                parsed.print(), new Reading(parsed.asRead().resendTime(), false, false, misread, spellings, List.of()));
+        var uetr = Uuids.inSmallLettersIfNot(parsed.id()).orElse(null);
+        return uetr == null
+                ? parsed
+                : parsed.with(
+                        parsed.print(),
+                        new Reading(
+                                parsed.asRead().resendTime(),
+                                false,
+                                false,
+                                null,
+                                List.of(parsed.id(), uetr),
+                                List.of()));
     }
 
     /**
@@ -103,63 +112,97 @@ final class OldResends {
             Service service,
             RequestRows<Transfer> batch,
             Function<List<Transfer>, CompletionStage<List<Outcome>>> submit) {
-        if (faults.isEmpty()) {
+        if (doubts.isEmpty()) {
             return submit.apply(batch.values());
         }
-        var submitted = submit.apply(batch.values().stream()
+        var valid = batch.values().stream()
                 .filter(value -> !faults.containsKey(value))
-                .toList());
-        var resends = new IdentityHashMap<Transfer, Outcome>();
-        return submitted.thenCombineAsync(
-                lookUp(doubts, call, service, resends),
-                (outcomes, _) -> {
-                    resends.keySet().forEach(faults::remove);
-                    batch.refuse(faults);
-                    var next = outcomes.iterator();
-                    return batch.values().stream()
-                            .map(value -> requireNonNullElseGet(resends.get(value), next::next))
-                            .toList();
-                },
-                call.executor());
+                .toList();
+        return submit.apply(valid)
+                .thenComposeAsync(
+                        ofValid -> {
+                            var outcomes = new IdentityHashMap<Transfer, Outcome>();
+                            var unsaved = new ArrayList<>(faults.keySet());
+                            for (int i = 0; i < valid.size(); i++) {
+                                outcomes.put(valid.get(i), ofValid.get(i));
+                                if (ofValid.get(i) instanceof Outcome.Conflict && doubts.containsKey(valid.get(i))) {
+                                    unsaved.add(valid.get(i));
+                                }
+                            }
+                            return lookUp(unsaved, call, service, outcomes).thenApply(_ -> inOrder(batch, outcomes));
+                        },
+                        call.executor());
+    }
+
+    private List<Outcome> inOrder(RequestRows<Transfer> batch, Map<Transfer, Outcome> outcomes) {
+        if (!faults.isEmpty()) {
+            outcomes.keySet().forEach(faults::remove);
+            batch.refuse(faults);
+        }
+        return batch.values().stream()
+                .map(value -> Objects.requireNonNull(outcomes.get(value)))
+                .toList();
     }
 
     /** Notes an outcome for each that may be a resend. Once a look-up has failed, the rest are refused for now. */
-    private static CompletableFuture<Boolean> lookUp(
-            List<Doubt> left, Call call, Service service, Map<Transfer, Outcome> resends) {
+    private CompletableFuture<Boolean> lookUp(
+            List<Transfer> left, Call call, Service service, Map<Transfer, Outcome> outcomes) {
+        if (left.isEmpty()) {
+            return completedFuture(true);
+        }
         var some = left.subList(0, Math.min(left.size(), LOOKUPS_AT_ONCE));
         var rest = left.subList(some.size(), left.size());
-        var reads =
-                some.stream().map(doubt -> asResend(service, doubt.readings)).toList();
+        var reads = some.stream()
+                .map(value -> asResend(call, service, value, idsOf(value)))
+                .toList();
         return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
                 .thenComposeAsync(
                         _ -> {
                             for (int i = 0; i < some.size(); i++) {
-                                var value = some.get(i).value;
-                                reads.get(i).join().ifPresent(outcome -> resends.put(value, outcome));
+                                var value = some.get(i);
+                                reads.get(i).join().ifPresent(outcome -> outcomes.put(value, outcome));
                             }
                             var failure = reads.stream()
                                     .flatMap(read -> read.join().stream())
                                     .filter(Outcome.Refused.class::isInstance)
                                     .findAny();
-                            failure.ifPresent(refused -> rest.forEach(doubt -> resends.put(doubt.value, refused)));
-                            return rest.isEmpty() || failure.isPresent()
-                                    ? completedFuture(true)
-                                    : lookUp(rest, call, service, resends);
+                            failure.ifPresent(refused -> rest.forEach(value -> outcomes.put(value, refused)));
+                            return lookUp(failure.isPresent() ? List.of() : rest, call, service, outcomes);
                         },
                         call.executor());
     }
 
+    /** The earliest releases saved a transfer under its id as that was written. */
+    private static List<Name> idsOf(Transfer value) {
+        return Stream.concat(value.asRead().otherIds().stream().limit(1), Stream.of(value.id()))
+                .distinct()
+                .toList();
+    }
+
     /** Empty if it is none. */
-    private static CompletableFuture<Optional<Outcome>> asResend(Service service, EarlierReadings again) {
-        return service.results().transfer(again.beforeFormat4().id()).thenCompose(read -> switch (read) {
-            case Read.Found<StoredTransfer>(var first) ->
-                service.intake()
-                        .answerResend(again, first)
-                        .thenApply(outcome -> Optional.of(outcome).filter(it -> !(it instanceof Outcome.Conflict)));
-            case Read.Missing<StoredTransfer> _ -> completedFuture(Optional.empty());
-            case Read.Unavailable<StoredTransfer>(String cause) ->
-                completedFuture(
-                        Optional.of(new Outcome.Refused("whether this is a resend cannot be told now. " + cause)));
-        });
+    private CompletableFuture<Optional<Outcome>> asResend(Call call, Service service, Transfer value, List<Name> ids) {
+        if (ids.isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        return service.results()
+                .transfer(ids.getFirst())
+                .thenComposeAsync(
+                        read -> switch (read) {
+                            case Read.Found<StoredTransfer>(var first) -> answer(service, value, first);
+                            case Read.Missing<StoredTransfer> _ ->
+                                asResend(call, service, value, ids.subList(1, ids.size()));
+                            case Read.Unavailable<StoredTransfer>(String cause) ->
+                                completedFuture(Optional.of(
+                                        new Outcome.Refused("whether this is a resend cannot be told now. " + cause)));
+                        },
+                        call.executor());
+    }
+
+    private CompletableFuture<Optional<Outcome>> answer(Service service, Transfer value, StoredTransfer first) {
+        var readings = rereading(Objects.requireNonNull(doubts.get(value)))
+                .of(first.payment().transfer(), namedAt);
+        return service.intake()
+                .answerResend(readings, first)
+                .thenApply(outcome -> Optional.of(outcome).filter(it -> !(it instanceof Outcome.Conflict)));
     }
 }

@@ -43,6 +43,7 @@ final class OutcomeRoutes {
     private final Service service;
     private final EventParser parser;
     private final Currency currency;
+    private final Declarations.Latest declarations = new Declarations.Latest(Declarations.Scope.OUTCOME);
 
     OutcomeRoutes(Service service, EventParser parser, Currency currency) {
         this.parser = parser;
@@ -68,7 +69,7 @@ final class OutcomeRoutes {
 
     private CompletionStage<Reply> ofOne(Call call) {
         var id = call.parameter("id");
-        return save(call, RequestRows.read(BodyType.JSON, call.body().take(), row -> {
+        return save(call, RequestRows.read(BodyType.JSON, call.body().take(), Schema.OUTCOME, declared(), row -> {
             var named = row.get("transfer");
             if (named != null && !named.equals(id)) {
                 throw new BadInput("transfer", named, "the one in the path, or none");
@@ -80,11 +81,7 @@ final class OutcomeRoutes {
     private CompletionStage<Reply> ofMany(Call call) {
         if (call.body().type() != BodyType.XML) {
             return save(
-                    call,
-                    RequestRows.read(
-                            call.body().type(),
-                            call.body().take(),
-                            row -> fromJson(call, required(row, "transfer"), row)));
+                    call, RequestRows.read(call, declared(), row -> fromJson(call, required(row, "transfer"), row)));
         }
         var document = call.body().take();
         return idPrefixes(call)
@@ -95,6 +92,10 @@ final class OutcomeRoutes {
                             new ByteArrayInputStream(document), each -> rows.addValue(() -> fromXml(each, spaces)));
                     return save(call, rows);
                 });
+    }
+
+    private Declarations declared() {
+        return declarations.of(service.fieldNames());
     }
 
     /** A message does not say whose payment it is about, so for the hub every bank's could be meant. */
@@ -142,28 +143,13 @@ final class OutcomeRoutes {
 
     private Statement fromJson(Call call, String transfer, Fields row) {
         var kind = Choices.one("outcome", row.get("outcome"), List.of(PaymentOutcome.Kind.values()));
-        long amountMinor = parser.amountIfAny(row, kind);
-        String rival = null;
-        if (kind == PaymentOutcome.Kind.RETURNED && row instanceof JsonRow json) {
-            var fields = new ReturnFields(json);
-            if (amountMinor == 0) {
-                fields.requireNothingUnknown();
-            } else {
-                rival = fields.rivalOf(amountMinor, currency).orElse(null);
-            }
-        }
+        long amountMinor = parser.amountIfAny(row);
         var reason = Objects.requireNonNullElse(row.get("reason"), "");
         if (reason.length() > MAX_REASON_CHARS || !BadInput.shown(reason).equals(reason)) {
             throw new BadInput("reason", reason, "a code of up to " + MAX_REASON_CHARS + " characters");
         }
-        if (kind != PaymentOutcome.Kind.SETTLED && row instanceof JsonRow json) {
-            var fields = new UndoingFields(json);
-            reason = fields.duplicate().orElse(reason);
-            amountMinor =
-                    kind == PaymentOutcome.Kind.REJECTED ? fields.rejectedMinor(amountMinor, currency) : amountMinor;
-        }
         var returnId = kind == PaymentOutcome.Kind.RETURNED ? Names.id("id", required(row, "id")) : "";
-        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason, false, rival);
+        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason);
         var sought = new Sought.ById(Name.of(call.idPrefix() + transfer), account(row, "payer"), account(row, "payee"));
         return new Statement(new OutcomeRequest.Line(sought, wish, null), "");
     }

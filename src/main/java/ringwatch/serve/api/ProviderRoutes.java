@@ -28,18 +28,6 @@ final class ProviderRoutes {
     static final String UNREADABLE_SECRET = "this node's cluster.json lacks the key to the provider's secret."
             + " After a restore, give the secret again with `provider set`. Otherwise copy that file to this host";
 
-    private static final List<String> FIELDS = List.of(
-            "enabled",
-            "issuer",
-            "client_id",
-            "client_secret",
-            "authority",
-            "scope",
-            "name_claim",
-            "groups_claim",
-            "analyst_groups",
-            "admin_groups",
-            "session");
     private static final int MAX_CHARS = 1000;
     private static final int MAX_AUTHORITY_CHARS = 32_000;
     private static final long LONGEST_SESSION_MICROS = TimeUnit.DAYS.toMicros(7);
@@ -104,9 +92,9 @@ final class ProviderRoutes {
     /** All but {@code enabled} is replaced as a whole, so that no secret is ever sent to an issuer that it was not given for. */
     private CompletionStage<Reply> change(Call call) {
         var row = call.json();
-        row.requireOnly(FIELDS);
         var enabled = row.bool("enabled");
-        var wanted = enabled != null && FIELDS.stream().skip(1).noneMatch(row::has)
+        var others = call.route().schema().fields().stream().filter(field -> !field.equals("enabled"));
+        var wanted = enabled != null && others.noneMatch(row::has)
                 ? current(call).thenApply(provider -> provider.withEnabled(enabled))
                 : CompletableFuture.completedFuture(parse(row));
         return wanted.thenApply(this::sealed)
@@ -125,7 +113,7 @@ final class ProviderRoutes {
         var secret = provider.clientSecret();
         if (provider.enabled() && opened(provider, key).isEmpty()) {
             throw new Problem(409, "client_secret: " + UNREADABLE_SECRET);
-        } else if (secret == null || provider.isSecretSealed() || service.format() < 5) {
+        } else if (secret == null || provider.isSecretSealed()) {
             return provider;
         } else if (key != null) {
             return provider.withSecret(key.seal(secret), true);

@@ -3,10 +3,8 @@ package ringwatch.serve.api;
 import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Function;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.input.Fields;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.NumberingParser;
 import ringwatch.base.model.Event;
@@ -38,8 +36,8 @@ final class ReferenceRoutes {
         routes.add("GET", "/v1/accounts/{id}", Access.ANALYST, changes.showing(this::show));
     }
 
-    private CompletionStage<Reply> save(Call call, Function<Fields, Event> parse) {
-        var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
+    private CompletionStage<Reply> save(Call call, RequestRows.Parser<Event> parse) {
+        var batch = RequestRows.read(call, Declarations.NONE, parse);
         return new FlaggedContacts(service, call)
                 .among(batch.values())
                 .thenCompose(faults -> {

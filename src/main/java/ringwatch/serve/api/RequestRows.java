@@ -16,18 +16,29 @@ final class RequestRows<T> {
 
     private record Line(@Nullable String id, @Nullable Problem fault) {}
 
-    private final Function<Fields, T> parser;
+    /** Both methods may throw {@link BadInput}, or a {@link Problem} of that row. */
+    @FunctionalInterface
+    interface Parser<T> {
+        T parse(Fields row);
+
+        /** For a row that is refused, as far as it was read. */
+        default T recover(Fields row, BadInput refusal) {
+            throw refusal;
+        }
+    }
+
+    private final Parser<T> parser;
     private final boolean single;
     private final List<Line> lines = new ArrayList<>();
     private final List<T> values = new ArrayList<>();
 
-    private RequestRows(Function<Fields, T> parser, boolean single) {
+    private RequestRows(Parser<T> parser, boolean single) {
         this.parser = parser;
         this.single = single;
     }
 
     /** An empty batch, which answers in lines. */
-    static <T> RequestRows<T> of(Function<Fields, T> parser) {
+    static <T> RequestRows<T> of(Parser<T> parser) {
         return new RequestRows<>(parser, false);
     }
 
@@ -39,18 +50,28 @@ final class RequestRows<T> {
     }
 
     /** Reads NDJSON, or else one JSON object. */
-    static <T> RequestRows<T> read(BodyType type, byte[] body, Function<Fields, T> parser) {
+    static <T> RequestRows<T> read(Call call, Declarations declared, Parser<T> parser) {
+        return read(call.body().type(), call.body().take(), call.route().schema(), declared, parser);
+    }
+
+    static <T> RequestRows<T> read(BodyType type, byte[] body, Schema schema, Declarations declared, Parser<T> parser) {
         var batch = new RequestRows<>(parser, type != BodyType.NDJSON);
         if (batch.single) {
-            batch.addJson(body, 0, body.length);
+            batch.addJson(new JsonRow(schema, declared), body, 0, body.length);
         } else {
-            batch.addLines(body);
+            batch.addLines(body, schema, declared);
         }
         return batch;
     }
 
     void add(Fields row) {
-        add(row, () -> parser.apply(row));
+        add(row, () -> {
+            try {
+                return parser.parse(row);
+            } catch (BadInput refusal) {
+                return parser.recover(row, refusal);
+            }
+        });
     }
 
     /** Those of the good rows, in order. */
@@ -92,7 +113,7 @@ final class RequestRows<T> {
         }));
     }
 
-    private void addLines(byte[] body) {
+    private void addLines(byte[] body, Schema schema, Declarations declared) {
         boolean marked = body.length > 2 && body[0] == (byte) 0xef && body[1] == (byte) 0xbb && body[2] == (byte) 0xbf;
         for (int start = marked ? 3 : 0; start < body.length; start++) {
             if (body[start] != '\n' && body[start] != '\r' && body[start] != ' ' && body[start] != '\t') {
@@ -100,15 +121,20 @@ final class RequestRows<T> {
                 while (end < body.length && body[end] != '\n') {
                     end++;
                 }
-                addJson(body, start, end);
+                addJson(new JsonRow(schema, declared), body, start, end);
                 start = end;
             }
         }
     }
 
-    private void addJson(byte[] body, int from, int to) {
-        var row = new JsonRow();
-        add(row, () -> parser.apply(row.read(body, from, to)));
+    private void addJson(JsonRow row, byte[] body, int from, int to) {
+        add(row, () -> {
+            try {
+                return parser.parse(row.read(body, from, to));
+            } catch (BadInput refusal) {
+                return parser.recover(row, row.asSent(refusal));
+            }
+        });
     }
 
     /** For a row that has no fields. */

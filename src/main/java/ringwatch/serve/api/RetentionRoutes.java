@@ -1,7 +1,6 @@
 package ringwatch.serve.api;
 
 import java.util.Currency;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
@@ -52,7 +51,6 @@ final class RetentionRoutes {
 
     private CompletionStage<Reply> change(Call call) {
         var row = call.json();
-        row.requireOnly(List.of("edges", "records", "shortest_edges", "history_by_time", "dry_run", "confirm"));
         var wish = new Wish(
                 micros(row, "edges"),
                 micros(row, "records"),

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionStage;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Invariant;
@@ -28,7 +30,7 @@ final class Routes {
     }
 
     /** A segment of the template in braces, as in {@code /v1/cases/{id}}, stands for any one segment. */
-    record Route(String method, String template, List<String> segments, Access access, Handler handler) {
+    record Route(String method, String template, List<String> segments, Access access, Schema schema, Handler handler) {
         boolean matches(String[] path) {
             boolean matches = path.length == segments.size();
             for (int i = 0; matches && i < path.length; i++) {
@@ -56,12 +58,34 @@ final class Routes {
     private final Map<String, Map<String, Route>> byMethodAndTemplate = new HashMap<>();
 
     void add(String method, String template, Access access, Handler handler) {
-        var route = new Route(method, template, List.of(split(template)), access, handler);
+        var schema = Schema.of(method, template);
+        var checked = schema.takesBody() ? handler : withNoFields(handler);
+        var route = new Route(method, template, List.of(split(template)), access, schema, checked);
         all.add(route);
         var earlier = byMethodAndTemplate
                 .computeIfAbsent(method, _ -> new HashMap<>())
                 .put(template, route);
         Invariant.check(earlier == null, "one route for " + method + " " + template);
+    }
+
+    /** Puts something around the handlers of routes that are there already. */
+    void wrap(String method, List<String> templates, UnaryOperator<Handler> around) {
+        var ofMethod = Objects.requireNonNull(byMethodAndTemplate.get(method));
+        for (var template : templates) {
+            var route = Objects.requireNonNull(ofMethod.remove(template), template);
+            all.remove(route);
+            add(method, template, route.access(), around.apply(route.handler()));
+        }
+    }
+
+    /** A handler that reads no body would pass over all that is in one. */
+    private static Handler withNoFields(Handler handler) {
+        return call -> {
+            if (!call.body().isEmpty()) {
+                var _ = call.json();
+            }
+            return handler.handle(call);
+        };
     }
 
     List<Route> all() {

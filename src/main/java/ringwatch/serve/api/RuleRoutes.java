@@ -4,13 +4,13 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
+import ringwatch.base.model.TextRule;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
 
@@ -52,7 +52,13 @@ final class RuleRoutes {
     }
 
     private CompletionStage<Reply> change(Call call) {
-        var change = parse(call.json(), currency);
+        var row = call.json();
+        var numbers = parse(row, currency);
+        var texts = TextRules.givenIn(row);
+        if (!texts.isEmpty() && service.format() < 6) {
+            throw new Problem(409, texts.getFirst().name() + ": cannot be saved before `upgrade --finish`");
+        }
+        var change = new Event.RulesChanged(numbers.values().with(texts), numbers.fields());
         if (change.fields().contains(Rules.Field.HOLD_FOR) == change.fields().contains(Rules.Field.ON_EXPIRY)) {
             return save(call, change, Rules.DEFAULT);
         }
@@ -78,9 +84,7 @@ final class RuleRoutes {
     }
 
     /** The fields that the change does not name have their defaults, but for the policy: see {@link Rules#after}. */
-    static Event.RulesChanged parse(JsonRow row, Currency currency, String... otherFields) {
-        row.requireOnly(Stream.concat(Rules.Field.ALL.stream().map(Rules.Field::label), Stream.of(otherFields))
-                .toList());
+    static Event.RulesChanged parse(JsonRow row, Currency currency) {
         var fields =
                 Rules.Field.ALL.stream().filter(field -> isGiven(row, field)).toList();
         var others = Rules.DEFAULT.completed(currency);
@@ -110,7 +114,9 @@ final class RuleRoutes {
 
     private Json.Members view(Policy policy) {
         return json -> {
-            view(policy.rules()).write(json);
+            var rules = policy.rules();
+            var isSaved = rules.text(TextRule.FIELD_NAMES).isPresent();
+            view(isSaved ? rules : rules.with(List.of(service.fieldNames()))).write(json);
             Json.strings(json, "high_risk_countries", policy.highRiskCountries(), country -> country);
         };
     }
@@ -119,6 +125,7 @@ final class RuleRoutes {
         return json -> {
             json.writeNumberProperty("version", rules.version());
             settings(rules, Rules.Field.ALL, currency).write(json);
+            TextRules.all(rules).write(json);
         };
     }
 

@@ -6,19 +6,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import ringwatch.base.config.Tokens;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.RuleValues;
-import ringwatch.base.loop.Deadline;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
-import ringwatch.cluster.mesh.NodeStatus;
-import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -27,16 +22,12 @@ import ringwatch.serve.query.Results;
 
 /** Creates, lists, enables and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 final class TokenRoutes {
-    private static final long POLL_MILLIS = 10;
-
-    /** A node trusts its tokens only while it is in touch. The rest is a margin for clocks that run at different rates. */
-    private final long maxWaitNanos;
-
+    private final Spread spread;
     private final Service service;
     private final ChangeViews views;
 
-    TokenRoutes(Service service, Currency currency, Deadline deadline) {
-        this.maxWaitNanos = deadline.stretch(Outbox.IN_TOUCH_NANOS) * 4 / 3;
+    TokenRoutes(Service service, Currency currency, Spread spread) {
+        this.spread = spread;
         this.service = service;
         this.views = new ChangeViews(currency);
     }
@@ -131,7 +122,7 @@ final class TokenRoutes {
         var revoked = new Event.TokenRevoked(grant.tokenHash());
         var note = FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros());
         return (grant.role() == Grant.Role.BANK ? save(call, revoked, note) : save(call, revoked))
-                .thenCompose(position -> peersPass(position, System.nanoTime(), call))
+                .thenCompose(position -> spread.past(position, call))
                 .thenApply(_ -> Reply.ok(view(grant)));
     }
 
@@ -141,13 +132,13 @@ final class TokenRoutes {
             throw new Problem(409, "Authorization: this token is no session. An admin can revoke it");
         }
         return save(call, new Event.SignedOut(session.tokenHash()))
-                .thenCompose(position -> peersPass(position, System.nanoTime(), call))
+                .thenCompose(position -> spread.past(position, call))
                 .thenApply(_ -> Reply.ok(ChangeViews.grant(session)));
     }
 
     /** An earlier try may have revoked it a moment ago, at a position that is not known. So this waits in full. */
     private CompletionStage<Reply> notInForce(Call call, String id) {
-        return peersPass(Long.MAX_VALUE, System.nanoTime(), call).thenApply(_ -> {
+        return spread.past(Long.MAX_VALUE, call).thenApply(_ -> {
             throw unknown(id);
         });
     }
@@ -161,29 +152,6 @@ final class TokenRoutes {
     private CompletionStage<Long> save(Call call, Event... events) {
         return call.after(
                 service.intake().save(new Amendment(List.of(events), call.author())), OutcomeViews::firstPosition);
-    }
-
-    /**
-     * Each node judges tokens by its own copy of the log, so that a transfer costs no round trip for it. A revocation
-     * therefore answers only when all nodes have followed the log past it, or have stopped trusting their copy.
-     */
-    private CompletionStage<Boolean> peersPass(long position, long beganNanos, Call call) {
-        if (allHavePassed(position) || System.nanoTime() - beganNanos > maxWaitNanos) {
-            return CompletableFuture.completedFuture(true);
-        }
-        var later = CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, call.executor());
-        return CompletableFuture.completedFuture(position)
-                .thenComposeAsync(_ -> peersPass(position, beganNanos, call), later);
-    }
-
-    private boolean allHavePassed(long position) {
-        var passed = service.peers().stream()
-                .filter(peer -> peer.announcedThrough() >= position)
-                .map(NodeStatus::id)
-                .toList();
-        int self = service.status().id();
-        return service.placement().members().stream()
-                .allMatch(member -> member.id() == self || passed.contains(member.id()));
     }
 
     private static Optional<Grant> find(String id, List<Grant> grants) {

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.input.Fields;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
@@ -34,7 +33,7 @@ final class TransferRoutes {
     private static final int WARM_UP_ROUNDS = 200;
     private static final String SAMPLE_JSON = """
             {"id":"8a562c67-ca16-48ba-b074-65581be6f011","payer":"de89 3704 0044","payee":"B","amount":1.0,
-            "to_country":"France"}""";
+            "payee_country":"FR"}""";
     private static final String SAMPLE_XML = """
             <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-05T10:00:00</CreDtTm></GrpHdr><CdtTrfTxInf>
             <IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><DbtrAcct><Id><IBAN>A</IBAN></Id></DbtrAcct>
@@ -46,6 +45,7 @@ final class TransferRoutes {
     private final EventParser parser;
     private final FormerNames names;
     private final Currency currency;
+    private final Declarations.Latest declarations = new Declarations.Latest(Declarations.Scope.TRANSFER);
     private volatile @Nullable Refusal lastRefusal;
 
     TransferRoutes(Service service, EventParser parser, FormerNames names, Currency currency) {
@@ -65,9 +65,9 @@ final class TransferRoutes {
         var json = SAMPLE_JSON.getBytes(UTF_8);
         var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
         List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
-        Function<Fields, Transfer> parse = new OldResends(parser, "", false, true)::parse;
+        var parse = new OldResends(parser, "", false, 0);
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            inJson(RequestRows.read(BodyType.JSON, json, parse), outcomes, "");
+            inJson(RequestRows.read(BodyType.JSON, json, Schema.TRANSFER, Declarations.NONE, parse), outcomes, "");
             var _ = readXml(xml, RequestRows.of(parse)).apply(outcomes);
         }
     }
@@ -92,10 +92,10 @@ final class TransferRoutes {
         if (cause != null) {
             return refusal(cause).now();
         }
-        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), service.format() >= 5);
-        Function<Fields, Transfer> parse = resends::parse;
+        var fieldNames = service.fieldNames();
+        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), fieldNames.position());
         if (call.body().type() == BodyType.XML) {
-            var batch = RequestRows.of(parse);
+            var batch = RequestRows.of(resends);
             var inXml = readXml(call.body().take(), batch);
             return decide(
                     call,
@@ -103,7 +103,7 @@ final class TransferRoutes {
                     batch,
                     wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes, call.idPrefix()));
         }
-        var batch = RequestRows.read(call.body().type(), call.body().take(), parse);
+        var batch = RequestRows.read(call, declarations.of(fieldNames), resends);
         return decide(call, resends, batch, outcomes -> inJson(batch, outcomes, call.idPrefix()));
     }
 

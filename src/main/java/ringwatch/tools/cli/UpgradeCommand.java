@@ -1,21 +1,27 @@
 package ringwatch.tools.cli;
 
 import java.net.HttpURLConnection;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.base.model.TextRule;
 import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.Release;
 import ringwatch.client.Call;
+import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
+import ringwatch.serve.api.FieldNames;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "upgrade", description = "Shows each node's release, and the cluster's format.")
 final class UpgradeCommand extends Printing implements Runnable {
@@ -32,6 +38,9 @@ final class UpgradeCommand extends Printing implements Runnable {
     @Override
     public void run() {
         try (var client = dir.connect()) {
+            if (finish) {
+                requireSameFieldNames(client);
+            }
             var reply = finish ? finish(client) : client.get("/v1/upgrade").join();
             if (reply.status() == 404) {
                 throw new Failure(
@@ -47,6 +56,34 @@ final class UpgradeCommand extends Printing implements Runnable {
                 out().println(
                                 "cluster.json now has a key for the sign-in provider's secret. Before you set one, copy that file to each node's host.");
             }
+        }
+    }
+
+    /** The node that finishes saves the names of its own file. Were that out of date, payments would be refused. */
+    private void requireSameFieldNames(RingwatchClient client) {
+        var before = client.get("/v1/upgrade").join();
+        if (before.status() != HttpURLConnection.HTTP_OK
+                || before.json().has("objection")
+                || before.json().required("format").asInt() >= 6) {
+            return;
+        }
+        var folder = dir.folder();
+        var own = FieldNames.in(folder);
+        var places = new LinkedHashMap<JsonNode, Object>();
+        if (own.fromFile()) {
+            places.put(JsonMapper.shared().readTree(own.json()), folder.dir());
+        }
+        for (var url : folder.urls()) {
+            try (var node = new RingwatchClient(ClientSettings.of(folder).withNodes(List.of(url)))) {
+                var names = node.get("/v1/rules").join().orThrow().json().path(TextRule.FIELD_NAMES);
+                if (names.isObject()) {
+                    places.putIfAbsent(names, url);
+                }
+            }
+        }
+        if (places.size() > 1) {
+            throw new Failure("fields.json differs between " + places.values()
+                    + ". Give each node's folder the same, and run this again. Nothing was changed");
         }
     }
 

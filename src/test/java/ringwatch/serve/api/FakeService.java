@@ -29,7 +29,9 @@ import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.SenderView;
+import ringwatch.base.model.TextRule;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Placement;
@@ -62,6 +64,7 @@ import ringwatch.tools.audit.Totals;
 /** A node that keeps what it is sent and approves it, unless a test sets another outcome. */
 class FakeService implements Service, Intake, Results, Imports {
     volatile boolean hasSecondApprovals;
+    volatile Rules rules = Rules.DEFAULT;
     volatile FolderSecrets secrets = new FolderSecrets("", 0, new SealingKey("of this cluster"));
     volatile int format = Formats.NEWEST;
     final List<Event> saved = new ArrayList<>();
@@ -122,8 +125,10 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public CompletableFuture<Outcome> answerResend(EarlierReadings again, StoredTransfer first) {
         var saved = first.payment().transfer();
-        var match = again.inFormat4()
+        var match = again.later().stream()
                 .map(it -> EarlierTransfers.match(it, saved).unlessTimesDiffer(it, saved))
+                .filter(it -> it != Match.OTHER)
+                .findFirst()
                 .orElse(Match.OTHER);
         return CompletableFuture.completedFuture(
                 Resends.outcome(doubtsPayees && match == Match.PRESUMED ? Match.UNSURE : match, first));
@@ -183,6 +188,16 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public boolean isSupervised(String adminTokenHash) {
         return hasSecondApprovals;
+    }
+
+    @Override
+    public TextRule fieldNames() {
+        return rules.text(TextRule.FIELD_NAMES).orElse(TextRule.NO_FIELD_NAMES);
+    }
+
+    @Override
+    public Rules rules() {
+        return rules;
     }
 
     @Override

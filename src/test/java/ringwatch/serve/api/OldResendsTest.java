@@ -5,11 +5,15 @@ import static ringwatch.serve.api.Caller.transfer;
 
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.Read;
 
@@ -51,10 +55,37 @@ class OldResendsTest {
             var got = upgraded.admin.submitLines(Collections.nCopies(250, line).toArray(String[]::new));
 
             assertThat(got.statuses()).hasSize(250).containsOnly(200);
+            upgraded.admin.submit(line.replace("11:00:00", "12:00:00")).isProblem(400, "tz");
+            FieldNamesTest.declare(upgraded.node, "{'ccy':'currency','tz':'time_zone'}", 0);
             upgraded.admin
                     .submit(line.replace("11:00:00", "10:00:00Z").replace("scheme", "ccy"))
                     .isProblem(400, "ccy");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {}                        | IR | 'to':'Iran'            | 200
+            {'to':null}               | IR | 'to':'Iran'            | 200
+            {'to':'payee_country'}    | IR | 'to':'Iran'            | 200
+            {'to':'payee_country'}    |    | 'to':'IR'              | 200
+            {'to':'payee_country'}    | IR | 'to':'DE'              | 409
+            {'at':'time'}             |    | 'at':'2027-01-05T10:00:00Z' | 200
+            {'state':{'new':null}}    |    | 'state':'queued'       | 200
+            {}                        | IR | 'to':1,'payee_country':'DE' | 400
+            {}                        | IR | 'metadata':{'to':'IR'} | 409
+            """)
+    void whatWasSavedUnderOtherNamesGetsItsRow(String names, @Nullable String country, String fields, int status) {
+        var old = new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 500, 1, true, country);
+        served.node.stored =
+                new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
+        served.node.outcome = _ -> new Outcome.Conflict(false);
+        FieldNamesTest.declare(served.node, names, 0);
+
+        var line = ClosedSchemaTest.transferWith(fields);
+
+        assertThat(served.admin.submit(line).status()).isEqualTo(status);
+        assertThat(served.admin.submit(line.replace("\"5\"", "6")).status()).isIn(400, 409);
     }
 
     @Test

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
 import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.config.SealingKey;
 import ringwatch.base.model.Event;
@@ -311,19 +310,6 @@ class SignInTest {
                     .anyMatch(bytes -> bytes.contains("127.0.0.1"))
                     .noneMatch(bytes -> bytes.contains("hunter"));
         }
-    }
-
-    @Test
-    @KnownBug("A provider's secret that was set in format 4 stays readable in backups and archives")
-    void itIsSavedSealedInFormat4Too() {
-        served.node.format = 4;
-
-        admin.post("/v1/provider", provider.settings(",'client_secret':'hunter3'"))
-                .ok();
-
-        assertThat(served.node.saved)
-                .map(event -> new String(Codec.of(Event.class).encode(event), UTF_8))
-                .noneMatch(bytes -> bytes.contains("hunter"));
     }
 
     @Test

@@ -107,7 +107,7 @@ class TransfersTest {
     @ParameterizedTest
     @ValueSource(strings = {"application/json; charset=UTF-8", "application/x-www-form-urlencoded", "text/plain"})
     void readsJsonUnderTheTypesThatClientsGiveIt(String type) {
-        var json = quoted("{'id':'100%&=é','payer':7,'payee':'b','amount':1.25e1,'time':null,'x':{'id':[]},'x':1}");
+        var json = quoted("{'id':'100%&=é','payer':7,'payee':'b','amount':1.25e1,'time':null,'metadata':{'id':[]}}");
         admin.post("/v1/transfers", type, "\ufeff" + json + "\r\n").ok();
         assertThat(node.transfers())
                 .containsExactly(new Transfer(Name.of("100%&=é"), Name.of("7"), Name.of("B"), 1250, 0, true, null));
@@ -160,7 +160,7 @@ class TransfersTest {
         node.stored = new Read.Found<>(new StoredTransfer(4, new Event.History(transfer), null));
         assertThat(admin.get("/v1/transfers/T").ok()).isEqualTo(tree("""
                 {'id':'T','payer':'A','payee':'B','amount':'10.00','currency':'EUR',
-                 'time':'1970-01-01T00:00:00.000000Z','payee_country':'IR','history':true,'position':4}"""));
+                 'time':'1970-01-01T00:00:00.000000Z','payee_country':'IR','history':true,'position':4,'money':'paid'}"""));
 
         node.problem = "it is cut off";
         admin.get("/v1/transfers/T").isProblem(503, "cut off");

@@ -15,7 +15,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.input.Fields;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Row;
@@ -46,8 +45,12 @@ final class WaysInBenchmark {
         for (int transactions : List.of(1, 100, 10_000)) {
             time("pacs.008 to pacs.002", transactions, () -> bodies.pacs008(transactions), WaysInBenchmark::xml);
         }
-        time("Accounts", 10_000, () -> bodies.accounts(10_000), body -> rows(body, PARSER::account));
-        time("Identifiers", 10_000, () -> bodies.identifiers(10_000), body -> rows(body, PARSER::identifier));
+        time("Accounts", 10_000, () -> bodies.accounts(10_000), body -> rows("/v1/accounts", body, PARSER::account));
+        time(
+                "Identifiers",
+                10_000,
+                () -> bodies.identifiers(10_000),
+                body -> rows("/v1/identifiers", body, PARSER::identifier));
     }
 
     private static void time(String name, int rows, Supplier<String> body, Function<byte[], Reply> handler) {
@@ -74,12 +77,13 @@ final class WaysInBenchmark {
     }
 
     private static Reply json(BodyType type, byte[] body) {
-        var batch = RequestRows.read(type, body, new OldResends(PARSER, "BANK:", false, true)::parse);
+        var batch = RequestRows.read(
+                type, body, Schema.TRANSFER, Declarations.NONE, new OldResends(PARSER, "BANK:", false, 0));
         return batch.reply(outcomes(batch).map(OutcomeViews::answer).toList());
     }
 
     private static Reply xml(byte[] body) {
-        var batch = RequestRows.of(new OldResends(PARSER, "BANK:", false, true)::parse);
+        var batch = RequestRows.of(new OldResends(PARSER, "BANK:", false, 0));
         var items = new ArrayList<Item>();
         int version = Pacs008Reader.read(new ByteArrayInputStream(body), PARSER, item -> {
             items.add(item);
@@ -91,8 +95,8 @@ final class WaysInBenchmark {
         return Reply.ok(Reply.XML, out.toByteArray());
     }
 
-    private static Reply rows(byte[] body, Function<Fields, Event> parser) {
-        var batch = RequestRows.read(BodyType.NDJSON, body, parser);
+    private static Reply rows(String path, byte[] body, RequestRows.Parser<Event> parser) {
+        var batch = RequestRows.read(BodyType.NDJSON, body, Schema.of("POST", path), Declarations.NONE, parser);
         Invariant.check(batch.faults() == 0, "every row is good");
         return batch.reply(Collections.nCopies(batch.values().size(), new Answer(200, Views.position(1))));
     }
