@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Keys;
@@ -43,6 +44,23 @@ public final class Aliases {
                         && transfer.print().kind() == Fingerprint.Kind.RESPELT_UETR
                 ? Optional.of(factOf(keys, saved, ofUetr(transfer.id())))
                 : Optional.empty();
+    }
+
+    /** Those by which a status finds a payment of a pacs.008, from format 6. */
+    public static Stream<FactStore.Fact> factsOfOrigin(Keys keys, Saved saved) {
+        var origin = saved.event() instanceof Event.Live(var transfer)
+                ? transfer.print().origin()
+                : null;
+        return origin == null
+                ? Stream.of()
+                : Stream.of(origin.bulk(), origin.instruction())
+                        .filter(digest -> digest != 0)
+                        .map(digest -> factOf(keys, saved, ofOrigin(digest)));
+    }
+
+    /** For one of the digests of a {@link Fingerprint.Origin}. */
+    public static Name ofOrigin(long digest) {
+        return ofDigest(" ", digest);
     }
 
     /** The same in every letter case. */

@@ -2,13 +2,11 @@ package ringwatch.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.NameHolder;
-import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Saved;
 import ringwatch.base.wire.Codec;
 
@@ -28,17 +26,11 @@ public final class Numberings {
 
     /** Claims may race to the log. Each counts only if nothing before it contradicts it, so every copy has the same winner. */
     public static NameHolder of(Keys keys, Facts facts, Name account, long position) {
-        var held = new LinkedHashSet<Numbering>();
+        var holder = NameHolder.NONE;
         for (var saved : changesThrough(keys, facts, account, position)) {
-            var event = (Event.Numbered) saved.event();
-            var given = event.numbering();
-            if (event.verb() == Event.Numbered.Verb.REMOVE) {
-                held.remove(given);
-            } else if (event.verb() == Event.Numbered.Verb.ADD || !new NameHolder(List.copyOf(held)).excludes(given)) {
-                held.add(given);
-            }
+            holder = holder.after((Event.Numbered) saved.event());
         }
-        return new NameHolder(List.copyOf(held));
+        return holder;
     }
 
     /** The oldest first, and with the claims that lost. */

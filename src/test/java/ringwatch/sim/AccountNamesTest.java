@@ -1,6 +1,7 @@
 package ringwatch.sim;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.iso.Messages.document;
 import static ringwatch.serve.iso.Messages.toAccount;
@@ -16,15 +17,19 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Outcome;
 
 /** Accounts whose names agree, and whose issuers do not. */
 class AccountNamesTest {
+    private static final String BIC = "<BICFI>BNPAFRPP</BICFI>";
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void ofThoseThatRaceForANameExactlyOneIsEverSaved(long seed) {
@@ -78,7 +83,7 @@ class AccountNamesTest {
     }
 
     @Test
-    void aBankWhoseAccountWasPaidUnderAnotherIssuerGoesOnWithoutAnAdmin() {
+    void aHubsWordOnAPayeeStandsAndTheAccountsBankGoesOnWithoutAnAdmin() {
         var cluster = SimulatedCluster.withSeed(1);
         var _ = send(cluster, toAccount("S1", "A100", "South"));
         var own = fromNorth("A100", transaction("N1", "5"));
@@ -92,12 +97,117 @@ class AccountNamesTest {
     }
 
     @Test
-    @KnownBug("A wrong issuer in a payment to an account gets the account's own payments refused")
-    void aWrongIssuerForAPayeeDoesNotStopItsOwnPayments() {
+    void anotherBanksWordOnAPayeeYieldsToTheAccountsOwnBank() {
         var cluster = SimulatedCluster.withSeed(1);
-        var _ = send(cluster, toAccount("S1", "A100", "South"));
 
-        assertThat(send(cluster, fromNorth("A100", transaction("N1", "5")))).containsExactly("Decided");
+        assertThat(sendAs("south", cluster, toAccount("S1", "A100", "South"))).containsExactly("Decided");
+        assertThat(sendAs("north", cluster, fromNorth("A100", transaction("N1", "5"))))
+                .containsExactly("Decided");
+
+        assertThat(sendAs(
+                        "south",
+                        cluster,
+                        toAccount("S1", "A100", "South"),
+                        toAccount("S2", "A100", "South"),
+                        toAccount("S3", "A100", "North")))
+                .containsExactly("Decided", "NameTaken", "Decided");
+    }
+
+    @Test
+    void itYieldsNoMoreOnceThatBankHasConfirmedIt() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var _ = sendAs("south", cluster, toAccount("S1", "A100", "North"));
+
+        assertThat(sendAs(
+                        "north",
+                        cluster,
+                        fromNorth("A100", transaction("N1", "5")),
+                        fromNorth("A100", transaction("N2", "5")).replace("North", "East")))
+                .containsExactly("Decided", "NameTaken");
+    }
+
+    @Test
+    void itYieldsNeitherToItsOwnSenderNorToAnotherWordOnAPayee() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var _ = sendAs("south", cluster, toAccount("S1", "A100", "South"));
+
+        assertThat(sendAs("south", cluster, fromNorth("A100", transaction("S2", "5"))))
+                .containsExactly("NameTaken");
+        assertThat(sendAs("east", cluster, toAccount("E1", "A100", "North"))).containsExactly("NameTaken");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MULE", "EXEMPT_ACCOUNT"})
+    void noAccountTakesTheFlagOfAnother(Flag flag) {
+        var cluster = SimulatedCluster.withSeed(1);
+        var _ = sendAs("south", cluster, toAccount("S1", "A100", "South"));
+        new Staff(cluster).save(null, new Event.Flagged(Name.of("BNPAFRPP:A100"), flag, false));
+
+        assertThat(sendAs("north", cluster, fromNorth("A100", transaction("N1", "5"))))
+                .containsExactly("NameTaken");
+    }
+
+    @Test
+    void aPaymentToAnotherAgentWasNotToThePayersAccount() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var member = "<ClrSysMmbId><ClrSysId><Cd>%s</Cd></ClrSysId><MmbId>7</MmbId></ClrSysMmbId>";
+        var own = fromNorth("A100", transaction("N1", "5"));
+        var _ = sendAs("south", cluster, toAccount("S1", "A100", "North").replace(BIC, member.formatted("GBDSC")));
+        var _ = sendAs("south", cluster, toAccount("S2", "A100", "North").replace(BIC, BIC + sortCode("1")));
+
+        assertThat(sendAs(
+                        "north",
+                        cluster,
+                        own.replaceFirst(BIC, member.formatted("AUBSB")),
+                        own.replaceFirst(BIC, BIC + sortCode("2"))))
+                .containsExactly("NameTaken", "NameTaken");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>%s</MmbId></ClrSysMmbId></FinInstnId>",
+                "<Othr><Id>%s</Id></Othr></FinInstnId>",
+                "</FinInstnId><BrnchId><Id>%s</Id><Nm>High Street</Nm></BrnchId>",
+                "</FinInstnId><BrnchId><LEI>%s</LEI></BrnchId>",
+                "</FinInstnId><BrnchId><Nm>%s</Nm></BrnchId>"
+            })
+    void twoBranchesHaveTwoAccountsWhicheverElementNamesThem(String branch) {
+        assertThat(send(
+                        SimulatedCluster.withSeed(1),
+                        transaction("A", "5").replace(BIC, BIC + sortCode("200001")),
+                        transaction("B", "5").replace("</FinInstnId>", branch.formatted("200002")),
+                        transaction("C", "5").replace("</FinInstnId>", branch.formatted("20-00-01")),
+                        transaction("D", "5")))
+                .containsExactly("Decided", "NameTaken", "Decided", "Decided");
+    }
+
+    @Test
+    void aBranchAndTheOtherQualifiersMayEachBeLeftOut() {
+        var atBranch = BIC + sortCode("1");
+
+        assertThat(send(
+                        SimulatedCluster.withSeed(1),
+                        toAccount("A", "A1", "North"),
+                        toAccount("B", "A1", "North").replace(BIC, atBranch),
+                        transaction("C", "5").replace("4711", "A1").replace(BIC, atBranch),
+                        toAccount("D", "A1", "South").replace(BIC, atBranch)))
+                .containsExactly("Decided", "Decided", "Decided", "NameTaken");
+    }
+
+    @Test
+    void whatFormat5SavedOfTwoBranchesKeepsItsRowsAndItsName() {
+        var cluster = SimulatedCluster.inFormat(5, 1);
+        var first = toAccount("A", "A1", "North").replace(BIC, BIC + sortCode("1"));
+        var second = toAccount("B", "A1", "North").replace(BIC, BIC + sortCode("2"));
+        assertThat(send(cluster, first, second)).containsExactly("Decided", "Decided");
+
+        cluster.ask(node -> node.controls().raiseFormat());
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(send(cluster, first.replace(">A<", ">C<"))).containsExactly("Decided");
+        assertThat(send(cluster, first, second, second.replace(">B<", ">D<")))
+                .containsExactly("Decided", "Decided", "NameTaken");
     }
 
     @Test
@@ -129,14 +239,13 @@ class AccountNamesTest {
 
     @Test
     void aClearingSystemsMemberIsNotTheAgentToWhichAnIssuerGaveThatId() {
-        var bic = "<BICFI>BNPAFRPP</BICFI>";
         var member = "<ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>123456</MmbId></ClrSysMmbId>";
         var other = "<Othr><Id>123456</Id><Issr>RBA</Issr></Othr>";
 
         assertThat(send(
                         SimulatedCluster.withSeed(1),
-                        transaction("A", "5").replace(bic, member),
-                        transaction("B", "5").replace(bic, other)))
+                        transaction("A", "5").replace(BIC, member),
+                        transaction("B", "5").replace(BIC, other)))
                 .containsExactly("Decided", "NameTaken");
     }
 
@@ -213,6 +322,10 @@ class AccountNamesTest {
                 .isEqualTo(expected);
     }
 
+    private static String sortCode(String code) {
+        return "<ClrSysMmbId><MmbId>" + code + "</MmbId></ClrSysMmbId>";
+    }
+
     private static String qualified(String id, String qualifiers) {
         return transaction(id, "5").replace("4711</Id>", "4711</Id>" + qualifiers);
     }
@@ -226,11 +339,18 @@ class AccountNamesTest {
 
     /** In one message. Gives the kind of each outcome. */
     private static List<String> send(SimulatedCluster cluster, String... transactions) {
-        var message = transfers(document("M", transactions));
+        return send("hub", cluster, transfers(document("M", transactions)));
+    }
+
+    private static List<String> sendAs(String bank, SimulatedCluster cluster, String... transactions) {
+        return send(bank, cluster, transfers(bank + ":", document("M", transactions)));
+    }
+
+    private static List<String> send(String sender, SimulatedCluster cluster, List<Transfer> message) {
         var answered = new HashMap<Name, Integer>();
         message.forEach(
                 it -> answered.put(it.id(), cluster.clients.outcomes(it.id()).size()));
-        cluster.clients.submitOnce(cluster.leader(), message, _ -> {});
+        cluster.clients.submitOnce(sender, cluster.leader(), message, 0, _ -> {});
         cluster.runUntil("it is answered", cluster.clients::areIdle);
         return message.stream()
                 .map(it -> cluster.clients.outcomes(it.id()).get(answered.merge(it.id(), 1, Integer::sum) - 1))

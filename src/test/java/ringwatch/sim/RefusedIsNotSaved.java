@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
@@ -104,7 +105,7 @@ final class RefusedIsNotSaved implements Checker {
         if (event instanceof Event.SignedIn(var session, var subject, long providerPosition)) {
             return new Event.SignedIn(session.named(""), subject, providerPosition);
         }
-        return event instanceof Event.Live(var it) && it.reading() != null
+        return event instanceof Event.Live(var it) && (it.reading() != null || it.fingerprint() != null)
                 ? new Event.Live(new Transfer(
                         it.id(),
                         it.payer(),
@@ -113,9 +114,14 @@ final class RefusedIsNotSaved implements Checker {
                         it.timeMicros(),
                         it.stamped(),
                         it.payeeCountry(),
-                        it.fingerprint(),
+                        it.fingerprint() == null ? null : keptByAllFormats(it.print()),
                         null))
                 : event;
+    }
+
+    /** Format 5 saves no origin, and digests the numberings without their branches. */
+    private static Fingerprint keptByAllFormats(Fingerprint print) {
+        return new Fingerprint(print.kind(), print.key(), print.message(), 0, print.offsetMicros(), print.txId());
     }
 
     static Event asSent(Event event) {

@@ -3,6 +3,7 @@ package ringwatch.base.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What tells a payment from another with the same id, accounts, amount and time. It is worked out where the request is read,
@@ -14,8 +15,16 @@ import java.nio.ByteBuffer;
  * @param offsetMicros what its place in a message added to its time
  * @param txId a {@linkplain #longDigest long digest} of the {@code TxId} in its bank's id space, for a payment that is saved under its UETR.
  *     One with neither id has that of its message's and end-to-end ids
+ * @param origin null unless it came in a pacs.008. No resend is compared by it
  */
-public record Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros, long txId) {
+public record Fingerprint(
+        Kind kind,
+        long key,
+        long message,
+        long numbering,
+        int offsetMicros,
+        long txId,
+        @Since(6) @Nullable Origin origin) {
     /** That of a transfer which is no more than its fields. It takes no stored byte. */
     public static final Fingerprint NONE = new Fingerprint(Kind.OWN_ID, 0, 0, 0, 0, 0);
 
@@ -32,6 +41,19 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
         /** The same as {@link #UETR}, but it came or is saved with capitals. If it is void, an alias still shows that it came. */
         @Since(5)
         RESPELT_UETR
+    }
+
+    /**
+     * What a status may find a payment by. Both digests are long ones, in its bank's id space, or 0 if it lacks their ids.
+     *
+     * @param bulk of the id of the message that it first came in
+     * @param createdSeconds that message's {@code CreDtTm}, which tells it from another with its id
+     * @param instruction of its {@code InstrId} and {@code EndToEndId}
+     */
+    public record Origin(long bulk, long createdSeconds, long instruction) {}
+
+    public Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros, long txId) {
+        this(kind, key, message, numbering, offsetMicros, txId, null);
     }
 
     /** It is short, as it only has to differ among one sender's payments under one id. */
@@ -55,7 +77,9 @@ public record Fingerprint(Kind kind, long key, long message, long numbering, int
     }
 
     public Fingerprint respelt() {
-        return isOfUetr() ? new Fingerprint(Kind.RESPELT_UETR, key, message, numbering, offsetMicros, txId) : this;
+        return isOfUetr()
+                ? new Fingerprint(Kind.RESPELT_UETR, key, message, numbering, offsetMicros, txId, origin)
+                : this;
     }
 
     public boolean hasKey() {

@@ -3,7 +3,7 @@ package ringwatch.base.model;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Who gave out an account's number, as far as its name does not say. Two accounts may have one name and differ in this.
@@ -18,11 +18,21 @@ public record Numbering(Name account, List<Qualifier> qualifiers) {
         CLEARING_SYSTEM,
         AGENT_ISSUER,
         /** Of a number that an earlier release stored without its bank. */
-        BANK;
+        BANK,
+        /** All that names the agent's branch, beside the id in the account's name. */
+        @Since(6)
+        BRANCH;
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    /** What a numbering tells. Each is claimed by itself, so a transaction may leave out one and give another. */
+    public enum Aspect {
+        ORIGIN,
+        BANK,
+        BRANCH
     }
 
     /** The value is in upper case, and has no spaces. */
@@ -34,11 +44,41 @@ public record Numbering(Name account, List<Qualifier> qualifiers) {
                 .toList();
     }
 
-    /** A numbering that has one has nothing else. */
-    public Optional<String> bank() {
+    /** Of a transfer's, as its {@link Fingerprint} has it. The text is part of the stored format. */
+    public static long digest(List<Numbering> numberings) {
+        return Fingerprint.digest(numberings.stream()
+                .flatMap(it ->
+                        it.qualifiers.stream().map(given -> it.account + " " + given.kind.label() + " " + given.value))
+                .collect(Collectors.joining(" ")));
+    }
+
+    /** As format 5 knows them. */
+    public static List<Numbering> withoutBranches(List<Numbering> numberings) {
+        return numberings.stream().filter(it -> it.aspect() != Aspect.BRANCH).toList();
+    }
+
+    /** A bank or a branch stands alone in its numbering. */
+    public Aspect aspect() {
+        var kinds = qualifiers.stream().map(Qualifier::kind).toList();
+        return kinds.contains(Kind.BANK) ? Aspect.BANK : kinds.contains(Kind.BRANCH) ? Aspect.BRANCH : Aspect.ORIGIN;
+    }
+
+    /** For two of one name. */
+    public boolean contradicts(Numbering other) {
+        return aspect() == other.aspect() && !equals(other);
+    }
+
+    /** False if the two lead a payment to different agents. An account's own issuer and scheme only describe it. */
+    boolean mayBeAt(Numbering other) {
+        return aspect() == other.aspect()
+                && (ofAgent().isEmpty()
+                        || other.ofAgent().isEmpty()
+                        || ofAgent().equals(other.ofAgent()));
+    }
+
+    private List<Qualifier> ofAgent() {
         return qualifiers.stream()
-                .filter(it -> it.kind == Kind.BANK)
-                .map(Qualifier::value)
-                .findFirst();
+                .filter(it -> it.kind != Kind.ISSUER && it.kind != Kind.SCHEME)
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.ingest;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -9,38 +10,50 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.NameHolder;
 import ringwatch.base.model.Numbering;
-import ringwatch.base.model.Transfer;
 
 /** Knows who has the names that an {@link Inquiry} has looked up, and works out which of the free ones to claim. */
 final class Claims {
     private final Map<Name, NameHolder> holders = new HashMap<>();
 
+    private final boolean namesWitnesses;
+
+    Claims(int format) {
+        namesWitnesses = format >= 6;
+    }
+
     void onFound(Name account, NameHolder holder) {
         holders.put(account, holder);
     }
 
-    boolean areNeededBy(Transfer transfer) {
-        return !freeNames(transfer).isEmpty() && refusalOf(transfer).isEmpty();
+    boolean areNeededBy(Ticket ticket) {
+        return !newClaims(ticket).isEmpty() && refusalOf(ticket).isEmpty();
     }
 
-    Optional<Outcome> refusalOf(Transfer transfer) {
-        for (var given : transfer.asRead().numberings()) {
-            if (holderOf(given).excludes(given)) {
-                return Optional.of(
-                        new Outcome.NameTaken(given.account().equals(transfer.payee()), holderOf(given), given));
+    /** Its payer's claims come first, so that its payee cannot be another account with the payer's name. */
+    Optional<Outcome> refusalOf(Ticket ticket) {
+        var earlier = new ArrayList<Numbering>();
+        for (var claim : claimsOf(ticket)) {
+            var given = claim.numbering();
+            var ofPayer = new NameHolder(earlier.stream()
+                    .filter(it -> it.account().equals(given.account()))
+                    .toList());
+            var holder = holderOf(given);
+            boolean isAccepted = holder.numberings().contains(given) && holder.hearsay() == null;
+            if (holder.refuses(claim) || (!isAccepted && ofPayer.excludes(given))) {
+                return Optional.of(new Outcome.NameTaken(
+                        given.account().equals(ticket.transfer.payee()),
+                        holder.refuses(claim) ? holder : ofPayer,
+                        given));
             }
+            earlier.add(given);
         }
-        var free = freeNames(transfer);
-        boolean sidesClash = free.size() == 2
-                && free.getFirst().account().equals(free.getLast().account());
-        return sidesClash
-                ? Optional.of(new Outcome.NameTaken(true, new NameHolder(List.of(free.getFirst())), free.getLast()))
-                : Optional.empty();
+        return Optional.empty();
     }
 
     /**
@@ -62,15 +75,16 @@ final class Claims {
         var wantedNames = new HashMap<Name, Set<Numbering>>();
         for (var ticket : tickets) {
             var transfer = ticket.transfer;
-            if (!areNeededBy(transfer)) {
-                if (refusalOf(transfer).isEmpty() && !wantedIds.contains(transfer.id())) {
+            if (!areNeededBy(ticket)) {
+                if (refusalOf(ticket).isEmpty() && !wantedIds.contains(transfer.id())) {
                     takenIds.putIfAbsent(transfer.id(), ticket.line);
                 }
                 continue;
             }
-            var free = freeNames(transfer);
-            boolean hasRival = free.stream()
-                    .anyMatch(given -> !Set.of(given).containsAll(wantedNames.getOrDefault(given.account(), Set.of())));
+            var free = newClaims(ticket);
+            boolean hasRival = transfer.asRead().numberings().stream()
+                    .anyMatch(given -> wantedNames.getOrDefault(given.account(), Set.of()).stream()
+                            .anyMatch(given::contradicts));
             var loss = hasRival
                     ? Optional.<Outcome>empty()
                     : ofStoredIds.containsKey(ticket)
@@ -84,11 +98,13 @@ final class Claims {
                 onIdTaken.accept(ticket, loss.get());
                 continue;
             }
-            free.forEach(given -> wantedNames
-                    .computeIfAbsent(given.account(), _ -> new HashSet<>())
-                    .add(given));
+            free.stream()
+                    .map(Event.Numbered::numbering)
+                    .forEach(given -> wantedNames
+                            .computeIfAbsent(given.account(), _ -> new HashSet<>())
+                            .add(given));
             if (wantedIds.add(transfer.id()) && !hasRival) {
-                free.forEach(given -> claims.add(new Event.Numbered(given, Event.Numbered.Verb.CLAIM)));
+                claims.addAll(free);
             }
         }
         return List.copyOf(claims);
@@ -109,11 +125,28 @@ final class Claims {
         return Optional.of(match == Match.OTHER ? new Outcome.Conflict(false) : new Outcome.PossibleDuplicate());
     }
 
-    private List<Numbering> freeNames(Transfer transfer) {
-        return transfer.asRead().numberings().stream()
-                .filter(given -> !holderOf(given).has(given))
+    /** Those that would change who has a name, or how surely. */
+    private List<Event.Numbered> newClaims(Ticket ticket) {
+        return claimsOf(ticket).stream()
+                .filter(claim -> !holderOf(claim.numbering()).after(claim).equals(holderOf(claim.numbering())))
                 .distinct()
                 .toList();
+    }
+
+    private List<Event.Numbered> claimsOf(Ticket ticket) {
+        return ticket.transfer.asRead().numberings().stream()
+                .map(given -> new Event.Numbered(given, Event.Numbered.Verb.CLAIM, witness(ticket, given)))
+                .toList();
+    }
+
+    /** A hub answers for both sides, and can mend a claim itself. A bank's ids are in its own space. */
+    private Event.Numbered.@Nullable Witness witness(Ticket ticket, Numbering given) {
+        var sender = ticket.submission.sender.name;
+        boolean isOfPayer = given.account().equals(ticket.transfer.payer());
+        boolean isOfBank = ticket.transfer.id().toString().startsWith(sender + ":");
+        return namesWitnesses && given.aspect() == Numbering.Aspect.ORIGIN && (isOfPayer || isOfBank)
+                ? new Event.Numbered.Witness(sender, isOfPayer)
+                : null;
     }
 
     private NameHolder holderOf(Numbering given) {

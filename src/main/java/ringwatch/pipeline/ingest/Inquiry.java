@@ -8,9 +8,11 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 import ringwatch.cluster.ledger.Ledger;
@@ -45,7 +47,7 @@ final class Inquiry {
     private final Runnable onAnswers;
     private final Job job = new Job(0);
     private final Map<Name, StoredTransfer> stored = new HashMap<>();
-    private final Claims claims = new Claims();
+    private final Claims claims;
     private final Map<Ticket, Name> checkedIds = new HashMap<>();
     private final Map<Ticket, Outcome> ofStoredIds = new HashMap<>();
     private final Map<Ticket, Outcome> outcomes = new HashMap<>();
@@ -67,9 +69,35 @@ final class Inquiry {
         this.ledger = ledger;
         this.lookup = lookup;
         this.resends = new Resends(lookup);
+        this.claims = new Claims(ledger.format());
         this.log = log;
         this.barrier = barrier;
         this.onAnswers = onAnswers;
+    }
+
+    /** Without its accounts' branches and its origin, which nodes of that format do not read. */
+    static Transfer inFormat5(Transfer transfer) {
+        var print = transfer.print();
+        if (print.origin() == null) {
+            return transfer;
+        }
+        var read = transfer.asRead();
+        var numberings = Numbering.withoutBranches(read.numberings());
+        return transfer.with(
+                new Fingerprint(
+                        print.kind(),
+                        print.key(),
+                        print.message(),
+                        Numbering.digest(numberings),
+                        print.offsetMicros(),
+                        print.txId()),
+                new Reading(
+                        read.resendTime(),
+                        read.followsItsLike(),
+                        read.needsItsMessage(),
+                        read.misread(),
+                        read.otherIds(),
+                        numberings));
     }
 
     static boolean isNeededBy(Transfer transfer) {
@@ -169,8 +197,7 @@ final class Inquiry {
 
     private void claimOrSettle() {
         var head = tickets.getFirst();
-        var claimants =
-                open().filter(ticket -> claims.areNeededBy(ticket.transfer)).toList();
+        var claimants = open().filter(claims::areNeededBy).toList();
         if (!hasStoredIds) {
             hasStoredIds = true;
             tickets.forEach(ticket -> ticket.transfer = markedIfRespelt(underStoredId(ticket.transfer)));
@@ -220,7 +247,7 @@ final class Inquiry {
 
     private void settle(Ticket ticket) {
         var transfer = ticket.transfer;
-        claims.refusalOf(transfer).ifPresent(refusal -> {
+        claims.refusalOf(ticket).ifPresent(refusal -> {
             outcomes.put(ticket, refusal);
             ifStored(transfer.id(), first -> {
                 if (mayHaveHadItsAccounts(first, transfer) && resends.match(transfer, first) != Match.OTHER) {
@@ -230,11 +257,12 @@ final class Inquiry {
         });
     }
 
-    /** It was saved before numberings were kept, or before an admin gave the name away. */
+    /** It was saved before numberings or branches were kept, or before the name was given away. */
     private boolean mayHaveHadItsAccounts(StoredTransfer first, Transfer again) {
+        var saved = first.payment().transfer().print();
+        var asThen = saved.origin() == null ? inFormat5(again) : again;
         return lookup.predatesFingerprints(first)
-                || first.payment().transfer().print().numbering()
-                        == again.print().numbering();
+                || saved.numbering() == asThen.print().numbering();
     }
 
     /** An id in some other mixed case comes last, so that a transfer which was saved before it keeps its row. */

@@ -182,6 +182,7 @@ public final class GraphWriter {
             events.siftAliased(saved -> {
                 Aliases.factOf(keys, saved).ifPresent(this::addIfHeld);
                 Aliases.factOfUetr(keys, saved).ifPresent(this::addIfHeld);
+                Aliases.factsOfOrigin(keys, saved).forEach(this::addIfHeld);
             });
             if (events.lacksPortion()) {
                 // Their transfers come with the shards, but a cutoff among them does not.

@@ -85,14 +85,17 @@ final class OutcomeViews {
     private static Problem refusal(Outcome.NameTaken taken) {
         return new Problem(
                 400,
-                "%s: %s names an account with %s, and this one has %s. Give it a number of its own. If the two are one account, leave these elements out, or an admin can say so at /v1/numberings"
+                "%s: %s names an account with %s, and this one has %s. Give it a number of its own%s. If the two are one account, leave these elements out, or an admin can say so at /v1/numberings"
                         .formatted(
                                 side(taken.isPayee()),
                                 taken.given().account(),
-                                taken.holder().ofTransactions().stream()
+                                taken.holder().rivalsOf(taken.given()).stream()
                                         .map(OutcomeViews::qualifiers)
                                         .collect(Collectors.joining(" or with ")),
-                                qualifiers(taken.given())));
+                                qualifiers(taken.given()),
+                                taken.given().aspect() == Numbering.Aspect.BRANCH
+                                        ? ", or name its agent by the branch's id alone"
+                                        : ""));
     }
 
     private static String qualifiers(Numbering numbering) {
@@ -107,6 +110,7 @@ final class OutcomeViews {
             case SCHEME -> "SchmeNm";
             case CLEARING_SYSTEM -> "ClrSysId or SchmeNm";
             case BANK -> "FinInstnId";
+            case BRANCH -> "MmbId, Othr/Id or BrnchId";
         };
     }
 

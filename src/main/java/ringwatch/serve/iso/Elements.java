@@ -44,6 +44,12 @@ final class Elements {
         return values.getOrDefault(path, List.of());
     }
 
+    /** It refuses nothing. */
+    @Nullable
+    String first(String path) {
+        return readable(path).stream().map(Value::text).findFirst().orElse(null);
+    }
+
     Optional<Value> one(String path) {
         var all = all(path);
         if (all.size() > 1) {

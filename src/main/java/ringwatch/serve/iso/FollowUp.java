@@ -43,6 +43,9 @@ public final class FollowUp {
     static final List<String> PATHS = Stream.of(
                     Stream.of(
                             "MsgId",
+                            "NbOfTxs",
+                            "CtrlSum",
+                            "TtlRtrdIntrBkSttlmAmt",
                             "OrgnlMsgId",
                             "OrgnlMsgNmId",
                             "GrpSts",

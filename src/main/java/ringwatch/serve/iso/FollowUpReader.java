@@ -1,13 +1,11 @@
 package ringwatch.serve.iso;
 
-import com.ctc.wstx.exc.WstxLazyException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import ringwatch.base.input.BadInput;
 
@@ -24,13 +22,12 @@ public final class FollowUpReader {
     /** Each transaction looks through them. */
     private static final int MAX_GROUPS = 100;
 
-    private final XmlEvents xml;
     private final Consumer<FollowUp> each;
+    private final List<Totals.Mismatch> mismatches = new ArrayList<>();
     private int messages;
     private int unread;
 
-    private FollowUpReader(XmlEvents xml, Consumer<FollowUp> each) {
-        this.xml = xml;
+    private FollowUpReader(Consumer<FollowUp> each) {
         this.each = each;
     }
 
@@ -40,52 +37,47 @@ public final class FollowUpReader {
      *
      * @throws BadInput if the document is not well formed, or holds no such message
      */
-    public static void read(InputStream document, Consumer<FollowUp> each) {
-        try {
-            new FollowUpReader(new XmlEvents(Pacs008Reader.FACTORY.createXMLStreamReader(document)), each)
-                    .readDocument();
-        } catch (XMLStreamException | WstxLazyException e) {
-            throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));
-        }
-    }
-
-    private void readDocument() throws XMLStreamException {
-        while (xml.hasNext()) {
-            int event = xml.next();
-            if (event == XMLStreamConstants.DTD) {
-                throw new BadInput("XML: got a DOCTYPE, expected none");
-            } else if (event == XMLStreamConstants.START_ELEMENT) {
-                readElement("");
-            }
-        }
-        if (messages == 0) {
+    public static List<Totals.Mismatch> read(InputStream document, Consumer<FollowUp> each) {
+        var reader = new FollowUpReader(each);
+        XmlEvents.readEach(document, xml -> reader.readElement(xml, OtherElement.Parent.NONE));
+        if (reader.messages == 0) {
             throw BadInput.missing("XML", A_MESSAGE);
         }
+        return reader.mismatches;
     }
 
     /** What another message quotes is not read. */
-    private void readElement(String parent) throws XMLStreamException {
+    private void readElement(XmlEvents xml, OtherElement.Parent parent) throws XMLStreamException {
         var name = xml.getLocalName();
         var kind = MESSAGES.get(name);
         if (kind != null) {
             messages++;
-            readMessage(kind, name);
-        } else if (OtherElement.read(xml, parent, this::readElement, () -> (long) messages + unread)
+            var totals = new Totals(xml.getLocation().getLineNumber());
+            compare(readMessage(xml, kind, name, totals), totals);
+        } else if (OtherElement.read(xml, parent, self -> readElement(xml, self), () -> (long) messages + unread)
                 .isPresent()) {
             unread++;
             each.accept(new FollowUp(FollowUp.Kind.UNREAD, name, Elements.NONE, List.of(), Elements.NONE, 1));
         }
     }
 
-    /** A recall has its groups and transactions one level further down. */
-    private void readMessage(FollowUp.Kind kind, String name) throws XMLStreamException {
+    private void compare(Elements header, Totals totals) {
+        totals.ofCount("NbOfTxs", header.first("NbOfTxs")).ifPresent(mismatches::add);
+        for (var sum : List.of("CtrlSum", "TtlRtrdIntrBkSttlmAmt")) {
+            totals.ofSum(sum, header.first(sum)).ifPresent(mismatches::add);
+        }
+    }
+
+    /** Gives its header. A recall has its groups and transactions one level further down. */
+    private Elements readMessage(XmlEvents xml, FollowUp.Kind kind, String name, Totals totals)
+            throws XMLStreamException {
         var header = Elements.NONE;
         var groups = new ArrayList<Elements>();
         var answered = new HashSet<Elements>();
         int number = 0;
         while (xml.nextChild()) {
             switch (xml.getLocalName()) {
-                case "GrpHdr" -> header = Elements.read(xml, FollowUp.PATHS);
+                case "GrpHdr", "CtrlData" -> header = Elements.read(xml, FollowUp.PATHS);
                 case "OrgnlGrpInf", "OrgnlGrpInfAndSts", "OrgnlGrpInfAndCxl" -> {
                     if (number > 0 || groups.size() == MAX_GROUPS) {
                         throw new BadInput(
@@ -94,12 +86,14 @@ public final class FollowUpReader {
                     groups.add(Elements.read(xml, FollowUp.PATHS));
                 }
                 case "TxInf", "TxInfAndSts" -> {
-                    var listed = new FollowUp(kind, name, header, groups, Elements.read(xml, FollowUp.PATHS), ++number);
+                    var own = Elements.read(xml, FollowUp.PATHS);
+                    totals.add(own.first(kind == FollowUp.Kind.RETURN ? "RtrdIntrBkSttlmAmt" : "OrgnlIntrBkSttlmAmt"));
+                    var listed = new FollowUp(kind, name, header, groups, own, ++number);
                     answered.addAll(listed.groupsAnswered());
                     each.accept(listed);
                 }
                 case "Undrlyg" -> {
-                    readMessage(kind, name);
+                    readMessage(xml, kind, name, totals);
                     number++;
                 }
                 default -> xml.skipElement();
@@ -116,5 +110,6 @@ public final class FollowUpReader {
         if (number == 0 && groups.isEmpty()) {
             each.accept(new FollowUp(kind, name, header, groups, Elements.NONE, 1));
         }
+        return header;
     }
 }

@@ -1,14 +1,17 @@
 package ringwatch.serve.iso;
 
-import java.util.ArrayList;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
+import ringwatch.base.input.Times;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
@@ -22,19 +25,21 @@ final class Identity {
     private Identity() {}
 
     static Transfer of(Transaction transaction, Transfer parsed, EventParser parser, String idPrefix) {
-        var numberings = new ArrayList<Numbering>(0);
-        addNumbering(parsed.payer(), Party.PAYER.qualifiers(transaction.parts()), numberings);
-        addNumbering(parsed.payee(), Party.PAYEE.qualifiers(transaction.parts()), numberings);
+        var numberings = Stream.concat(
+                        Party.PAYER.numberings(parsed.payer(), transaction.parts()),
+                        Party.PAYEE.numberings(parsed.payee(), transaction.parts()))
+                .toList();
         var txId = transaction.txId();
         var print = new Fingerprint(
                 transaction.uetr() == null ? Fingerprint.Kind.OWN_ID : Fingerprint.Kind.UETR,
                 Fingerprint.digest(key(transaction)),
                 Fingerprint.digest(message(transaction)),
-                numberings.isEmpty() ? 0 : Fingerprint.digest(text(numberings)),
+                Numbering.digest(numberings),
                 parsed.print().offsetMicros(),
                 alias(transaction)
                         .map(it -> Fingerprint.longDigest(idPrefix + it))
-                        .orElse(0L));
+                        .orElse(0L),
+                origin(transaction, parser, idPrefix));
         var misread = transaction
                 .asMisread()
                 .filter(_ -> !transaction.place().followsIfMisread())
@@ -65,9 +70,34 @@ final class Identity {
         return " " + messageId + "\n" + endToEnd;
     }
 
-    private static void addNumbering(Name account, List<Numbering.Qualifier> qualifiers, List<Numbering> to) {
-        if (!qualifiers.isEmpty()) {
-            to.add(new Numbering(account, qualifiers));
+    private static Fingerprint.Origin origin(Transaction transaction, EventParser parser, String idPrefix) {
+        var header = transaction.header();
+        var message = header.firstValue(Part.MESSAGE_ID);
+        var endToEnd = transaction.parts().firstValue(Part.END_TO_END_ID);
+        var instruction = transaction.parts().firstValue(Part.INSTRUCTION_ID);
+        return new Fingerprint.Origin(
+                message == null ? 0 : ofBulk(idPrefix, message),
+                seconds(header.first(Part.CREATED), parser.zone()).orElse(0L),
+                endToEnd == null
+                        ? 0
+                        : ofInstruction(idPrefix, Objects.requireNonNullElse(instruction, endToEnd), endToEnd));
+    }
+
+    static long ofBulk(String idPrefix, String messageId) {
+        return Fingerprint.longDigest(idPrefix + "\nMsgId " + messageId);
+    }
+
+    /** A payment with no {@code InstrId} has its end-to-end id in that place, as a status must then give it. */
+    static long ofInstruction(String idPrefix, String instruction, String endToEnd) {
+        return Fingerprint.longDigest(idPrefix + "\nInstrId " + instruction + "\n" + endToEnd);
+    }
+
+    /** A header's time refuses no transaction that has its own. */
+    static Optional<Long> seconds(@Nullable String time, ZoneId zone) {
+        try {
+            return Optional.ofNullable(time).map(it -> TimeUnit.MICROSECONDS.toSeconds(Times.parse(it, zone)));
+        } catch (BadInput _) {
+            return Optional.empty();
         }
     }
 
@@ -101,13 +131,6 @@ final class Identity {
         return transaction.uetr() != null || hasMoment
                 ? ""
                 : "MsgId " + transaction.header().first(Part.MESSAGE_ID);
-    }
-
-    private static String text(List<Numbering> numberings) {
-        return numberings.stream()
-                .flatMap(it -> it.qualifiers().stream()
-                        .map(given -> it.account() + " " + given.kind().label() + " " + given.value()))
-                .collect(Collectors.joining(" "));
     }
 
     /** An earlier release may have saved both spellings of a UETR, and then each keeps its own row. */

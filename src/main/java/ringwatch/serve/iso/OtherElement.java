@@ -2,6 +2,7 @@ package ringwatch.serve.iso;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
@@ -31,31 +32,43 @@ final class OtherElement {
     private static final Set<String> TRANSACTIONS =
             Set.of("CdtTrfTxInf", "DrctDbtTxInf", "TxInf", "TxInfAndSts", "PmtInf", "Undrlyg");
 
+    /** The headers and signatures of an envelope, whose tokens, certificates and signature values may have any length. */
+    private static final Set<String> CREDENTIALS =
+            Set.of("AppHdr", "Header", "Sgntr", "SignedInfo", "SignatureValue", "KeyInfo", "QualifyingProperties");
+
+    /** Where an element stands. */
+    record Parent(String name, boolean isInCredentials) {
+        static final Parent NONE = new Parent("", false);
+    }
+
     /** Reads an envelope's child, from its start tag to its end tag. */
     interface Content {
-        void read(String parent) throws XMLStreamException;
+        void read(Parent parent) throws XMLStreamException;
     }
 
     private OtherElement() {}
 
     /**
      * Reads from a start tag to its end tag, and gives the message if it is one. What a message quotes is not read.
+     * An element with more text than any value has counts as one too: in whatever code, that text may be a message.
      *
      * @param found rises whenever the content holds a message of any kind
      */
-    static Optional<Message> read(XmlEvents xml, String parent, Content content, LongSupplier found)
+    static Optional<Message> read(XmlEvents xml, Parent parent, Content content, LongSupplier found)
             throws XMLStreamException {
         var name = xml.getLocalName();
         var type = TYPE.matcher(namespace(xml));
-        boolean isTyped = parent.equals("Document") && !name.equals("AppHdr") && type.find();
+        boolean isTyped = parent.name.equals("Document") && !name.equals("AppHdr") && type.find();
         boolean isOther = MESSAGES.contains(name) || (isTyped && !type.group().startsWith("pacs.008"));
         boolean hasTransactions = false;
-        boolean mayHideOne = !MessageAsText.OF_TOKENS.matcher(namespace(xml)).find();
-        boolean isEncrypted = false;
+        var self = new Parent(name, parent.isInCredentials || CREDENTIALS.contains(name));
         long before = found.getAsLong();
         Parts header = null;
-        var text = new MessageAsText();
-        while (xml.nextChild(text)) {
+        var text = new LongAdder();
+        for (int i = 0; i < xml.getAttributeCount(); i++) {
+            text.add(xml.getAttributeLocalName(i).equals("schemaLocation") ? 0 : length(xml.getAttributeValue(i)));
+        }
+        while (xml.nextChild(piece -> text.add(length(piece)))) {
             var child = xml.getLocalName();
             if (HEADERS.contains(child)) {
                 header = Parts.read(xml);
@@ -63,18 +76,20 @@ final class OtherElement {
                 hasTransactions = true;
                 xml.skipElement();
             } else {
-                isEncrypted |= mayHideOne && child.equals(MessageAsText.ENCRYPTED);
-                content.read(name);
+                content.read(self);
             }
         }
         var id = header == null ? null : header.first(Part.MESSAGE_ID);
         return isOther
                         || hasTransactions
-                        || isEncrypted
-                        || text.isFound()
+                        || (text.sum() > XmlEvents.MAX_VALUE_CHARS && !self.isInCredentials)
                         || (header != null && found.getAsLong() == before)
                 ? Optional.of(new Message(isTyped ? type.group() : name, id))
                 : Optional.empty();
+    }
+
+    private static long length(String text) {
+        return text.chars().filter(c -> c > ' ').count();
     }
 
     /** Cut short, since it may be declared once and then be searched for each element. */

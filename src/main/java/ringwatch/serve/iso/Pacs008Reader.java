@@ -1,11 +1,5 @@
 package ringwatch.serve.iso;
 
-import static javax.xml.stream.XMLStreamConstants.DTD;
-import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
-
-import com.ctc.wstx.api.WstxInputProperties;
-import com.ctc.wstx.exc.WstxLazyException;
-import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,9 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
-import org.codehaus.stax2.XMLInputFactory2;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 
@@ -32,20 +24,24 @@ public final class Pacs008Reader {
     private static final Pattern VERSION = Pattern.compile("pacs\\.008\\.001\\.(\\d\\d)");
 
     private static final String USUAL_VERSION = "08";
-    private static final int MAX_DEPTH = 64;
     private static final int MAX_UNREAD = 10_000;
-    static final XMLInputFactory FACTORY = factory();
 
-    private final XmlEvents xml;
+    /**
+     * What is known of a document once it is read.
+     *
+     * @param version the highest that a message's namespace names, such as 8 for pacs.008.001.08, which is also the default
+     */
+    public record Summary(int version, List<Totals.Mismatch> mismatches) {}
+
     private final Supplier<Twins> newTwins;
     private final Consumer<Item> each;
     private final List<UnreadMessage> unread = new ArrayList<>();
+    private final List<Totals.Mismatch> mismatches = new ArrayList<>();
 
     private int version;
     private long transactions;
 
-    private Pacs008Reader(XmlEvents xml, Supplier<Twins> newTwins, Consumer<Item> each) {
-        this.xml = xml;
+    private Pacs008Reader(Supplier<Twins> newTwins, Consumer<Item> each) {
         this.newTwins = newTwins;
         this.each = each;
     }
@@ -55,11 +51,10 @@ public final class Pacs008Reader {
      * turn out bad, so act on them only after this returns.
      *
      * @param parser says which transactions are equal, however they are spelled
-     * @return the highest version that a message's namespace names, such as 8 for pacs.008.001.08, which is also the default
      * @throws BadInput if the document is not well formed, or holds no pacs.008 with a transaction
      */
     public static int read(InputStream document, EventParser parser, Consumer<Item> each) {
-        return read(document, parser, _ -> true, each);
+        return read(document, parser, _ -> true, each).version;
     }
 
     /**
@@ -85,54 +80,41 @@ public final class Pacs008Reader {
     }
 
     /** Gives the same transactions as the plain reading, if {@code mayRecur} is this document's {@link #survey}. */
-    public static int read(InputStream document, EventParser parser, IntPredicate mayRecur, Consumer<Item> each) {
-        try {
-            return new Pacs008Reader(
-                            new XmlEvents(FACTORY.createXMLStreamReader(document)),
-                            () -> new Twins(parser, mayRecur),
-                            each)
-                    .readDocument();
-        } catch (XMLStreamException | WstxLazyException e) {
-            throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));
-        }
+    public static Summary read(InputStream document, EventParser parser, IntPredicate mayRecur, Consumer<Item> each) {
+        return new Pacs008Reader(() -> new Twins(parser, mayRecur), each).readAll(document);
     }
 
-    private int readDocument() throws XMLStreamException {
-        while (xml.hasNext()) {
-            int event = xml.next();
-            if (event == DTD) {
-                throw new BadInput("XML: got a DOCTYPE, expected none");
-            } else if (event == START_ELEMENT) {
-                readElement("");
-            }
-        }
+    private Summary readAll(InputStream documents) {
+        XmlEvents.readEach(documents, xml -> readElement(xml, OtherElement.Parent.NONE));
         if (transactions == 0) {
             throw unread.isEmpty()
                     ? BadInput.missing("CdtTrfTxInf", A_MESSAGE)
                     : unread.getFirst().refusal();
         }
         unread.forEach(each);
-        return version;
+        return new Summary(version, mismatches);
     }
 
     /** From a start tag to its end tag. A pacs.008 that another message quotes is no payment. */
-    private void readElement(String parent) throws XMLStreamException {
+    private void readElement(XmlEvents xml, OtherElement.Parent parent) throws XMLStreamException {
         var name = xml.getLocalName();
         int line = xml.getLocation().getLineNumber();
         if (name.equals(MESSAGE)) {
-            readMessage(line);
+            readMessage(xml, line);
             return;
         }
-        OtherElement.read(xml, parent, this::readElement, () -> transactions + unread.size())
+        OtherElement.read(xml, parent, self -> readElement(xml, self), () -> transactions + unread.size())
                 .ifPresent(message -> noteUnread(new UnreadMessage(message, name, line)));
     }
 
-    private void readMessage(int line) throws XMLStreamException {
+    private void readMessage(XmlEvents xml, int line) throws XMLStreamException {
         var named = VERSION.matcher(OtherElement.namespace(xml));
         var ownVersion = named.find() ? named.group(1) : USUAL_VERSION;
         version = Math.max(version, Integer.parseInt(ownVersion));
         var message = new Message("pacs.008.001." + ownVersion, null);
-        var header = new Parts();
+        var stated = new Parts();
+        var header = stated;
+        var totals = new Totals(line);
         var twins = newTwins.get();
         int number = 0;
         while (xml.nextChild()) {
@@ -141,18 +123,26 @@ public final class Pacs008Reader {
                     if (number > 0) {
                         throw new BadInput("GrpHdr: came after a transaction, expected it first");
                     }
-                    header = Parts.read(xml);
+                    stated = Parts.read(xml);
+                    header = stated.without(Part.COUNT, Part.CONTROL_SUM, Part.TOTAL);
                     message = new Message(message.type(), header.first(Part.MESSAGE_ID));
                 }
-                case "CdtTrfTxInf" ->
-                    each.accept(twins.toldApart(new Transaction(message, header, Parts.read(xml), ++number)));
+                case "CdtTrfTxInf" -> {
+                    var parts = Parts.read(xml);
+                    totals.add(parts.first(Part.AMOUNT));
+                    each.accept(twins.toldApart(new Transaction(message, header, parts, ++number)));
+                }
                 case "SplmtryData" -> xml.skipElement();
-                default -> readElement(MESSAGE);
+                default -> readElement(xml, new OtherElement.Parent(MESSAGE, false));
             }
         }
         transactions += number;
         if (number == 0) {
             noteUnread(new UnreadMessage(message, MESSAGE, line));
+        } else {
+            totals.ofCount("NbOfTxs", stated.first(Part.COUNT)).ifPresent(mismatches::add);
+            totals.ofSum("CtrlSum", stated.first(Part.CONTROL_SUM)).ifPresent(mismatches::add);
+            totals.ofSum("TtlIntrBkSttlmAmt", stated.first(Part.TOTAL)).ifPresent(mismatches::add);
         }
     }
 
@@ -161,14 +151,5 @@ public final class Pacs008Reader {
             throw new BadInput("XML: got over " + MAX_UNREAD + " other messages, expected " + A_MESSAGE);
         }
         unread.add(message);
-    }
-
-    private static XMLInputFactory factory() {
-        var factory = new WstxInputFactory();
-        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
-        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, MAX_DEPTH);
-        factory.setProperty(XMLInputFactory2.P_INTERN_NS_URIS, false);
-        return factory;
     }
 }

@@ -9,6 +9,9 @@ import java.util.List;
 enum Part {
     MESSAGE_ID("MsgId"),
     CREATED("CreDtTm"),
+    COUNT("NbOfTxs"),
+    CONTROL_SUM("CtrlSum"),
+    TOTAL("TtlIntrBkSttlmAmt"),
     INSTRUCTION_ID("PmtId/InstrId"),
     END_TO_END_ID("PmtId/EndToEndId"),
     TRANSACTION_ID("PmtId/TxId"),
@@ -41,6 +44,12 @@ enum Part {
     PAYEE_PRIVATE_SYSTEM("CdtrAgt/FinInstnId/ClrSysMmbId/ClrSysId/Prtry"),
     PAYEE_AGENT_ISSUER("CdtrAgt/FinInstnId/Othr/Issr"),
     PAYEE_AGENT_SCHEME("CdtrAgt/FinInstnId/Othr/SchmeNm/Cd", "CdtrAgt/FinInstnId/Othr/SchmeNm/Prtry"),
+    PAYER_BRANCH("DbtrAgt/BrnchId/Id"),
+    PAYER_BRANCH_LEI("DbtrAgt/BrnchId/LEI"),
+    PAYER_BRANCH_NAME("DbtrAgt/BrnchId/Nm"),
+    PAYEE_BRANCH("CdtrAgt/BrnchId/Id"),
+    PAYEE_BRANCH_LEI("CdtrAgt/BrnchId/LEI"),
+    PAYEE_BRANCH_NAME("CdtrAgt/BrnchId/Nm"),
     PAYEE_AGENT_COUNTRY("CdtrAgt/FinInstnId/PstlAdr/Ctry");
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

@@ -84,12 +84,14 @@ final class Parts {
         return parts;
     }
 
-    Parts without(Part part) {
+    Parts without(Part... parts) {
         var rest = new Parts();
         rest.texts.putAll(texts);
         rest.faults.putAll(faults);
-        rest.texts.remove(part);
-        rest.faults.remove(part);
+        for (var part : parts) {
+            rest.texts.remove(part);
+            rest.faults.remove(part);
+        }
         return rest;
     }
 

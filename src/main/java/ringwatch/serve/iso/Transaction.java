@@ -49,7 +49,7 @@ public final class Transaction implements Item {
     }
 
     Transaction withoutOwnTime() {
-        return new Transaction(message, header, parts.without(Part.ACCEPTED).without(Part.NESTED_ACCEPTED), number);
+        return new Transaction(message, header, parts.without(Part.ACCEPTED, Part.NESTED_ACCEPTED), number);
     }
 
     @Override

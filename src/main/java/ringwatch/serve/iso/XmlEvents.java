@@ -2,17 +2,27 @@ package ringwatch.serve.iso;
 
 import static javax.xml.stream.XMLStreamConstants.CDATA;
 import static javax.xml.stream.XMLStreamConstants.CHARACTERS;
+import static javax.xml.stream.XMLStreamConstants.DTD;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.PROCESSING_INSTRUCTION;
+import static javax.xml.stream.XMLStreamConstants.START_DOCUMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
+import com.ctc.wstx.api.WstxInputProperties;
+import com.ctc.wstx.exc.WstxLazyException;
+import com.ctc.wstx.stax.WstxInputFactory;
+import java.io.InputStream;
 import java.util.HashSet;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import javax.xml.stream.util.StreamReaderDelegate;
+import org.codehaus.stax2.XMLInputFactory2;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 
@@ -24,10 +34,48 @@ final class XmlEvents extends StreamReaderDelegate {
     /** The parser keeps a table of them. A pacs.008 with its envelope and signature has some hundreds. */
     private static final int MAX_NAMES = 2000;
 
+    private static final int MAX_DEPTH = 64;
+    private static final XMLInputFactory FACTORY = factory();
+
+    /** Reads a document's root, from its start tag to its end tag. */
+    interface Root {
+        void read(XmlEvents xml) throws XMLStreamException;
+    }
+
     private final Set<String> names = new HashSet<>();
 
-    XmlEvents(XMLStreamReader parser) {
+    private XmlEvents(XMLStreamReader parser) {
         super(parser);
+    }
+
+    /** Takes one document or several end to end. Throws {@link BadInput} where one is not well formed. */
+    static void readEach(InputStream documents, Root root) {
+        try {
+            var xml = new XmlEvents(FACTORY.createXMLStreamReader(new JoinedFiles(documents)));
+            var encoding = xml.getEncoding();
+            while (xml.hasNext()) {
+                switch (xml.next()) {
+                    case DTD -> throw new BadInput("XML: got a DOCTYPE, expected none");
+                    case START_DOCUMENT -> xml.requireEncoding(encoding);
+                    case START_ELEMENT -> root.read(xml);
+                    default -> {}
+                }
+            }
+        } catch (XMLStreamException | WstxLazyException e) {
+            throw new BadInput("XML: " + String.valueOf(e.getMessage()).replace('\n', ' '));
+        }
+    }
+
+    /** The parser reads all documents in the first one's, whatever they declare. */
+    private void requireEncoding(String ofFirst) {
+        var declared = Objects.requireNonNullElse(getCharacterEncodingScheme(), "UTF-8");
+        if (!family(declared).equals(family(ofFirst))) {
+            throw new BadInput("XML: encoding", declared, ofFirst + ", as the first document has");
+        }
+    }
+
+    private static String family(String encoding) {
+        return encoding.toUpperCase(Locale.ROOT).replaceAll("[-_]|[LB]E$", "");
     }
 
     @Override
@@ -94,5 +142,15 @@ final class XmlEvents extends StreamReaderDelegate {
         if (name != null && names.add(name) && names.size() > MAX_NAMES) {
             throw new BadInput("XML: got over " + MAX_NAMES + " different names of elements and attributes");
         }
+    }
+
+    private static XMLInputFactory factory() {
+        var factory = new WstxInputFactory();
+        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, MAX_DEPTH);
+        factory.setProperty(WstxInputProperties.P_INPUT_PARSING_MODE, WstxInputProperties.PARSING_MODE_DOCUMENTS);
+        factory.setProperty(XMLInputFactory2.P_INTERN_NS_URIS, false);
+        return factory;
     }
 }

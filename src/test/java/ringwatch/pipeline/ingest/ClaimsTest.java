@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.NameHolder;
+import ringwatch.base.wire.Formats;
 
 class ClaimsTest {
     @Test
@@ -22,9 +23,9 @@ class ClaimsTest {
 
     private static Outcome secondAfter(Outcome ofFirst) {
         var message = transfers(document("M", transaction("T", "5"), toAccount("T", "A1", "North")));
-        var submission = new Submission(null, message, 0);
+        var submission = new Submission(new Sender("hub"), message, 0);
         submission.letInNext(0);
-        var claims = new Claims();
+        var claims = new Claims(Formats.NEWEST);
         claims.onFound(message.getLast().payee(), new NameHolder(List.of()));
 
         assertThat(claims.nextRound(

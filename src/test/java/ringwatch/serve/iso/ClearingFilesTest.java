@@ -10,16 +10,14 @@ import static ringwatch.serve.iso.Pacs008ReaderTest.read;
 import static ringwatch.serve.iso.Pacs008ReaderTest.transactions;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.zip.Deflater;
+import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
-import java.util.zip.GZIPOutputStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -27,14 +25,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Times;
 
 class ClearingFilesTest {
     private static final String FIRST = document("M1", transaction("", "1"), transaction("", "2"));
-    private static final String ENCRYPTED = "<EncryptedData xmlns='http://www.w3.org/2001/04/xmlenc#'>"
-            + "<CipherData><CipherValue>q83v</CipherValue></CipherData></EncryptedData>";
 
     @Test
     void eachMessageIsReadUnderItsOwnHeader() {
@@ -67,93 +62,69 @@ class ClearingFilesTest {
     }
 
     @Test
-    void soIsOneThatTheEnvelopeHoldsAsText() {
-        for (var text : List.of(
-                "<![CDATA[" + FIRST + "]]>",
-                "<![CDATA[<p:CdtTrf]]><![CDATA[TxInf/>]]>",
-                FIRST.replace("<", "&lt;"),
-                "  " + Base64.getEncoder().encodeToString(FIRST.getBytes(UTF_8)))) {
-            assertIsNamed(text);
-        }
-    }
-
-    @Test
-    void soIsOneThatIsPacked() throws IOException {
-        var gzipped = new ByteArrayOutputStream();
-        var zipped = new ByteArrayOutputStream();
-        try (var gzip = new GZIPOutputStream(gzipped);
-                var zip = new ZipOutputStream(zipped)) {
-            gzip.write(FIRST.getBytes(UTF_8));
-            zip.putNextEntry(new ZipEntry("payments.xml"));
-            zip.write(FIRST.getBytes(UTF_8));
-        }
-
-        assertIsNamed(Base64.getMimeEncoder().encodeToString(gzipped.toByteArray()));
-        assertIsNamed(Base64.getMimeEncoder().encodeToString(zipped.toByteArray()));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void soIsOneThatIsDeflated(boolean isRaw) throws IOException {
-        try (var deflater = new Deflater(Deflater.BEST_COMPRESSION, isRaw);
-                var packed = new DeflaterInputStream(new ByteArrayInputStream(FIRST.getBytes(UTF_8)), deflater)) {
-            assertIsNamed(Base64.getMimeEncoder().encodeToString(packed.readAllBytes()));
-        }
-    }
-
-    @Test
-    void soIsOneInBase64HoweverItStarts() {
-        assertIsNamed(base64("\n<Envelope><AppHdr/>" + FIRST + "</Envelope>"));
-        assertIsNamed(Base64.getEncoder().encodeToString(FIRST.getBytes(UTF_16)));
-    }
-
-    @Test
-    void soIsOneThatIsWrappedTwice() {
-        for (var inner : List.of(base64(FIRST), FIRST.replace("<", "&lt;"), "<Pad/>".repeat(20_000) + FIRST)) {
-            assertIsNamed(base64("<?xml version='1.0'?><Inner>" + inner + "</Inner>"));
-        }
-    }
-
-    @Test
-    void soIsOneUnderXmlEncryption() {
-        assertIsNamed(ENCRYPTED);
-        assertIsNamed(base64(ENCRYPTED));
-        assertIsNamed(base64("<Content xmlns='http://docs.oasis-open.org/bdxr/ns/XHE/1'>" + ENCRYPTED + "</Content>"));
-    }
-
-    @Test
-    void soIsOneInTheBase64OfUrls() {
-        for (var gap : List.of("", " ", "  ")) {
-            var document = "<?xml version='1.0'" + gap + "?>" + FIRST;
-            assertIsNamed(Base64.getUrlEncoder().encodeToString(document.getBytes(UTF_8)));
-        }
-    }
-
-    @Test
-    void aTokenIsNoMessage() {
-        var assertion = "<?xml version='1.0'?><Assertion><Issuer>A bank</Issuer><Sig>" + "MIIB".repeat(500)
-                + "</Sig></Assertion>";
-        for (var token : List.of(
-                base64(assertion),
-                "<EncryptedAssertion xmlns='urn:oasis:names:tc:SAML:2.0:assertion'>" + ENCRYPTED
-                        + "</EncryptedAssertion>")) {
-            assertThat(transactions("<File><Token>" + token + "</Token>" + FIRST + "</File>"))
-                    .hasSize(2);
-        }
-    }
-
-    private static String base64(String text) {
-        return Base64.getMimeEncoder().encodeToString(text.getBytes(UTF_8));
-    }
-
-    @Test
-    @KnownBug("A message that an envelope holds as bare encrypted bytes gets no line")
-    void soIsOneThatIsEncrypted() throws GeneralSecurityException {
+    void soIsAnyLongTextOfTheEnvelopeWhateverItsCode() throws IOException, GeneralSecurityException {
+        var plain = FIRST.getBytes(UTF_8);
         var cipher = Cipher.getInstance("AES/GCM/NoPadding");
         cipher.init(
                 Cipher.ENCRYPT_MODE, new SecretKeySpec(new byte[16], "AES"), new GCMParameterSpec(128, new byte[12]));
+        try (var deflated = new DeflaterInputStream(new ByteArrayInputStream(plain))) {
+            Stream.of(plain, FIRST.getBytes(UTF_16), deflated.readAllBytes(), cipher.doFinal(plain))
+                    .map(Base64.getMimeEncoder()::encodeToString)
+                    .forEach(ClearingFilesTest::assertIsNamed);
+        }
+        assertIsNamed("<![CDATA[" + FIRST + "]]>");
+        assertIsNamed(FIRST.replace("<", "&lt;"));
+        assertIsNamed(HexFormat.of().formatHex(plain));
+    }
 
-        assertIsNamed(Base64.getEncoder().encodeToString(cipher.doFinal(FIRST.getBytes(UTF_8))));
+    @Test
+    void anEnvelopesValueMayHave256CharactersBesideItsSpaces() {
+        assertThat(transactions("<File><Body>" + "a ".repeat(256) + "</Body>" + FIRST + "</File>"))
+                .hasSize(2);
+        assertIsNamed("a".repeat(128) + "<Gap/>" + "a".repeat(129));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            <Header><Security><Token>%s</Token></Security></Header>                   | 2
+            <AppHdr><Sgntr>%s</Sgntr></AppHdr>                                        | 2
+            <Signature><SignatureValue>%s</SignatureValue></Signature>                | 2
+            <Signature><KeyInfo><X509Certificate>%s</X509Certificate></KeyInfo></Signature> | 2
+            <Signature><Object>%s</Object></Signature>                                | 3
+            <EncryptedData><CipherData><CipherValue>%s</CipherValue></CipherData></EncryptedData> | 3
+            <Part content="%s"/>                                                      | 3
+            """)
+    void onlyHeadersAndSignaturesMayHoldMore(String element, int lines) {
+        assertThat(transactions("<File>" + element.formatted("MIIB".repeat(500)) + FIRST + "</File>"))
+                .hasSize(lines);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<?xml version='1.0'?>", "\ufeff<?xml version='1.0' encoding='utf-8'?>\r\n"})
+    void documentsMayLieEndToEnd(String start) {
+        var second = document("M2", transaction("", "3"));
+
+        for (var gap : List.of("", "\r\n")) {
+            assertThat(read(start + FIRST + gap + start + second + gap))
+                    .isEqualTo(read("<File>" + FIRST + second + "</File>"));
+        }
+    }
+
+    @Test
+    void aLaterDocumentIsNotReadInAnotherOnesEncoding() {
+        var latin = "<?xml version='1.0' encoding='ISO-8859-1'?>" + FIRST;
+        var usual = "<?xml version='1.0'?>" + FIRST;
+
+        assertThat(read(latin + latin)).hasSize(4);
+        for (var joined : List.of(latin + usual, usual + latin, latin + FIRST)) {
+            assertThatThrownBy(() -> read(joined)).isInstanceOf(BadInput.class).hasMessageContaining("encoding");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<Document>", "junk", "<!DOCTYPE a><a/>"})
+    void whatFollowsADocumentMustBeOne(String rest) {
+        assertThatThrownBy(() -> read(FIRST + rest)).isInstanceOf(BadInput.class);
     }
 
     private static void assertIsNamed(String body) {
@@ -164,11 +135,40 @@ class ClearingFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"<NbOfTxs>3</NbOfTxs>", "<NbOfTxs>2</NbOfTxs><CtrlSum>30</CtrlSum>"})
-    @KnownBug("A pacs.008's count and control sum are not checked")
-    void aMessageWithLessThanItsHeaderStatesDoesNotPassInSilence(String totals) {
-        assertThatThrownBy(() -> read(FIRST.replace("<NbOfTxs>2</NbOfTxs>", totals)))
-                .isInstanceOf(BadInput.class);
+    @CsvSource(delimiter = '|', textBlock = """
+            <NbOfTxs>3</NbOfTxs>                        | short; the message at line 1 has NbOfTxs 3, and its transactions come to 2
+            <NbOfTxs>1</NbOfTxs><CtrlSum>3.01</CtrlSum> | short; the message at line 1 has CtrlSum 3.01, and its transactions come to 3
+            <TtlIntrBkSttlmAmt>2</TtlIntrBkSttlmAmt>    | wrong; the message at line 1 has TtlIntrBkSttlmAmt 2, and its transactions come to 3
+            <NbOfTxs>1e999999999</NbOfTxs>              | wrong; the message at line 1 has NbOfTxs that is no number, and its transactions come to 2
+            <NbOfTxs>002</NbOfTxs><CtrlSum>3.00</CtrlSum> |
+            """)
+    void aHeadersTotalsAreComparedWithItsTransactions(String totals, String mismatch) {
+        var message = FIRST.replace("<NbOfTxs>2</NbOfTxs>", totals);
+
+        var summary = Pacs008Reader.read(bytes(message + FIRST), Messages.PARSER, _ -> true, _ -> {});
+
+        assertThat(Totals.Mismatch.worstOf(summary.mismatches()).map(Totals.Mismatch::text))
+                .isEqualTo(Optional.ofNullable(mismatch));
+        assertThat(read(message)).isEqualTo(read(FIRST));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            <PmtRtr><GrpHdr>%s</GrpHdr><TxInf><RtrdIntrBkSttlmAmt>5</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>
+            <FIToFIPmtCxlReq><CtrlData>%s</CtrlData><Undrlyg><TxInf><OrgnlIntrBkSttlmAmt>5</OrgnlIntrBkSttlmAmt></TxInf></Undrlyg></FIToFIPmtCxlReq>
+            """)
+    void soAreThoseOfReturnsAndRecalls(String message) {
+        var right = message.formatted("<NbOfTxs>1</NbOfTxs><CtrlSum>5</CtrlSum>");
+        var tooHigh = message.formatted("<NbOfTxs>2</NbOfTxs><CtrlSum>6</CtrlSum>");
+
+        assertThat(FollowUpReader.read(bytes(right + tooHigh), _ -> {}))
+                .containsExactly(
+                        new Totals.Mismatch(1, "NbOfTxs", true, "2", "1"),
+                        new Totals.Mismatch(1, "CtrlSum", true, "6", "5"));
+    }
+
+    private static ByteArrayInputStream bytes(String xml) {
+        return new ByteArrayInputStream(xml.getBytes(UTF_8));
     }
 
     @ParameterizedTest

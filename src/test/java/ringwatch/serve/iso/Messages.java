@@ -12,20 +12,28 @@ import ringwatch.base.model.Transfer;
 
 /** Builds small pacs.008 messages. */
 public final class Messages {
-    private static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+    static final EventParser PARSER = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
 
     private Messages() {}
 
     /** As a node reads them. */
     public static List<Transfer> transfers(String xml) {
+        return transfers("", xml);
+    }
+
+    public static List<Transfer> transfers(String idPrefix, String xml) {
         var all = new ArrayList<Transfer>();
-        Pacs008Reader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), PARSER, item -> all.add(transfer(item)));
+        Pacs008Reader.read(
+                new ByteArrayInputStream(xml.getBytes(UTF_8)), PARSER, item -> all.add(transfer(idPrefix, item)));
         return all;
     }
 
     static Transfer transfer(Item item) {
-        var parsed = PARSER.transfer(item);
-        return ((Transaction) item).identify(parsed, PARSER, "");
+        return transfer("", item);
+    }
+
+    private static Transfer transfer(String idPrefix, Item item) {
+        return ((Transaction) item).identify(PARSER.transfer(item, idPrefix), PARSER, idPrefix);
     }
 
     /** To a number at the usual agent. */

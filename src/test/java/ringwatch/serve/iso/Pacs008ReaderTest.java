@@ -434,7 +434,8 @@ class Pacs008ReaderTest {
         var attached =
                 "<SplmtryData><A>" + text + "</A><B><![CDATA[" + text + "]]></B><!--" + text + "--></SplmtryData>";
 
-        assertThat(read("<Env>" + attached + MESSAGE.replace("</CdtTrfTxInf>", attached + "</CdtTrfTxInf>") + "</Env>"))
+        assertThat(read("<Env><AppHdr>" + attached + "</AppHdr>"
+                        + MESSAGE.replace("</CdtTrfTxInf>", attached + "</CdtTrfTxInf>") + "</Env>"))
                 .isEqualTo(read(MESSAGE));
         assertThat(read(MESSAGE.replace("4711", " ".repeat(9000) + "4&#55;<!-- -->1<![CDATA[1]]>" + " ".repeat(9000))))
                 .isEqualTo(read(MESSAGE));
@@ -503,13 +504,11 @@ class Pacs008ReaderTest {
     }
 
     @Test
-    void onlyTheIdsInAnAccountsNameAreQualified() {
-        var issued = MESSAGE.replace("4711</Id>", "DE29100000000000000088</Id><Issr>North</Issr>");
-        var member = "</BICFI><ClrSysMmbId><ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>7</MmbId></ClrSysMmbId>";
+    void anIbanNeedsNoQualifier() {
+        var issued = MESSAGE.replace("4711</Id>", "DE29100000000000000088</Id><Issr>North</Issr>")
+                .replace("</FinInstnId>", "</FinInstnId><BrnchId><Id>7</Id></BrnchId>");
 
-        assertThat(List.of(issued, MESSAGE.replace("</BICFI>", member)))
-                .flatMap(xml -> read(xml).getFirst().asRead().numberings())
-                .isEmpty();
+        assertThat(read(issued).getFirst().asRead().numberings()).isEmpty();
     }
 
     private static Numbering numbering(String xml) {

@@ -27,6 +27,9 @@ import org.w3c.dom.Element;
 class SchemasTest {
     private static final Path SCHEMAS = Path.of("../shared/samples/xsd");
     private static final int FIRST_WITH_UETR = 8;
+    private static final Set<Part> CAME_WITH_UETR = Set.of(Part.UETR, Part.PAYER_BRANCH_LEI, Part.PAYEE_BRANCH_LEI);
+    private static final Set<Part> OF_HEADER =
+            Set.of(Part.MESSAGE_ID, Part.CREATED, Part.COUNT, Part.CONTROL_SUM, Part.TOTAL);
 
     static List<Integer> versions() throws IOException {
         try (var files = Files.list(SCHEMAS)) {
@@ -44,7 +47,7 @@ class SchemasTest {
         var allowed = paths(version);
         var found = new HashMap<String, Boolean>();
         for (var part : Part.values()) {
-            if (part != Part.CURRENCY && (part != Part.UETR || version >= FIRST_WITH_UETR)) {
+            if (part != Part.CURRENCY && (!CAME_WITH_UETR.contains(part) || version >= FIRST_WITH_UETR)) {
                 // A value that has moved has a part for each of its places.
                 found.merge(
                         part.name().replace("NESTED_", ""),
@@ -86,7 +89,7 @@ class SchemasTest {
     }
 
     private static Stream<String> fullPaths(Part part) {
-        var parent = part == Part.MESSAGE_ID || part == Part.CREATED ? "GrpHdr/" : "CdtTrfTxInf/";
+        var parent = OF_HEADER.contains(part) ? "GrpHdr/" : "CdtTrfTxInf/";
         return part.paths().stream().map(parent::concat);
     }
 

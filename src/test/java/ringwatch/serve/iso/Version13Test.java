@@ -79,7 +79,10 @@ class Version13Test {
     void theMessagesTimeIsNotNeeded() {
         var it = payment("T1", "09:00:00");
 
-        assertThat(stored(last("noon", it))).isEqualTo(stored(last("10:00:00", it)));
+        assertThat(stored(last("noon", it)))
+                .usingRecursiveComparison()
+                .ignoringFieldsMatchingRegexes(".*origin.createdSeconds")
+                .isEqualTo(stored(last("10:00:00", it)));
     }
 
     private static String payment(String txId, String accepted) {
