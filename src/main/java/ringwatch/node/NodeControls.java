@@ -136,7 +136,7 @@ final class NodeControls implements Controls {
             return false;
         }
         log.declareLost(node);
-        placementController.declareLost(node);
+        placementController.onDeclaredLost(node);
         return true;
     }
 

@@ -46,7 +46,11 @@ final class Pipeline {
     }
 
     void apply(Envelope.Opened entry) {
+        boolean beginsTerm = entry.term() > ledger.term();
         var changes = ledger.apply(entry);
+        if (beginsTerm && !isReplaying) {
+            nameSeats();
+        }
         var portions = parts.parcels.order(changes);
         parts.storage.queue.add(portions::hasCome, () -> {
             parts.writer.fetchNothingBefore(portions.releasedThrough());
@@ -108,9 +112,16 @@ final class Pipeline {
 
     /** Once this node has caught up, and at each placement from then on. */
     void tellLog() {
-        machine.log()
-                .seat(ledger.placement().seatedMembers(), ledger.placement().sites());
+        nameSeats();
         machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());
+    }
+
+    private void nameSeats() {
+        machine.log()
+                .seat(
+                        ledger.term(),
+                        ledger.placement().seatedMembers(),
+                        ledger.placement().sites());
     }
 
     /** For the parts that only count entries, or pace themselves by them. */

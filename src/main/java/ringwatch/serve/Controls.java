@@ -49,7 +49,7 @@ public interface Controls {
     CompletableFuture<Answer> archive(Request request);
 
     /**
-     * An operator's word that a node's disk is gone for good. It needs no log, and so holds only on this node.
+     * An operator's word that a node's disk is gone for good. It needs no log. The leader enters it in the placement, if it was told too.
      * False if that node still answers.
      */
     boolean declareLost(int node);

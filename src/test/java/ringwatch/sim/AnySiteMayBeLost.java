@@ -4,12 +4,14 @@ import static ringwatch.sim.Checker.require;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
+import ringwatch.cluster.ledger.Placement;
 
 /**
  * In a cluster that was created over three sites, none ever has three seats, and each shard can be had from disks in two of them.
- * No story renames the sites of such a cluster.
+ * Only an operator's word on a whole site excuses that, until the site is back and the rule has held again. No story renames the sites of such a cluster.
  */
 final class AnySiteMayBeLost implements Checker {
     private final Witness witness;
@@ -18,6 +20,8 @@ final class AnySiteMayBeLost implements Checker {
     private final ClusterConfig config;
     private final boolean isPromised;
     private List<?> checked = List.of();
+    private List<Integer> lost = List.of();
+    private boolean isExcused;
 
     AnySiteMayBeLost(Witness witness, SimulatedLog log, List<Host> hosts, ClusterConfig config) {
         this.witness = witness;
@@ -35,12 +39,31 @@ final class AnySiteMayBeLost implements Checker {
             return;
         }
         checked = state;
+        require(
+                placement.lost().stream()
+                        .allMatch(node ->
+                                lost.contains(node) || log.declaredLost().contains(node)),
+                "Only a node that was declared lost, and has not been back, is entered as lost",
+                placement.lost());
+        lost = placement.lost();
+        boolean isSiteGivenUp = hosts.stream().anyMatch(host -> isGivenUp(siteOf(host.id)));
+        var breach = breach(placement);
+        isExcused = isSiteGivenUp || (isExcused && breach.isPresent());
+        require(isExcused || breach.isEmpty(), "Any site may be lost", breach.orElse(""));
+    }
+
+    private boolean isGivenUp(char site) {
+        return hosts.stream()
+                .filter(host -> siteOf(host.id) == site)
+                .allMatch(host -> log.declaredLost().contains(host.id));
+    }
+
+    private Optional<String> breach(Placement placement) {
         for (var seats : List.of(placement.seats(), log.seats())) {
             var sites = seats.stream().map(this::siteOf).toList();
-            require(
-                    sites.stream().allMatch(site -> Collections.frequency(sites, site) < 3),
-                    "No site has three seats",
-                    seats);
+            if (sites.stream().anyMatch(site -> Collections.frequency(sites, site) >= 3)) {
+                return Optional.of("One site has three of the seats " + seats);
+            }
         }
         var onDisk = hosts.stream()
                 .map(host -> ThreeDisksHoldEachShard.shardsOnDisk(host, witness, config))
@@ -50,12 +73,11 @@ final class AnySiteMayBeLost implements Checker {
             var holders = placement.copies().get(shard).stream()
                     .filter(node -> onDisk.get(node).get(shard))
                     .toList();
-            require(
-                    holders.stream().map(this::siteOf).distinct().count() > 1,
-                    "No site has every copy of a shard",
-                    shard,
-                    holders);
+            if (holders.stream().map(this::siteOf).distinct().count() < 2) {
+                return Optional.of("One site has every copy of shard " + shard + ": " + holders);
+            }
         }
+        return Optional.empty();
     }
 
     private char siteOf(int node) {

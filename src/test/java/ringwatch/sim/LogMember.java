@@ -44,6 +44,8 @@ final class LogMember implements ReplicatedLog {
     /** The seats that this process last asked for. */
     List<Integer> wish = List.of();
 
+    long wishTerm;
+
     private final Scheduler scheduler;
     private final SimulatedLog log;
     private Runnable listener = () -> {};
@@ -100,7 +102,8 @@ final class LogMember implements ReplicatedLog {
     }
 
     @Override
-    public void seat(List<Member> seats, Sites sites) {
+    public void seat(long term, List<Member> seats, Sites sites) {
+        wishTerm = term;
         wish = seats.stream().map(Member::id).sorted().toList();
         if (!wish.contains(host.id) && !log.isSeated(this)) {
             seated = false;

@@ -10,13 +10,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Parcel;
 import ringwatch.cluster.parcel.ParcelFiles;
 
 /** A parcel that an archive still needs, long after the import. */
 class LostKeepersTest {
-    private int format = Formats.NEWEST;
     private SimulatedCluster cluster;
     private SimulatedArchiver archiver;
     private Parcel parcel;
@@ -34,23 +32,6 @@ class LostKeepersTest {
 
         archiver.start();
         cluster.runUntil("the archive has caught up", () -> archiver.hasCaughtUp);
-    }
-
-    @Test
-    void beforeFormat5ALostKeeperHasLeftOnlyOnceItsParcelIsReleased() {
-        format = 4;
-        importBesideAStoppedArchive(ofSeconds(2));
-        var lost = keepers.getLast();
-        cluster.hosts.subList(5, 11).forEach(host -> cluster.faults.stall(host, "keep", Nanos.seconds(12)));
-        cluster.faults.kill(lost);
-
-        new Operator(cluster).remove(lost.id);
-        cluster.runFor(ofSeconds(11));
-
-        assertThat(cluster.witness.placement().left()).isEmpty();
-        archiver.start();
-        cluster.keepBusyFor(ofSeconds(10));
-        cluster.runUntil("it has left", () -> cluster.witness.placement().left().contains(lost.id));
     }
 
     @Test
@@ -91,8 +72,7 @@ class LostKeepersTest {
     }
 
     private void importBesideAStoppedArchive(Duration rebuildAfter) {
-        cluster = ParcelsTest.inParcels(
-                SimulatedCluster.inFormat(format, 1, new Shape(11, 5, 6, ofMillis(500), rebuildAfter)));
+        cluster = ParcelsTest.inParcels(SimulatedCluster.withSeed(1, new Shape(11, 5, 6, ofMillis(500), rebuildAfter)));
         archiver = SimulatedArchiver.following(cluster);
         archiver.kill();
         new ParcelsTest.Loader(cluster)

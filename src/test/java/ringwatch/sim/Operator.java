@@ -1,6 +1,10 @@
 package ringwatch.sim;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.placement.Resize;
@@ -23,6 +27,22 @@ final class Operator {
 
     void remove(int node) {
         wish(new Resize.Remove(node));
+    }
+
+    /** Tells each of some nodes, once none of them hears the lost ones any more. */
+    void declareLost(List<Host> lost, List<Host> told) {
+        cluster.runFor(Duration.ofSeconds(3));
+        var answers = new ArrayList<Boolean>();
+        for (var host : told) {
+            for (var gone : lost) {
+                host.call(
+                        node -> CompletableFuture.completedFuture(
+                                node.controls().declareLost(gone.id)),
+                        answer -> answers.add(answer.orElse(false)));
+            }
+        }
+        cluster.runUntil("all are told", () -> answers.size() == lost.size() * told.size());
+        Checker.require(!answers.contains(false), "Each node takes the declaration", answers);
     }
 
     /** Every wish is met, all who were told to leave have left, and no shard is moving. */

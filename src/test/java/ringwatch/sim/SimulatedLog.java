@@ -146,6 +146,11 @@ final class SimulatedLog {
         lost.add(node);
     }
 
+    /** By an operator, and not ready since. */
+    Set<Integer> declaredLost() {
+        return lost;
+    }
+
     List<Integer> unheardBy(LogMember member) {
         return seats.stream()
                 .filter(seat -> !lost.contains(seat) && !reaches(member, members.get(seat)))
@@ -153,6 +158,7 @@ final class SimulatedLog {
     }
 
     private void beat() {
+        lost.removeIf(node -> members.get(node).host.isReady());
         members.forEach(this::guard);
         if (hasQuorum()) {
             electionDueNanos = scheduler.now() + electionNanos();
@@ -227,7 +233,12 @@ final class SimulatedLog {
                 .map(members::get)
                 .filter(member -> member.guarded && reaches(head, member))
                 .count();
-        if (!holdsSeats && voters >= MAJORITY && !head.wish.equals(seats) && allAreReady && scheduler.chance(0.3)) {
+        if (!holdsSeats
+                && head.wishTerm == term
+                && voters >= MAJORITY
+                && !head.wish.equals(seats)
+                && allAreReady
+                && scheduler.chance(0.3)) {
             var before = seats;
             seats = head.wish;
             lastIndex += 2;

@@ -1,6 +1,7 @@
 package ringwatch.cluster.ledger;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -9,19 +10,36 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Mirrors;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
+import ringwatch.base.model.Since;
 
 /**
  * Who the nodes are, which hold the log's seats, and which hold each shard.
  *
  * @param copies for each shard, its nodes. While it moves or is lent there are more than three: the last three are to stay
  * @param retired every node that was ever told to leave. It stays a member until its shards and its seat have moved
+ * @param lost the members that an operator has declared lost, and that no leader has heard since
  */
 public record Placement(
-        long version, List<Member> members, List<Integer> seats, List<List<Integer>> copies, List<Integer> retired) {
+        long version,
+        List<Member> members,
+        List<Integer> seats,
+        List<List<Integer>> copies,
+        List<Integer> retired,
+        @Since(6) List<Integer> lost) {
     public static final int COPIES = 3;
 
     /** With fewer nodes than this, zones would be too uneven, and a search has few peers anyway. */
     public static final int MIN_NODES_FOR_ZONES = 9;
+
+    /** With no node lost. */
+    public Placement(
+            long version,
+            List<Member> members,
+            List<Integer> seats,
+            List<List<Integer>> copies,
+            List<Integer> retired) {
+        this(version, members, seats, copies, retired, List.of());
+    }
 
     public static Placement first(ClusterConfig config) {
         return new Placement(
@@ -39,15 +57,32 @@ public record Placement(
 
     /** The same, under the next version, which no other proposal can then take. */
     public Placement renewed() {
-        return new Placement(version + 1, members, seats, copies, retired);
+        return withLost(lost);
     }
 
+    /** The next version. */
+    public Placement withLost(Collection<Integer> nodes) {
+        return new Placement(version + 1, members, seats, copies, retired, among(members, nodes));
+    }
+
+    /** The next version. */
+    public Placement next(
+            List<Member> newMembers, List<Integer> newSeats, List<List<Integer>> newCopies, List<Integer> newRetired) {
+        return new Placement(version + 1, newMembers, newSeats, newCopies, newRetired, among(newMembers, lost));
+    }
+
+    private static List<Integer> among(List<Member> members, Collection<Integer> nodes) {
+        return members.stream().map(Member::id).filter(nodes::contains).toList();
+    }
+
+    /** With those that are lost. */
     public Sites sites() {
-        return sites(Set.of());
+        return new Sites(members, retired, Set.of());
     }
 
-    public Sites sites(Set<Integer> declaredLost) {
-        return new Sites(members, retired, declaredLost);
+    /** Without those that are lost. Nothing but this placement decides whether their rule binds. */
+    public Sites sitesLeft() {
+        return new Sites(members, retired, Set.copyOf(lost));
     }
 
     public Mirrors mirrors() {

@@ -74,11 +74,13 @@ public interface ReplicatedLog {
     void trim(long throughIndex);
 
     /**
-     * States which five nodes should hold the seats. Every node calls it whenever that changes, and once it has caught
-     * up after a start. A node that is named gets ready to join; the leader moves the seats, never through fewer than five,
+     * States which five nodes should hold the seats. Every node calls it once it has caught up after a start, and then
+     * whenever that changes or a term begins. A node that is named gets ready to join; the leader moves the seats, never through fewer than five,
      * and by steps that the sites allow.
+     *
+     * @param term of the last entry that the node has applied. A leader moves nothing on the word of an earlier term
      */
-    void seat(List<Member> seats, Sites sites);
+    void seat(long term, List<Member> seats, Sites sites);
 
     /**
      * Tells of an entry that this node has applied, and of the cluster's nodes as of that entry. From then on it helps form no log

@@ -64,8 +64,8 @@ public final class RestoredLog implements ReplicatedLog {
     }
 
     @Override
-    public void seat(List<Member> seats, Sites sites) {
-        beneath.seat(seats, sites);
+    public void seat(long term, List<Member> seats, Sites sites) {
+        beneath.seat(term, seats, sites);
     }
 
     @Override

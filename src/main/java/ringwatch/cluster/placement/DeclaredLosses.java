@@ -1,42 +1,59 @@
 package ringwatch.cluster.placement;
 
-import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.Sealed;
 import ringwatch.store.Disk;
+import ringwatch.store.Memo;
 
 /**
- * The nodes that an operator has declared lost, and that have been silent since. An old disk may bring back a declaration that has ended.
- * That only moves copies and seats until the node is heard again, and the log's guard never reads it. Any thread may call.
+ * The nodes that an operator has declared lost to this one, until the placement has them. They may have been back while this node was
+ * down, frozen or cut off. So a declaration here lifts no rule, and only spares the wait for a silent node. A leader enters it in
+ * the placement while it is <i>fresh</i>: made in this start, a moment ago. Any thread may call.
  */
 public final class DeclaredLosses {
-    private static final Logger LOG = LoggerFactory.getLogger(DeclaredLosses.class);
-    private static final String FILE = "declared-lost";
+    /** The command tells the last node within this time, and a log that waited for that word is back. */
+    private static final long FRESH_NANOS = Nanos.seconds(60);
+
     private static final Sealed<Stored> SEALED = new Sealed<>(Stored.class, 1);
 
     record Stored(List<Integer> nodes) {}
 
-    private final Disk disk;
-    private final Executor diskLoop;
+    private final Memo<Stored> memo;
     private final Set<Integer> nodes = new ConcurrentSkipListSet<>();
+    private final Map<Integer, Long> toldNanos = new ConcurrentHashMap<>();
 
     public DeclaredLosses(Disk disk, Executor diskLoop) {
-        this.disk = disk;
-        this.diskLoop = diskLoop;
-        disk.read(FILE).flatMap(SEALED::open).ifPresent(stored -> nodes.addAll(stored.nodes));
+        memo = new Memo<>(disk, diskLoop, "declared-lost", SEALED);
+        memo.read().ifPresent(stored -> nodes.addAll(stored.nodes));
     }
 
-    void add(int node) {
+    synchronized void add(int node, long nowNanos) {
+        toldNanos.put(node, nowNanos);
+        recall(node);
+    }
+
+    /** One from an earlier start. */
+    void recall(int node) {
         storeIf(nodes.add(node));
     }
 
-    void onHeard(int node) {
+    /** The node was heard, or the placement has it. */
+    synchronized void end(int node) {
+        toldNanos.remove(node);
         storeIf(nodes.remove(node));
+    }
+
+    /** Ends all that are not fresh, and gives the rest. */
+    synchronized Set<Integer> keepFresh(long nowNanos) {
+        toldNanos.values().removeIf(told -> nowNanos - told > FRESH_NANOS);
+        storeIf(nodes.retainAll(toldNanos.keySet()));
+        return all();
     }
 
     boolean contains(int node) {
@@ -49,16 +66,7 @@ public final class DeclaredLosses {
 
     private void storeIf(boolean hasChanged) {
         if (hasChanged) {
-            diskLoop.execute(this::store);
-        }
-    }
-
-    /** A dead node pins the log, so the disk may be full just when it is declared lost. Nothing saved rests on this file. */
-    private void store() {
-        try {
-            disk.replace(FILE, SEALED.seal(new Stored(List.copyOf(nodes))));
-        } catch (UncheckedIOException e) {
-            LOG.warn("Cannot store which nodes are lost, so that holds only until this node stops: {}", e.toString());
+            memo.write(() -> new Stored(List.copyOf(nodes)));
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -24,7 +25,7 @@ import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 
-/** On the leader, trims the log behind the checkpoints and has lost copies rebuilt. Owned by the front loop. */
+/** On the leader, trims the log behind the checkpoints, enters losses and their ends, and has lost copies rebuilt. Owned by the front loop. */
 public final class PlacementController {
     private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
     private static final long ROUND_NANOS = Nanos.seconds(1);
@@ -93,16 +94,24 @@ public final class PlacementController {
 
     public void onApplied(Envelope.Opened entry) {
         logBytes += entry.bytesOnOneOf(ledger.placement().members().size());
+        ledger.placement().lost().forEach(declaredLost::end);
     }
 
     /** From any thread: the node is not waited for, until it is heard from again. */
-    public void declareLost(int node) {
-        declaredLost.add(node);
+    public void onDeclaredLost(int node) {
+        declaredLost.add(node, loop.nowNanos());
     }
 
-    /** From any thread. */
+    /** From any thread: a declaration from an earlier start. */
+    public void declareLost(int node) {
+        declaredLost.recall(node);
+    }
+
+    /** From any thread: those that the placement has as lost, or that this node was told of. */
     public Set<Integer> declaredLost() {
-        return declaredLost.all();
+        var all = new TreeSet<>(declaredLost.all());
+        all.addAll(ledger.placement().lost());
+        return all;
     }
 
     /** Whether the node answers but has taken no checkpoint, while most others took several. */
@@ -115,7 +124,7 @@ public final class PlacementController {
         var placement = ledger.placement();
         return new SiteReport(
                 placement,
-                placement.sites(declaredLost.all()),
+                placement.sitesLeft(),
                 presence.statuses().toList(),
                 logBytesPerRound * Duration.ofHours(1).toNanos() / ROUND_NANOS);
     }
@@ -126,7 +135,8 @@ public final class PlacementController {
         logBytesAtLastRound = logBytes;
         standstills.note(
                 presence.statuses().toList(), ledger.placement().holders()::contains, logBytes, loop.nowNanos());
-        presence.statuses().forEach(status -> declaredLost.onHeard(status.id()));
+        presence.statuses().forEach(status -> declaredLost.end(status.id()));
+        var lost = lostByNow();
         presence.statuses().forEach(status -> logBytesWhenHeard.put(status.id(), logBytes));
         presence.statuses().forEach(this::noteItsLog);
         var now = new Moment(loop.nowNanos(), logBytes);
@@ -135,7 +145,7 @@ public final class PlacementController {
         }
         roundsLed = leads.getAsBoolean() ? roundsLed + 1 : 0;
         // A leader that moved its own seat away would leave the log without one until the next election.
-        if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed()) {
+        if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed() || isBehindTheLog()) {
             offers.forgetOpenOnes();
             return;
         }
@@ -147,18 +157,36 @@ public final class PlacementController {
         if (trimPoint > ledger.trimmedThrough() && !isPending) {
             propose.accept(new Proposal.Trim(trimPoint));
         }
-        new Rebalance(placement, nodes, presence.seated(), offers, callOffs)
-                .next()
+        Optional.of(placement.withLost(lost))
+                .filter(next -> !next.lost().equals(placement.lost()))
+                .or(() -> new Rebalance(placement, nodes, presence.seated(), offers, callOffs).next())
                 .or(() -> isPending ? Optional.of(placement.renewed()) : Optional.empty())
                 .ifPresent(next -> {
                     LOG.info(
-                            "Placement {}: {} shards are moving, and the log's seats are {}",
+                            "Placement {}: {} shards are moving, the log's seats are {}, and the lost nodes {}",
                             next.version(),
                             next.moving(),
-                            next.seats());
+                            next.seats(),
+                            next.lost());
                     proposedVersion = next.version();
                     propose.accept(new Proposal.Place(next));
                 });
+    }
+
+    /** A placement of format 5 has no lost nodes. There a declaration stays with each node, and a site counts until its nodes are removed. */
+    private Set<Integer> lostByNow() {
+        if (ledger.format() < 6) {
+            return Set.of();
+        }
+        var lost = new TreeSet<>(declaredLost.keepFresh(loop.nowNanos()));
+        lost.addAll(ledger.placement().lost());
+        presence.statuses().forEach(status -> lost.remove(status.id()));
+        return lost;
+    }
+
+    /** Until a leader has applied an entry of its own term, its placement may be of any age. */
+    private boolean isBehindTheLog() {
+        return presence.statuses().anyMatch(status -> status.leader() == status.id() && status.term() > ledger.term());
     }
 
     private void noteItsLog(NodeStatus status) {
@@ -178,7 +206,7 @@ public final class PlacementController {
                 .min()
                 .orElse(0);
         var copies = ledger.placement().copies();
-        var sites = ledger.placement().sites(declaredLost.all());
+        var sites = ledger.placement().sitesLeft();
         for (int shard = 0; shard < copies.size(); shard++) {
             point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard), sites));
         }
@@ -208,6 +236,7 @@ public final class PlacementController {
         public boolean isGone(int node) {
             var logStillSince = logStillSinceNanos.get(node);
             return declaredLost.contains(node)
+                    || ledger.placement().lost().contains(node)
                     || standstills.isOverdue(node)
                     || (logStillSince != null
                             && (loop.nowNanos() - logStillSince > rebuildAfterNanos || standstills.presses(node)))
@@ -259,15 +288,8 @@ public final class PlacementController {
         }
 
         @Override
-        public Set<Integer> declaredLost() {
-            return declaredLost.all();
-        }
-
-        @Override
         public boolean keepsParcels(int node) {
-            // Before format 5, no successor can say that it has them.
-            boolean isRelieved = isGone(node) && ledger.format() >= 5;
-            return (!isRelieved && !ledger.parcels().keptBy(node).isEmpty()) || areParcelsMoving();
+            return (!isGone(node) && !ledger.parcels().keptBy(node).isEmpty()) || areParcelsMoving();
         }
 
         /** A status from before the placement may not know who is leaving. */

@@ -41,9 +41,6 @@ final class Rebalance {
 
         boolean leads(int node);
 
-        /** By an operator. */
-        Set<Integer> declaredLost();
-
         boolean takesCopies(int node);
 
         /** With a seat it would get all the log that absent copies keep from being trimmed. */
@@ -93,7 +90,7 @@ final class Rebalance {
         this.current = current;
         this.state = state;
         this.isGone = node -> state.isGone(node) || current.retired().contains(node);
-        this.sites = current.sites(state.declaredLost());
+        this.sites = current.sitesLeft();
         this.usualCopies = sites.usualCopies();
         this.reseating = new Reseating(current, sites, state, seated, offers);
         this.room = new SiteRoom(current, sites, state::isUp, state::capacity);
@@ -125,7 +122,7 @@ final class Rebalance {
         if (copies.equals(current.copies()) && seats.equals(current.seats()) && members.equals(current.members())) {
             return Optional.empty();
         }
-        return Optional.of(new Placement(current.version() + 1, members, seats, copies, current.retired()));
+        return Optional.of(current.next(members, seats, copies, current.retired()));
     }
 
     private List<Integer> shardsInTurn() {

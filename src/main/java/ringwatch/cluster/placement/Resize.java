@@ -15,7 +15,7 @@ import ringwatch.cluster.ledger.Placement;
 public sealed interface Resize {
     boolean isMetBy(Placement placement);
 
-    /** Why it cannot be met, for people. */
+    /** Why it cannot be met, for people. Of the nodes {@code declaredLost}, the placement may not know. */
     Optional<String> objection(Placement placement, Set<Integer> declaredLost);
 
     Placement applyTo(Placement placement);
@@ -62,7 +62,7 @@ public sealed interface Resize {
         public Placement applyTo(Placement now) {
             var members =
                     Stream.concat(now.members().stream(), Stream.of(member)).toList();
-            return new Placement(now.version() + 1, members, now.seats(), now.copies(), now.retired());
+            return now.next(members, now.seats(), now.copies(), now.retired());
         }
     }
 
@@ -85,10 +85,14 @@ public sealed interface Resize {
                     || after.holders().size() < Placement.COPIES) {
                 return Optional.of("Five nodes must stay, three of them holding the graph. Add one first");
             }
-            var sites = placement.sites(declaredLost);
-            return after.sites(declaredLost)
+            var sites = placement.sitesLeft();
+            boolean isGivenUp = placement.staying().stream()
+                    .map(Member::id)
+                    .filter(other -> sites.of(other).equals(sites.of(node)))
+                    .allMatch(declaredLost::contains);
+            return after.sitesLeft()
                     .shortfall()
-                    .filter(_ -> sites.binds())
+                    .filter(_ -> sites.binds() && !isGivenUp)
                     .map(why -> "Without node " + node + ", losing a site may lose saved transfers: " + why
                             + ". Add a node first. To give site " + sites.of(node)
                             + " up, stop its nodes and declare each lost");
@@ -97,7 +101,7 @@ public sealed interface Resize {
         @Override
         public Placement applyTo(Placement now) {
             var retired = Stream.concat(now.retired().stream(), Stream.of(node)).toList();
-            return new Placement(now.version() + 1, now.members(), now.seats(), now.copies(), retired);
+            return now.next(now.members(), now.seats(), now.copies(), retired);
         }
     }
 
@@ -118,7 +122,7 @@ public sealed interface Resize {
             var members = now.members().stream()
                     .map(member -> member.id() == node ? member.in(site) : member)
                     .toList();
-            return new Placement(now.version() + 1, members, now.seats(), now.copies(), now.retired());
+            return now.next(members, now.seats(), now.copies(), now.retired());
         }
     }
 }

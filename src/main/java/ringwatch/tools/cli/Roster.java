@@ -104,7 +104,7 @@ final class Roster implements AutoCloseable {
                 .filter(item -> item.path("lost").asBoolean())
                 .map(item -> item.required("id").asInt())
                 .collect(Collectors.toSet());
-        var placement = new Placement(0, folder.members(), List.of(), List.of(), retired);
+        var placement = new Placement(0, folder.members(), List.of(), List.of(), retired).withLost(lost);
         for (int id : ids) {
             var removal = new Resize.Remove(id);
             if (!removal.isMetBy(placement)) {

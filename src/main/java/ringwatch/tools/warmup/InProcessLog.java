@@ -48,7 +48,7 @@ final class InProcessLog implements ReplicatedLog {
     public void trim(long throughIndex) {}
 
     @Override
-    public void seat(List<Member> seats, Sites sites) {}
+    public void seat(long term, List<Member> seats, Sites sites) {}
 
     @Override
     public void handOver(int successor) {}

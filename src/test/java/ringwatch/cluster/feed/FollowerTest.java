@@ -301,7 +301,7 @@ class FollowerTest {
         public void trim(long throughIndex) {}
 
         @Override
-        public void seat(List<Member> seats, Sites sites) {}
+        public void seat(long term, List<Member> seats, Sites sites) {}
 
         @Override
         public void handOver(int successor) {}

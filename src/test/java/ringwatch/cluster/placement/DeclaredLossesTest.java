@@ -12,7 +12,7 @@ class DeclaredLossesTest {
         disk.setFreeBytes(0);
         var losses = new DeclaredLosses(disk, Runnable::run);
 
-        losses.add(4);
+        losses.add(4, 0);
 
         assertThat(losses.all()).containsExactly(4);
     }

@@ -170,11 +170,6 @@ final class PaperCluster implements Rebalance.Nodes {
     }
 
     @Override
-    public Set<Integer> declaredLost() {
-        return lost;
-    }
-
-    @Override
     public boolean takesCopies(int node) {
         return disk(node).cardinality() < capacity(node) && !pausing.contains(node);
     }

@@ -15,7 +15,7 @@ import ringwatch.cluster.log.ReplicatedLog;
 
 /** What a leader does besides sending entries: it gives way, and moves seats. Owned by the loop. */
 final class LeaderDuties {
-    /** Lets a new leader's node catch up and name the right seats. */
+    /** After an election, and between changes. */
     private static final Duration SETTLE = Duration.ofSeconds(1);
 
     private final int node;
@@ -24,18 +24,23 @@ final class LeaderDuties {
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private int lastInvited = ReplicatedLog.NOBODY;
 
+    /** The seats that the placement names, as of an entry of a term. */
+    record Named(long term, List<Seat> seats, Sites sites) {}
+
     LeaderDuties(int node, Logger logger) {
         this.logger = logger;
         this.node = node;
     }
 
-    void tick(Replica replica, List<Seat> named, Sites sites) {
+    void tick(Replica replica, Named named) {
         if (!replica.info().isLeader()) {
             sinceChange.reset();
-        } else if (sinceChange.passed(SETTLE) && change.isDone() && !named.isEmpty()) {
+        } else if (sinceChange.passed(SETTLE)
+                && change.isDone()
+                && named.term >= replica.info().getCurrentTerm()) {
             // A leader that is not named may first have to seat its successor.
-            if (Seat.among(named, node) || !handOver(replica, named, ReplicatedLog.NOBODY)) {
-                moveOneSeat(replica, named, sites);
+            if (Seat.among(named.seats, node) || !handOver(replica, named.seats, ReplicatedLog.NOBODY)) {
+                moveOneSeat(replica, named.seats, named.sites);
             }
         }
     }

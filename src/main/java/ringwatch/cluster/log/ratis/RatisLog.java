@@ -48,8 +48,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final boolean hadFirstSeat;
 
     private volatile Runnable listener = () -> {};
-    private volatile List<Seat> named = List.of();
-    private volatile Sites sites = new Sites(List.of());
+    private volatile LeaderDuties.Named named = new LeaderDuties.Named(0, List.of(), new Sites(List.of()));
 
     /** What the listener was last told of. */
     private record Shown(long commit, State state) {}
@@ -213,11 +212,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
-    public void seat(List<Member> seats, Sites sitesNow) {
+    public void seat(long term, List<Member> seats, Sites sites) {
         Invariant.check(
                 seats.stream().map(Member::id).distinct().count() == ClusterConfig.LOG_SEATS, "the log has five seats");
-        sites = sitesNow;
-        named = Seat.of(seats);
+        named = new LeaderDuties.Named(term, Seat.of(seats), sites);
     }
 
     @Override
@@ -265,7 +263,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void passTheLead(int successor) {
-        onReplica(running -> leadership.handOver(running, named, successor));
+        onReplica(running -> leadership.handOver(running, named.seats(), successor));
     }
 
     @Override
@@ -302,7 +300,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private void keep() {
         try {
             while (!stopped.get()) {
-                keeper.step(named);
+                keeper.step(named.seats());
             }
         } catch (IOException | InterruptedException e) {
             fail(e);
@@ -315,7 +313,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             var log = running.log();
             running.lastIfOpen().ifPresent(gate::onLogEndsAt);
             running.rpc().appenders().tick();
-            leadership.tick(running, named, sites);
+            leadership.tick(running, named);
             succession.tick(running, diskLag.tick(log.getFlushIndex(), log.getNextIndex() - 1, System.nanoTime()));
         });
         show();

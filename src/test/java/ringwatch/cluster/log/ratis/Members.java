@@ -308,8 +308,12 @@ final class Members implements AutoCloseable {
     }
 
     void seat(List<Integer> told, List<Integer> seats, Sites sites) {
-        told.forEach(
-                node -> log(node).seat(seats.stream().map(config.members()::get).toList(), sites));
+        seatAsOf(Long.MAX_VALUE, told, seats, sites);
+    }
+
+    void seatAsOf(long term, List<Integer> told, List<Integer> seats, Sites sites) {
+        told.forEach(node ->
+                log(node).seat(term, seats.stream().map(config.members()::get).toList(), sites));
     }
 
     void moveSeats(List<Integer> seats) {

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.config.Sites;
 import ringwatch.cluster.log.ReplicatedLog;
 
 class SeatsTest extends OnMembers {
@@ -88,6 +89,21 @@ class SeatsTest extends OnMembers {
         members.awaitCounting(seats);
         members.stop(List.of(a, b));
         assertLogHolds(List.of(c, d, SPARE), "moved");
+    }
+
+    /** Its node may be replaying a placement from a time when a site was lost. */
+    @Test
+    void aLeaderMovesNoSeatUntilItsNodeHasReachedItsTerm() {
+        var seats = List.of(a, b, c, d, SPARE);
+        var everyone = List.of(a, b, c, d, e, SPARE);
+        long term = members.log(a).state().term();
+        members.start(SPARE);
+
+        members.seatAsOf(term - 1, everyone, seats, new Sites(members.all()));
+        Members.pause(Duration.ofSeconds(2));
+        members.watch(() -> assertThat(members.log(a).seats()).containsExactlyInAnyOrderElementsOf(FIVE));
+
+        members.moveSeats(seats);
     }
 
     @Test
