@@ -164,20 +164,14 @@ class ApiIT {
 
     @Test
     void aFullRequestIsSavedInOrderAndItsRowsAreInTheFeedOnce() {
-        var rows = Patience.staged(
-                        tag -> admin.once()
-                                .submitPaced(IntStream.range(0, 10_000)
-                                        .mapToObj(i -> transfer("bulk" + tag + "-" + i, "P" + i, "Q" + i, "1"))
-                                        .toArray(String[]::new)),
-                        Patience::isDecided)
-                .lines();
-        var prefix = rows.getFirst().get("id").asString().replaceFirst("0$", "");
+        var rows = admin.submitPaced(IntStream.range(0, 10_000)
+                .mapToObj(i -> transfer("bulk-" + i, "P" + i, "Q" + i, "1")).toArray(String[]::new)).lines();
         assertThat(rows)
                 .extracting(row -> row.get("status").asInt())
                 .hasSize(10_000)
                 .containsOnly(200);
         assertThat(rows.stream().map(row -> row.get("position").asLong())).isSorted();
-        assertThat(feed("decisions", "id", prefix).stream()
+        assertThat(feed("decisions", "id", "bulk-").stream()
                         .map(row -> row.get("id").asString()))
                 .hasSize(10_000)
                 .doesNotHaveDuplicates();
@@ -220,31 +214,14 @@ class ApiIT {
 
     @ParameterizedTest
     @CsvSource({"curl.sh, '\"amount\":\"120.50\"'", "ring.py, -CA/ring cites"})
-    void theExamplesRun(String example, String printed, @TempDir Path scratch) {
-        var result = Patience.staged(
-                _ -> run(example, scratch.resolve("out")),
-                run -> run.status() == 0 || !run.out().matches("(?s).*returned error: (429|503)\\s*"));
+    void theExamplesRun(String example, String printed, @TempDir Path scratch) throws Exception {
+        var out = scratch.resolve("out");
+        var process = new ProcessBuilder("examples/" + example, admin.node().toString(), cluster.folder().tokenFile().toString())
+                .redirectErrorStream(true)
+                .redirectOutput(out.toFile())
+                .start();
 
-        assertThat(result.out()).contains(printed);
-        assertThat(result.status()).isZero();
-    }
-
-    private static LocalCluster.Result run(String example, Path out) {
-        var tokenFile = cluster.folder().dir().resolve("admin.token").toString();
-        try {
-            var process = new ProcessBuilder("examples/" + example, admin.node().toString(), tokenFile)
-                    .redirectErrorStream(true)
-                    .redirectOutput(out.toFile())
-                    .start();
-            try {
-                Patience.until(process::isAlive, isAlive -> !isAlive);
-                return new LocalCluster.Result(process.exitValue(), Files.readString(out), "");
-            } finally {
-                process.destroy();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        assertThat(new LocalCluster.Running(process, out, out).finish().succeeded().out()).contains(printed);
     }
 
     private static String timed(String id, String payer, String payee, String amount, String timeOfDay) {

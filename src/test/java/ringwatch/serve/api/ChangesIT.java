@@ -41,24 +41,16 @@ class ChangesIT {
 
     /** To the node, a proxy is a sender that has just written its request and waits. */
     @Test
-    void aChangeThatAProxyHeldUpUndoesNoNewerOne() {
-        var answer = Patience.staged(_ -> removalThatAnAdditionOvertakes(), line -> !line.matches(".* (429|503) .*"));
-
-        assertThat(answer).contains("428");
-        assertThat(ben.get("/v1/rules").body()).contains("IR");
-    }
-
-    private static String removalThatAnAdditionOvertakes() {
+    void aChangeThatAProxyHeldUpUndoesNoNewerOne() throws IOException {
         var removal = quoted("{'country':'IR','remove':true}");
         try (var heldUp = Served.open(ana, "POST /v1/high-risk", "Content-Length: " + removal.length() + "\r\n\r\n")) {
             ben.post("/v1/high-risk", "{'country':'IR'}").ok();
 
             heldUp.getOutputStream().write(removal.getBytes(UTF_8));
 
-            return Served.replies(heldUp).readLine();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            assertThat(Served.replies(heldUp).readLine()).contains("428");
         }
+        assertThat(ben.get("/v1/rules").body()).contains("IR");
     }
 
     @ParameterizedTest
@@ -178,9 +170,9 @@ class ChangesIT {
         var shown = client.get("/v1/accounts/JAVA").join();
         ben.post("/v1/flags", flag("JAVA", false)).ok();
 
-        assertThat(Patience.until(() -> client.call(removal.after(shown)).join().status(), status -> status != 503))
+        assertThat(client.call(removal.after(shown)).join().status())
                 .isEqualTo(412);
-        assertThat(Patience.until(() -> client.call(removal).join().status(), status -> status != 503))
+        assertThat(client.call(removal).join().status())
                 .isEqualTo(200);
     }
 

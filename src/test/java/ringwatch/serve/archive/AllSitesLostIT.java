@@ -151,7 +151,7 @@ class AllSitesLostIT {
                 assertThat(row).isNull();
             } else if (replayed.contains(row)) {
                 assertThat(row).isEqualTo(answer);
-            } else if (!answer.path("reasons").toString().contains("timeout")) {
+            } else {
                 assertThat(row.path("reasons")).isEqualTo(answer.path("reasons"));
             }
         }

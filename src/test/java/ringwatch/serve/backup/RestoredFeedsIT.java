@@ -106,13 +106,8 @@ class RestoredFeedsIT {
         change(cluster, "/v1/transfers/" + id + "/actions", "{\"action\":\"reject\",\"why\":\"a mule\"}");
     }
 
-    /** The client leaves it to its user to send a change again after a node's pause. */
-    private static void change(LocalCluster cluster, String path, String json) throws InterruptedException {
-        cluster.await(path, () -> {
-            var reply = cluster.client().post(path, json).join();
-            assertThat(reply.status()).as(reply.text()).isIn(200, 503, 504);
-            return reply.status() == 200;
-        });
+    private static void change(LocalCluster cluster, String path, String json) {
+        cluster.clientOf(0).post(path, json).join().orThrow();
     }
 
     private static Map<String, String> ends(LocalCluster cluster) {

@@ -34,7 +34,7 @@ import ringwatch.tools.oracle.Oracle;
 
 /**
  * Holds seven real nodes, with several check loops each, to the oracle while their lists are cached, thinned and dropped and their edges turn
- * cold. Five nodes cache no lists, and the simulator changes nothing within a step. It compares alerts, which no timeout changes.
+ * cold. Five nodes cache no lists, and the simulator changes nothing within a step.
  */
 class ChangingListsIT {
     private static final int NODES = 7;
@@ -167,30 +167,16 @@ class ChangingListsIT {
         for (int hub = 0; hub < hubs; hub += hubs / HUBS_IN_AN_IMPORT) {
             int around = hub;
             var replies = nodes.stream()
-                    .map(node -> submit(node, linesOf(payments.apply(around))))
+                    .map(node -> node.submitLines(linesOf(payments.apply(around))))
                     .toList();
             replies.stream()
                     .flatMap(reply -> reply.join().orThrow().lines().stream())
-                    .filter(row -> row.required("status").asInt() != 429)
                     .sorted(Comparator.comparingLong(
                             row -> row.required("position").asLong()))
                     .forEach(
                             row -> expectAlertsOf(sent.remove(row.required("id").asString())));
         }
         cluster.awaitChecks();
-    }
-
-    /** A node that was held up may refuse the whole request, or not know what became of a line. Sending it again settles that. */
-    private CompletableFuture<Reply> submit(RingwatchClient node, List<byte[]> lines) {
-        var patient = cluster.client();
-        return node.submitLines(lines)
-                .thenCompose(reply -> isCertain(reply) ? completedFuture(reply) : patient.submitLines(lines));
-    }
-
-    private static boolean isCertain(Reply reply) {
-        return !List.of(429, 503, 504).contains(reply.status())
-                && reply.lines().stream()
-                        .noneMatch(line -> line.required("status").asInt() == 504);
     }
 
     /** Most close a ring, and some miss it by their amount. One has the hub's payments searched in vain. */

@@ -34,7 +34,7 @@ class CreationIT {
             cluster.run("submit", file).succeeded();
 
             for (int node = 0; node < 5; node++) {
-                var reply = cluster.patientClientOf(node).transfer("T1").join().orThrow();
+                var reply = cluster.clientOf(node).transfer("T1").join().orThrow();
                 assertThat(reply.node()).hasScheme("https");
                 assertThat(reply.json().path("amount").asString()).isEqualTo("1.234");
             }

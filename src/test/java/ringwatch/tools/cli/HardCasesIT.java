@@ -97,7 +97,7 @@ class HardCasesIT {
     void aTimeWithoutAZoneMeansTheSameOnEveryHost() {
         for (int node = 0; node < ZONES.size(); node++) {
             var story = "zone" + node;
-            var host = cluster.patientClientOf(node);
+            var host = cluster.clientOf(node);
             submit(
                     host,
                     legs(story, "A>B 100 10:00:00+02:00", "B>C 90 08:30:00Z", "C>A 81 09:00:00", "C>A 81 08:15:00"));
@@ -219,16 +219,8 @@ class HardCasesIT {
         return rows;
     }
 
-    /** A row that timed out may lack reasons, but has no wrong one. */
     private static void assertReasons(JsonNode row, String... due) {
-        var reasons = texts(row, "reasons");
-        if (reasons.contains("timeout")) {
-            assertThat(reasons)
-                    .isSubsetOf(
-                            Stream.concat(Stream.of(due), Stream.of("timeout")).toList());
-        } else {
-            assertThat(reasons).containsExactly(due);
-        }
+        assertThat(texts(row, "reasons")).containsExactly(due);
     }
 
     /** Waits until no check is owed, so that no alert can be still to come. */

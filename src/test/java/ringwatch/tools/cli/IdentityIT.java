@@ -49,7 +49,7 @@ class IdentityIT {
 
             var rivals = IntStream.range(0, 5)
                     .mapToObj(node -> send(
-                            cluster.patientClientOf(node), document("R", toAccount("R" + node, "RACE", "I" + node))))
+                            cluster.clientOf(node), document("R", toAccount("R" + node, "RACE", "I" + node))))
                     .toList();
             assertThat(rivals)
                     .map(it -> status(it.join().getFirst()))

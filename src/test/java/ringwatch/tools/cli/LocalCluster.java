@@ -234,7 +234,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** It waits for a node that is merely slow, unless the test has frozen one. */
     public List<NodeReport> status() {
-        return new StatusPoll(folder).take(frozen.isEmpty() ? LONGEST_PAUSE : Duration.ofSeconds(1));
+        var reports = new StatusPoll(folder).take(frozen.isEmpty() ? LONGEST_PAUSE : Duration.ofSeconds(1));
+        if (reports.stream().allMatch(NodeReport::ready)) {
+            watch(reports);
+        }
+        return reports;
     }
 
     /** Waits until the log has a leader. */
@@ -325,10 +329,6 @@ public final class LocalCluster implements AutoCloseable {
         await(
                 "node " + node + " to be ready",
                 () -> status().stream().anyMatch(report -> report.id() == node && report.ready()));
-        var reports = status();
-        if (reports.stream().allMatch(NodeReport::ready)) {
-            watch(reports);
-        }
     }
 
     /** Polls until the condition holds, and fails with the cluster's status if that takes minutes. */

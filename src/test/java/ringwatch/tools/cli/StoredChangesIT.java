@@ -48,14 +48,7 @@ class StoredChangesIT {
                 .POST(HttpRequest.BodyPublishers.ofString(singleQuotedJson.replace('\'', '"')));
         try (var http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            var status = new AtomicInteger();
-            cluster.await("an answer that is no refusal", () -> {
-                status.set(http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
-                        .join()
-                        .statusCode());
-                return status.get() != 429 && status.get() != 503;
-            });
-            return status.get();
+            return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
         }
     }
 }
