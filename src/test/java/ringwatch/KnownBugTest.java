@@ -14,6 +14,20 @@ class KnownBugTest {
     }
 
     @Test
+    void butNoOtherThanTheOneThatItNames() {
+        assertThatThrownBy(() -> runMarked(() -> fail("a lost transfer"))).hasMessage("a lost transfer");
+    }
+
+    @Test
+    void andItsFixturesLastChecksStillHold() {
+        assertThatThrownBy(() -> runMarked(() -> {
+                    KnownBug.MustFail.checkAfterwards(() -> fail("a lost transfer"));
+                    return fail("the bug");
+                }))
+                .hasMessage("a lost transfer");
+    }
+
+    @Test
     void aMarkedTestThatPassesFailsTheBuild() {
         assertThatThrownBy(() -> runMarked(() -> null)).hasMessageContaining("no longer shows");
     }
@@ -26,7 +40,7 @@ class KnownBugTest {
                 .hasMessage("no fixture");
     }
 
-    @KnownBug("an example")
+    @KnownBug(value = "an example", failsWith = "the bug")
     static void runMarked(Invocation<Void> body) throws Throwable {
         KnownBug.MustFail.expectFailure(body, KnownBugTest.class.getDeclaredMethod("runMarked", Invocation.class));
     }

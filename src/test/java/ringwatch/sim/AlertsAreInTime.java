@@ -1,6 +1,6 @@
 package ringwatch.sim;
 
-import static ringwatch.sim.Checker.require;
+import static ringwatch.sim.Checker.expect;
 
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +54,7 @@ final class AlertsAreInTime implements Checker {
         var owed = witness.owedAlerts;
         for (; checked[node] < owed.size() && owed.get(checked[node]).savedAtNanos() <= nanos; checked[node]++) {
             var due = owed.get(checked[node]);
-            require(readOn.get(node).contains(due.alertId()), "An alert is readable within 5 s", due, "node " + node);
+            expect(readOn.get(node).contains(due.alertId()), "An alert is readable within 5 s", due, "node " + node);
         }
     }
 }

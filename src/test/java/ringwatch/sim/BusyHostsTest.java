@@ -15,16 +15,22 @@ class BusyHostsTest {
     private static final Shape THREE_SITES = new Shape(6, 0, 8, ofMillis(500), ofMinutes(10)).inSites("abcabc");
 
     @Test
-    @KnownBug("Until a lost site's seat is lent, a pause of any other member times transfers out")
+    @KnownBug(
+            value = "Until a lost site's seat is lent, a pause of any other member times transfers out",
+            failsWith = "share of timeouts")
     void busyHostsAreNormalTwoSecondsAfterTheLeadersSiteIsLost() {
         for (long seed = 1; seed <= 5; seed++) {
             assertThat(losingTheLeadersSiteAfterTwoSeconds(seed).between(4, 7).timeoutShare())
+                    .as("share of timeouts")
                     .isLessThan(MOST_TIMEOUTS);
         }
     }
 
     @Test
-    @KnownBug("A load that begins after a start, and is too much for cold code, times out much of its first second")
+    @KnownBug(
+            value =
+                    "A load that begins after a start, and is too much for cold code, times out much of its first second",
+            failsWith = "timeouts on cold code")
     void aLoadThatOnlyOptimisedCodeCanCarryIsRefusedRatherThanTimedOut() {
         var cluster = Bottleneck.CHECKS.cluster(2);
         cluster.hosts.stream().map(cluster.faults::kill).toList().forEach(Runnable::run);
@@ -34,11 +40,13 @@ class BusyHostsTest {
 
         banks.send(Bottleneck.CHECKS.percent(70), ofSeconds(2));
 
-        assertThat(banks.all().timeouts()).isZero();
+        assertThat(banks.all().timeouts()).as("timeouts on cold code").isZero();
     }
 
     @Test
-    @KnownBug("On busy hosts a flood times out over 0.1 percent of what is decided")
+    @KnownBug(
+            value = "On busy hosts a flood times out over 0.1 percent of what is decided",
+            failsWith = "share of timeouts")
     void aFloodOnBusyHostsKeepsWithinTheShareOfTimeouts() {
         var cluster = Bottleneck.CHECKS.cluster(1);
         var scheduler = cluster.scheduler;
@@ -53,7 +61,7 @@ class BusyHostsTest {
         banks.send(Bottleneck.CHECKS.percent(50), ofSeconds(3));
         banks.send(Bottleneck.CHECKS.percent(200), ofSeconds(4));
 
-        assertThat(banks.between(3, 7).timeoutShare()).isLessThan(MOST_TIMEOUTS);
+        assertThat(banks.between(3, 7).timeoutShare()).as("share of timeouts").isLessThan(MOST_TIMEOUTS);
     }
 
     /** Two of the four other nodes pause, and the banks send to the two that do not. */

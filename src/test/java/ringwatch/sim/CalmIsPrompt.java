@@ -1,6 +1,6 @@
 package ringwatch.sim;
 
-import static ringwatch.sim.Checker.require;
+import static ringwatch.sim.Checker.expect;
 
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Row;
@@ -29,7 +29,7 @@ final class CalmIsPrompt implements Checker {
             health.look();
             if (health.calmSince() <= answered.sentNanos()) {
                 long took = scheduler.now() - answered.sentNanos();
-                require(
+                expect(
                         took <= DEADLINE_NANOS && isDecided(answered),
                         "A calm cluster decides in time",
                         answered,

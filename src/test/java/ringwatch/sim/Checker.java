@@ -4,9 +4,17 @@ import java.util.Arrays;
 
 /** Watches one promise through a whole run. */
 interface Checker {
+    /** For a promise of safety. */
     static void require(boolean holds, String claim, Object... facts) {
         if (!holds) {
-            throw new AssertionError("Broken: " + claim + ". " + Arrays.toString(facts));
+            throw new Unsafe("Broken: " + claim + ". " + Arrays.toString(facts), null);
+        }
+    }
+
+    /** For a promise of time or of progress, which a known bug may break. */
+    static void expect(boolean holds, String claim, Object... facts) {
+        if (!holds) {
+            throw new AssertionError("Missed: " + claim + ". " + Arrays.toString(facts));
         }
     }
 

@@ -108,11 +108,14 @@ class FlaggedHubsTest {
     }
 
     @Test
-    @KnownBug("A mule's neighbours that were not read ahead time out other banks' transfers while they are read")
+    @KnownBug(
+            value = "A mule's neighbours that were not read ahead time out other banks' transfers while they are read",
+            failsWith = "timeouts of other banks")
     void neighboursThatAreReadLateTimeOutNobody() {
         assertThat(outcomesOf(loadAroundAFlagThatIsReadLate("HUB", "FRIEND")).stream()
                         .filter(FlaggedHubsTest::timedOut)
                         .count())
+                .as("timeouts of other banks")
                 .isZero();
     }
 
@@ -307,11 +310,15 @@ class FlaggedHubsTest {
 
     @Test
     @KnownBug(
-            "Where nodes are short of cores, a flood of costly mule checks times out other banks' transfers as it begins")
+            value =
+                    "Where nodes are short of cores, a flood of costly mule checks times out other banks' transfers as it begins",
+            failsWith = "timeouts of other banks")
     void aFloodOfCostlyMuleChecksTimesOutNobodyElseAsItBegins() {
         cluster.faults.shareCores(2);
 
-        assertThat(bankBesideAFloodOfCostlyChecks().all().timeouts()).isZero();
+        assertThat(bankBesideAFloodOfCostlyChecks().all().timeouts())
+                .as("timeouts of other banks")
+                .isZero();
     }
 
     /** The flood begins after two of its nine seconds. */

@@ -13,7 +13,7 @@ class LateRepliesTest {
     private static final long DEADLINE_NANOS = Nanos.millis(150);
 
     @Test
-    @KnownBug("After a stall, replies to its transfers take seconds more")
+    @KnownBug(value = "After a stall, replies to its transfers take seconds more", failsWith = "time of the last reply")
     void whatCameInAStallIsAnsweredWithinASecondOfItsEnd() {
         var cluster = Bottleneck.WRITERS.cluster(81);
         var banks = new Banks(cluster);
@@ -26,11 +26,13 @@ class LateRepliesTest {
                 .filter(each -> each.sentNanos() < Nanos.seconds(3))
                 .mapToLong(each -> each.sentNanos() + each.tookNanos());
 
-        assertThat(ofTheStall.max().orElseThrow()).isLessThan(Nanos.seconds(4));
+        assertThat(ofTheStall.max().orElseThrow()).as("time of the last reply").isLessThan(Nanos.seconds(4));
     }
 
     @Test
-    @KnownBug("A decision that a stall holds up after its checks comes late, and does not say timeout")
+    @KnownBug(
+            value = "A decision that a stall holds up after its checks comes late, and does not say timeout",
+            failsWith = "in time, timed out or refused")
     void eachLateDecisionSaysTimeout() {
         var cluster = SimulatedCluster.withSeed(83);
         var banks = new Banks(cluster);
@@ -40,7 +42,9 @@ class LateRepliesTest {
         }
 
         var all = banks.all();
-        assertThat(all.inTime() + all.timeouts() + all.refused()).isEqualTo(all.tries());
+        assertThat(all.inTime() + all.timeouts() + all.refused())
+                .as("in time, timed out or refused")
+                .isEqualTo(all.tries());
     }
 
     @Test
@@ -49,9 +53,11 @@ class LateRepliesTest {
     }
 
     @Test
-    @KnownBug("In a request of over 100 lines, a line's 130 ms begin only when it is let in")
+    @KnownBug(
+            value = "In a request of over 100 lines, a line's 130 ms begin only when it is let in",
+            failsWith = "time to answer")
     void soAreTheSameLinesInOneRequest() {
-        assertThat(nanosToAnswer(1, 200)).isLessThan(DEADLINE_NANOS);
+        assertThat(nanosToAnswer(1, 200)).as("time to answer").isLessThan(DEADLINE_NANOS);
     }
 
     /** A decision takes about 50 ms there, as at full size. */

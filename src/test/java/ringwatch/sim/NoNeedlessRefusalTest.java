@@ -36,6 +36,7 @@ class NoNeedlessRefusalTest {
         cluster.healAndCheck();
         assertThat(banks.all().refused()).isZero();
         assertThat(banks.between(3 + secondsToRecover, 4 + secondsToRecover).timeouts())
+                .as("timeouts after the recovery")
                 .isZero();
     }
 

@@ -37,7 +37,7 @@ class OverloadAtItsEdgesTest {
         var flooded = flood.between(2, 4);
         assertThat(flooded.inTime() + quiet.between(2, 4).inTime())
                 .isGreaterThan(2L * bottleneck.percent(percentInTime));
-        assertThat(flooded.timeoutShare()).isLessThan(isSlow ? 0.01 : 0.001);
+        assertThat(flooded.timeoutShare()).as("share of timeouts").isLessThan(isSlow ? 0.01 : 0.001);
         assertThat(quiet.between(2, 4).refused()).isZero();
         assertThat(flood.between(6, 8).refused()).isZero();
     }
@@ -60,7 +60,7 @@ class OverloadAtItsEdgesTest {
 
         cluster.healAndCheck();
         assertThat(banks.between(7, 12).inTime()).isGreaterThan(5L * bottleneck.percent(87));
-        assertThat(banks.between(7, 12).timeoutShare()).isLessThan(0.001);
+        assertThat(banks.between(7, 12).timeoutShare()).as("share of timeouts").isLessThan(0.001);
     }
 
     /** As when a balancer takes a node back. With so slight an excess, its share of the requests is no surge. */

@@ -1,6 +1,6 @@
 package ringwatch.sim;
 
-import static ringwatch.sim.Checker.require;
+import static ringwatch.sim.Checker.expect;
 
 import java.util.List;
 import ringwatch.base.loop.Nanos;
@@ -32,12 +32,12 @@ final class ReturnsToNormal implements Checker {
         long now = scheduler.now();
         troubledNanos = health.isTroubled() ? now : troubledNanos;
         calmNanos = health.calmSince() <= now ? now : calmNanos;
-        require(
+        expect(
                 now - Math.max(troubledNanos, calmNanos) <= CALM_WITHIN_NANOS,
                 "The cluster calms down once its trouble has ended");
         if (now - Math.max(troubledNanos, health.calmSince()) >= NORMAL_WITHIN_NANOS) {
             for (var host : hosts) {
-                require(!host.isRefusing(), "A calm cluster refuses nobody", host.id);
+                expect(!host.isRefusing(), "A calm cluster refuses nobody", host.id);
             }
         }
     }
@@ -50,6 +50,6 @@ final class ReturnsToNormal implements Checker {
                         || hosts.stream().noneMatch(Host::isRefusing),
                 Health.LOOK_NANOS,
                 CALM_WITHIN_NANOS);
-        require(hosts.stream().noneMatch(Host::isRefusing), "In the end no node refuses");
+        expect(hosts.stream().noneMatch(Host::isRefusing), "In the end no node refuses");
     }
 }

@@ -369,9 +369,13 @@ class RoomForCopiesTest {
         cluster.retain(new Retention(7_000_000, Retention.FOREVER));
 
         int most = files;
+        int filterFiles = drive.disk.list().size() - files;
         for (int i = 0; i < 500; i++) {
             cluster.runFor(ofMillis(10));
             most = Math.max(most, filesButTheFilters(drive));
+            assertThat(drive.disk.list().size() - filesButTheFilters(drive))
+                    .as("files of the filter")
+                    .isLessThanOrEqualTo(filterFiles);
         }
         assertThat(most).isBetween(files + 1, files + 2);
     }

@@ -17,11 +17,11 @@ final class Seeds {
     private Seeds() {}
 
     /** Runs seeds in order on all cores. It prints each failure as it comes, since a long search takes a while. */
-    static List<AssertionError> failuresAmong(long first, long count) {
+    static List<Error> failuresAmong(long first, long count) {
         return failuresAmong(first, count, Seeds::run);
     }
 
-    static List<AssertionError> failuresAmong(long first, long count, LongConsumer run) {
+    static List<Error> failuresAmong(long first, long count, LongConsumer run) {
         var next = new AtomicLong(first);
         return LongStream.range(0, count)
                 .parallel()
@@ -80,20 +80,31 @@ final class Seeds {
             story.accept(new Mischief(cluster));
             cluster.healAndCheck();
             return cluster.scheduler.fingerprint();
-        } catch (AssertionError | RuntimeException e) {
-            long millis = cluster.scheduler.now() / 1_000_000;
-            throw new AssertionError("Seed " + seed + " at " + millis + " ms: " + e.getMessage(), e);
+        } catch (AssertionError | Unsafe | RuntimeException e) {
+            var message = "Seed " + seed + " at " + cluster.scheduler.now() / 1_000_000 + " ms: " + e.getMessage();
+            throw e instanceof AssertionError ? new AssertionError(message, e) : new Unsafe(message, e);
         }
     }
 
-    private static Optional<AssertionError> failureOf(long seed, LongConsumer run) {
+    /** Runs a story on thirty seeds that lie a thousand apart, and gives the promises of time that it missed. None may be unsafe. */
+    static List<Error> missesOfThirty(long firstSeed, LongConsumer story) {
+        var failures = failuresAmong(0, 30, number -> story.accept(firstSeed + 1000 * number));
+        for (var failure : failures) {
+            if (failure instanceof Unsafe) {
+                throw failure;
+            }
+        }
+        return failures;
+    }
+
+    private static Optional<Error> failureOf(long seed, LongConsumer run) {
         if (seed > 0 && seed % PROGRESS_EVERY == 0) {
             System.out.println("At seed " + seed);
         }
         try {
             run.accept(seed);
             return Optional.empty();
-        } catch (AssertionError e) {
+        } catch (AssertionError | Unsafe e) {
             System.out.println(e.getMessage());
             return Optional.of(e);
         }

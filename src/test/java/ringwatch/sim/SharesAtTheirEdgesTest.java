@@ -11,9 +11,11 @@ class SharesAtTheirEdgesTest {
     private static final Bottleneck BOTTLENECK = Bottleneck.WRITERS;
 
     @Test
-    @KnownBug("In an overload, a bank that is just within its share can be refused")
+    @KnownBug(
+            value = "In an overload, a bank that is just within its share can be refused",
+            failsWith = "refusals within the share")
     void aBankNearItsShareIsNotRefused() {
-        assertThat(refusedBesideAFlood(47, 1)).isZero();
+        assertThat(refusedBesideAFlood(47, 1)).as("refusals within the share").isZero();
     }
 
     @Test

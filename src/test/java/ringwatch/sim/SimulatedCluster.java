@@ -1,6 +1,6 @@
 package ringwatch.sim;
 
-import static ringwatch.sim.Checker.require;
+import static ringwatch.sim.Checker.expect;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
@@ -73,7 +74,7 @@ final class SimulatedCluster {
         world = new World(scheduler, backup == null ? "" : "new-");
         clients = new Clients(scheduler, hosts, this::onSeen);
         workload = new Workload(scheduler, world, clients, hosts);
-        checkers = List.of(
+        checkers = new ArrayList<>(List.of(
                 new AcknowledgedIsSaved(scheduler, witness),
                 new RefusedIsNotSaved(witness),
                 new PositionsKeepOrder(witness),
@@ -92,7 +93,7 @@ final class SimulatedCluster {
                 new ReturnsToNormal(scheduler, health, hosts),
                 new ForgetsWhatIsDue(scheduler, witness, health, hosts, config.shards()),
                 new CopiesAgree(witness, hosts, new Keys(config.keySeed(), config.shards())),
-                new RecordsAreReadable(scheduler, witness, hosts));
+                new RecordsAreReadable(scheduler, witness, hosts)));
         if (backup != null) {
             backup.restoreOnto(hosts, config);
             witness.parcels.putAll(backup.parcels());
@@ -101,6 +102,7 @@ final class SimulatedCluster {
                     saved -> onSeen(new Seen.Sent(List.of(RefusedIsNotSaved.asSent(saved.event())), null)));
         }
         start();
+        KnownBug.MustFail.checkAfterwards(this::healAndCheckSafety);
     }
 
     /** As between the start of an upgrade and its finish. */
@@ -148,7 +150,7 @@ final class SimulatedCluster {
     void runUntil(String what, BooleanSupplier condition) {
         if (!scheduler.runUntil(condition, Nanos.millis(1), PATIENCE.toNanos())) {
             var statuses = hosts.stream().map(host -> "\n" + host.logMember.state() + " " + host.status());
-            require(false, "In the end " + what, witness.placement().copies(), statuses.toList());
+            expect(false, "In the end " + what, witness.placement().copies(), statuses.toList());
         }
     }
 
@@ -194,7 +196,7 @@ final class SimulatedCluster {
 
     Row decide(Host through, Transfer transfer) {
         var outcome = submit(through, transfer);
-        require(outcome instanceof Outcome.Decided, "The transfer is decided", outcome);
+        expect(outcome instanceof Outcome.Decided, "The transfer is decided", outcome);
         return ((Outcome.Decided) outcome).row();
     }
 
@@ -274,6 +276,12 @@ final class SimulatedCluster {
         runUntil("every shard has three good copies", this::isAtRest);
         awaitErasing();
         checkers.forEach(Checker::atEnd);
+    }
+
+    /** After a known bug has shown, whose trouble may still make the cluster late. */
+    private void healAndCheckSafety() {
+        checkers.removeIf(checker -> checker instanceof CalmIsPrompt || checker instanceof ReturnsToNormal);
+        healAndCheck();
     }
 
     /** So that the last checks find the records standing still. */

@@ -218,7 +218,7 @@ final class SimulatedMachine implements Machine, Transport {
         } catch (Upgrade.RestartWanted _) {
             host.killAndRestartSoon();
         } catch (RuntimeException e) {
-            throw new AssertionError("Node " + host.id + " failed on its loop " + loop.name + ": " + e, e);
+            throw new Unsafe("Node " + host.id + " failed on its loop " + loop.name + ": " + e, e);
         } finally {
             running = null;
         }

@@ -79,6 +79,8 @@ class SlowLogTest {
         story.send(8, 4);
 
         assertThat(story.banks.all().refused()).isZero();
-        assertThat(story.banks.between(5.5, 9).timeouts()).isLessThan(RATE / 100);
+        assertThat(story.banks.between(5.5, 9).timeouts())
+                .as("timeouts after the stall")
+                .isLessThan(RATE / 100);
     }
 }

@@ -147,7 +147,7 @@ class SurgeTest {
         banks.send(bottleneck.percent(50), ofSeconds(5));
 
         assertThat(banks.between(14, 16).refused()).isZero();
-        assertThat(banks.between(14, 16).timeoutShare()).isLessThan(0.01);
+        assertThat(banks.between(14, 16).timeoutShare()).as("share of timeouts").isLessThan(0.01);
     }
 
     /** Fewer in flight would be no quicker there, and the resends are an excess for as long as anything is refused. */
@@ -169,6 +169,7 @@ class SurgeTest {
         assertThat(banks.between(0, 8).refused()).isZero();
         assertThat(banks.between(8, 11).refused()).isPositive();
         assertThat(banks.between(11, 15).inTime())
+                .as("decided in time while shedding")
                 .isGreaterThan(banks.between(4, 8).inTime());
         assertThat(banks.between(18, 26).refused()).isZero();
     }

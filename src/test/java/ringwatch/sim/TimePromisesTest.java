@@ -20,7 +20,9 @@ class TimePromisesTest {
 
     @ParameterizedTest
     @EnumSource
-    @KnownBug("In the first second of one bank's flood, some transfers of a bank within its share time out")
+    @KnownBug(
+            value = "In the first second of one bank's flood, some transfers of a bank within its share time out",
+            failsWith = "timeouts of the calm bank")
     void aFloodOfFullRequestsTimesOutNoCalmBank(Bottleneck bottleneck) {
         // With slow checks only a few time out, and on some seeds none.
         LongStream.range(13, 19).forEach(seed -> assertThatAFloodTimesOutNoCalmBank(bottleneck, seed));
@@ -37,7 +39,9 @@ class TimePromisesTest {
         flood.begin(Banks.ALL.subList(0, 1), 3 * bottleneck.capacity, ofSeconds(4));
         cluster.runFor(ofSeconds(5));
 
-        assertThat(calm.all().timeouts()).as("%s", calm.all()).isZero();
+        assertThat(calm.all().timeouts())
+                .as("timeouts of the calm bank: %s", calm.all())
+                .isZero();
     }
 
     /** A request of 100 from each node is more than this cluster decides in a deadline. */
@@ -99,7 +103,9 @@ class TimePromisesTest {
     }
 
     @Test
-    @KnownBug("Near capacity, refusals go on for seconds after a stall of all writers, fed by the resends")
+    @KnownBug(
+            value = "Near capacity, refusals go on for seconds after a stall of all writers, fed by the resends",
+            failsWith = "late refusals")
     void refusalsEndWithinTwoSecondsOfAStallOfAllWriters() {
         var cluster = Bottleneck.WRITERS.cluster(17);
         var banks = new Banks(cluster);
@@ -109,7 +115,7 @@ class TimePromisesTest {
         cluster.hosts.forEach(host -> cluster.faults.stall(host, "write", Nanos.seconds(2)));
         banks.send(rate, ofSeconds(6));
 
-        assertThat(banks.between(6, 8).refused()).isZero();
+        assertThat(banks.between(6, 8).refused()).as("late refusals").isZero();
     }
 
     @Test
@@ -126,10 +132,13 @@ class TimePromisesTest {
 
     /** The pause alone costs three quarters of the share, so on one seed chance would decide. */
     @Test
-    @KnownBug("A planned restart of the leader times transfers out if the lead takes a deadline to pass")
+    @KnownBug(
+            value = "A planned restart of the leader times transfers out if the lead takes a deadline to pass",
+            failsWith = "timeouts in the hand-over")
     void aSlowHandOverOfTheLeadKeepsWithinTheShareOfTimeouts() {
         for (long seed = 17; seed < 37; seed++) {
             assertThat((double) throughASlowHandOver(seed).all().timeouts())
+                    .as("timeouts in the hand-over")
                     .isLessThanOrEqualTo(MOST_TIMEOUTS_PER_RATE * Bottleneck.CHECKS.percent(50));
         }
     }

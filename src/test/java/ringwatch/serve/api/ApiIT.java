@@ -7,9 +7,6 @@ import static ringwatch.serve.api.Caller.tree;
 import static ringwatch.serve.iso.Messages.document;
 import static ringwatch.serve.iso.Messages.transaction;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,7 +162,9 @@ class ApiIT {
     @Test
     void aFullRequestIsSavedInOrderAndItsRowsAreInTheFeedOnce() {
         var rows = admin.submitPaced(IntStream.range(0, 10_000)
-                .mapToObj(i -> transfer("bulk-" + i, "P" + i, "Q" + i, "1")).toArray(String[]::new)).lines();
+                        .mapToObj(i -> transfer("bulk-" + i, "P" + i, "Q" + i, "1"))
+                        .toArray(String[]::new))
+                .lines();
         assertThat(rows)
                 .extracting(row -> row.get("status").asInt())
                 .hasSize(10_000)
@@ -216,12 +215,19 @@ class ApiIT {
     @CsvSource({"curl.sh, '\"amount\":\"120.50\"'", "ring.py, -CA/ring cites"})
     void theExamplesRun(String example, String printed, @TempDir Path scratch) throws Exception {
         var out = scratch.resolve("out");
-        var process = new ProcessBuilder("examples/" + example, admin.node().toString(), cluster.folder().tokenFile().toString())
+        var process = new ProcessBuilder(
+                        "examples/" + example,
+                        admin.node().toString(),
+                        cluster.folder().tokenFile().toString())
                 .redirectErrorStream(true)
                 .redirectOutput(out.toFile())
                 .start();
 
-        assertThat(new LocalCluster.Running(process, out, out).finish().succeeded().out()).contains(printed);
+        assertThat(new LocalCluster.Running(process, out, out)
+                        .finish()
+                        .succeeded()
+                        .out())
+                .contains(printed);
     }
 
     private static String timed(String id, String payer, String payee, String amount, String timeOfDay) {

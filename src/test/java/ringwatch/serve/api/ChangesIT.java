@@ -6,7 +6,6 @@ import static ringwatch.serve.api.Caller.adminAt;
 import static ringwatch.serve.api.Caller.quoted;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -170,10 +169,8 @@ class ChangesIT {
         var shown = client.get("/v1/accounts/JAVA").join();
         ben.post("/v1/flags", flag("JAVA", false)).ok();
 
-        assertThat(client.call(removal.after(shown)).join().status())
-                .isEqualTo(412);
-        assertThat(client.call(removal).join().status())
-                .isEqualTo(200);
+        assertThat(client.call(removal.after(shown)).join().status()).isEqualTo(412);
+        assertThat(client.call(removal).join().status()).isEqualTo(200);
     }
 
     @Test

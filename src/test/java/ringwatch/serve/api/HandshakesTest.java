@@ -163,7 +163,9 @@ class HandshakesTest {
 
     /** Of 16 connections, some land on the held thread however many threads there are. */
     @Test
-    @KnownBug("A stranger's malformed or abandoned request is read, unpaced, on a thread that serves banks")
+    @KnownBug(
+            value = "A stranger's malformed or abandoned request is read, unpaced, on a thread that serves banks",
+            failsWith = "Read timed out")
     void malformedRequestsTakeNoTurnOfTheThreadThatServesABank() throws IOException {
         var node = new HeldThread();
         try (var served = new Served(node, folder.credentials(0), Limits.DEFAULT);

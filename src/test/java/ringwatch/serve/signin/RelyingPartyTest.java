@@ -35,7 +35,9 @@ class RelyingPartyTest {
     }
 
     @Test
-    @KnownBug("A flood of made-up codes keeps people at its own address from signing in")
+    @KnownBug(
+            value = "A flood of made-up codes keeps people at its own address from signing in",
+            failsWith = "too many sign-ins are under way")
     void soDoesSomeoneBehindTheSameProxy() {
         assertThat(finishFrom("flood 0")).isNotDone();
     }

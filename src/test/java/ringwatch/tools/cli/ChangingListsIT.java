@@ -1,7 +1,6 @@
 package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -28,7 +26,6 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
-import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.oracle.Oracle;
 

@@ -48,8 +48,8 @@ class IdentityIT {
                     .containsExactly(400);
 
             var rivals = IntStream.range(0, 5)
-                    .mapToObj(node -> send(
-                            cluster.clientOf(node), document("R", toAccount("R" + node, "RACE", "I" + node))))
+                    .mapToObj(node ->
+                            send(cluster.clientOf(node), document("R", toAccount("R" + node, "RACE", "I" + node))))
                     .toList();
             assertThat(rivals)
                     .map(it -> status(it.join().getFirst()))

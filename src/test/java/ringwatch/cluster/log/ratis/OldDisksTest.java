@@ -167,7 +167,9 @@ class OldDisksTest extends OnMembers {
 
     /** To the three, this is the same as disks that hold a declaration which has ended. */
     @Test
-    @KnownBug("At a later start, the log waits again for a member that was declared lost")
+    @KnownBug(
+            value = "At a later start, the log waits again for a member that was declared lost",
+            failsWith = "members that it may wait for")
     void aLaterStartWaitsOnlyForThoseThatWereNotDeclaredLost() {
         goOnWithout(a, List.of(b, c, d, e));
         members.stop(List.of(b, c, d, e));
@@ -178,7 +180,10 @@ class OldDisksTest extends OnMembers {
             return missing.contains(b) && rest.stream().noneMatch(missing::contains);
         });
 
-        assertThat(List.of(a, b)).filteredOn(members.log(c)::mayWaitFor).containsExactly(b);
+        assertThat(List.of(a, b))
+                .as("members that it may wait for")
+                .filteredOn(members.log(c)::mayWaitFor)
+                .containsExactly(b);
         rest.forEach(node -> members.log(node).declareLost(b));
         assertLogHolds(rest, "first");
         members.stop(rest);
@@ -283,7 +288,9 @@ class OldDisksTest extends OnMembers {
 
     /** To the four, this is the same as two old disks and a late holder of an entry, where they must wait. */
     @Test
-    @KnownBug("After all members were killed, the log waits for a dead one until it is declared lost")
+    @KnownBug(
+            value = "After all members were killed, the log waits for a dead one until it is declared lost",
+            failsWith = "leaders among the four")
     void fourMembersGoOnByThemselvesAfterAllHaveStopped() {
         members.stop(FIVE);
         var rest = List.of(b, c, d, e);
@@ -291,12 +298,14 @@ class OldDisksTest extends OnMembers {
         awaitPassedOrWaitingFor(a, rest);
 
         Members.pause(Duration.ofSeconds(2));
-        assertThat(members.leaders(rest)).isNotEmpty();
+        assertThat(members.leaders(rest)).as("leaders among the four").isNotEmpty();
     }
 
     /** To the three, this is the same as an old disk whose forgotten entry is on the two that are away. */
     @Test
-    @KnownBug("While only three members are left, one's restart stops the log")
+    @KnownBug(
+            value = "While only three members are left, one's restart stops the log",
+            failsWith = "members that it waits for")
     void oneOfTheLastThreeMembersRestarts() {
         members.stop(List.of(d, e));
         var rest = List.of(a, b, c);
@@ -309,7 +318,9 @@ class OldDisksTest extends OnMembers {
             return state.counts() || !state.waitingFor().isEmpty();
         });
 
-        assertThat(members.log(c).state().waitingFor()).isEmpty();
+        assertThat(members.log(c).state().waitingFor())
+                .as("members that it waits for")
+                .isEmpty();
         assertLogHolds(rest, "first", "saved");
     }
 

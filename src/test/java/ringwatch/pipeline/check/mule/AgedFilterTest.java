@@ -163,13 +163,16 @@ class AgedFilterTest extends MuleStory {
     }
 
     @Test
-    @KnownBug("While a mule with very many transfers is flagged, every check lists its payee's links from the shards")
+    @KnownBug(
+            value =
+                    "While a mule with very many transfers is flagged, every check lists its payee's links from the shards",
+            failsWith = "questions beside the hub")
     void aFlaggedHubAtMostDoublesTheQuestionsOfAnInnocentCheck() {
         long atFirst = questionsForAnInnocent();
         manyPay("HUB");
         flag("HUB", Flag.MULE);
 
-        assertThat(questionsForAnInnocent()).isLessThanOrEqualTo(2 * atFirst);
+        assertThat(questionsForAnInnocent()).as("questions beside the hub").isLessThanOrEqualTo(2 * atFirst);
     }
 
     private long questionsForAnInnocent() {

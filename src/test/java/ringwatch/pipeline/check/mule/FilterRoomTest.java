@@ -103,7 +103,9 @@ class FilterRoomTest extends MuleStory {
     }
 
     @Test
-    @KnownBug("After an import of very many transfers to flagged accounts, checks wait for a new filter")
+    @KnownBug(
+            value = "After an import of very many transfers to flagged accounts, checks wait for a new filter",
+            failsWith = "the filter after")
     void aCheckAfterSuchAnImportFindsAFilterThatServesIt() {
         flagMules(1);
         payMules(1, 3_000);
@@ -112,7 +114,7 @@ class FilterRoomTest extends MuleStory {
             if (i % 200 == 199) {
                 graph.announce();
                 assertThat(check.filters().neighboursAt(last.position()))
-                        .as("after %d", i)
+                        .as("the filter after %d", i)
                         .isNotNull();
             }
         }
@@ -120,7 +122,9 @@ class FilterRoomTest extends MuleStory {
 
     @Test
     @KnownBug(
-            "When another hub is flagged, a payment to a large innocent hub waits until all its edges are tested again")
+            value =
+                    "When another hub is flagged, a payment to a large innocent hub waits until all its edges are tested again",
+            failsWith = "questions after the second flag")
     void anotherSketchCostsAKeptHubNoFurtherQuestion() {
         startWith(new Thresholds(100, 100_000, 100, 100, 64, 64, 0, 10, 1 << 30, 2_000, 10, 1 << 30));
         payMules(2, 150);
@@ -131,7 +135,9 @@ class FilterRoomTest extends MuleStory {
 
         flagMules(2);
 
-        assertThat(questionsToJudge(pay("C", "SHOP"), false)).isLessThanOrEqualTo(before);
+        assertThat(questionsToJudge(pay("C", "SHOP"), false))
+                .as("questions after the second flag")
+                .isLessThanOrEqualTo(before);
     }
 
     @Test

@@ -64,12 +64,14 @@ class HubRoomTest extends MuleStory {
     }
 
     @Test
-    @KnownBug("Every payment to a hub that is larger than a node keeps reads all its edges, and so times out")
+    @KnownBug(
+            value = "Every payment to a hub that is larger than a node keeps reads all its edges, and so times out",
+            failsWith = "edges read the second time")
     void aHubWithNoRoomIsReadOnlyOnce() {
         startWithAHub(3_000);
         edgesReadToClear("A");
 
-        assertThat(edgesReadToClear("B")).isLessThan(MANY);
+        assertThat(edgesReadToClear("B")).as("edges read the second time").isLessThan(MANY);
     }
 
     @Test

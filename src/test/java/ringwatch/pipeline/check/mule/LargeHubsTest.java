@@ -81,11 +81,15 @@ class LargeHubsTest extends MuleStory {
     }
 
     @Test
-    @KnownBug("Payments to a very large hub wait for its reading if they are the first after its import")
+    @KnownBug(
+            value = "Payments to a very large hub wait for its reading if they are the first after its import",
+            failsWith = "questions for the first payment")
     void orBeforeThat() {
         growANewHub();
 
-        assertThat(questionsToJudge(pay("B", "NEW"), false)).isOne();
+        assertThat(questionsToJudge(pay("B", "NEW"), false))
+                .as("questions for the first payment")
+                .isOne();
     }
 
     @Test

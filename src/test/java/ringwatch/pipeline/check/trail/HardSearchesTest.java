@@ -63,11 +63,15 @@ final class HardSearchesTest {
 
     @Test
     @KnownBug(
-            "A ring between two accounts with 600,000 partners each alerts after more than 5 s, even on an idle cluster")
+            value =
+                    "A ring between two accounts with 600,000 partners each alerts after more than 5 s, even on an idle cluster",
+            failsWith = "time of the search")
     void aLargeSearchFitsFiveSecondsAtThePaceOfHardSearches() {
         var _ = bank.ring(crowds("", 600_000, true)).orElseThrow();
 
-        assertThat(Duration.ofNanos(bank.work() * HardSearches.NANOS_PER_WORK)).isLessThan(Duration.ofSeconds(5));
+        assertThat(Duration.ofNanos(bank.work() * HardSearches.NANOS_PER_WORK))
+                .as("time of the search")
+                .isLessThan(Duration.ofSeconds(5));
     }
 
     @Test
@@ -199,7 +203,10 @@ final class HardSearchesTest {
 
     /** Only its search tells this ring from the burst, in which no account comes twice. */
     @Test
-    @KnownBug("A cheap ring alerts after more than 5 s behind a burst of its bank's hard searches that look no larger")
+    @KnownBug(
+            value =
+                    "A cheap ring alerts after more than 5 s behind a burst of its bank's hard searches that look no larger",
+            failsWith = "rings found in time")
     void aCheapRingAlertsInTimeBehindSuchABurstBetweenEverNewAccounts() {
         crowds("L", 10_000, false);
         crowdsWithAnEarlyRing("C");
@@ -212,7 +219,7 @@ final class HardSearchesTest {
 
         runWhile(() -> !ended.contains(cheap) && bank.work() < 10_000_000);
 
-        assertThat(inRings).containsExactly(cheap);
+        assertThat(inRings).as("rings found in time").containsExactly(cheap);
     }
 
     /** Each takes some milliseconds of a check loop, and ends before the next begins. */
