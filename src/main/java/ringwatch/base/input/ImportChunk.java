@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Codec;
 
@@ -40,7 +41,7 @@ public record ImportChunk(List<Event> events) {
         return switch (event) {
             case Event.History(Transfer transfer) ->
                 !transfer.stamped()
-                        && isNormal(transfer.id(), Names::id)
+                        && isId(transfer.id())
                         && isNormal(transfer.payer(), Names::account)
                         && isNormal(transfer.payee(), Names::account)
                         && isNormal(transfer.payeeCountry(), Names::country);
@@ -60,6 +61,14 @@ public record ImportChunk(List<Event> events) {
                 isNormal(row.country(), row.remove() ? CountryCodes::twoLetters : Names::country);
             default -> false;
         };
+    }
+
+    /** A bank's name does not count toward its length. */
+    private static boolean isId(Name id) {
+        var own = Subject.inHubsSpace(id).filter(_ -> id.toString().length() > Names.MAX_ID_CHARS);
+        return own.isEmpty()
+                ? isNormal(id, Names::id)
+                : isNormal(own.get(), Names::anyId) && isNormal(Subject.senderOf(id), Names::anyId);
     }
 
     private static boolean isNormal(Name name, BinaryOperator<String> normalise) {

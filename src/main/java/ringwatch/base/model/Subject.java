@@ -1,5 +1,7 @@
 package ringwatch.base.model;
 
+import java.util.Optional;
+
 /** A live transfer to judge, against exactly the events at or below its position that are not forgotten. */
 public record Subject(long position, Transfer transfer, Policy policy) {
     /** The sender of every transfer whose id is in no bank's id space. No token can have this name. */
@@ -24,5 +26,14 @@ public record Subject(long position, Transfer transfer, Policy policy) {
         var text = id.toString();
         int colon = text.indexOf(':');
         return colon < 0 ? HUB : text.substring(0, colon);
+    }
+
+    /** {@code T1} for {@code NAME:T1}. Empty if the id is in no bank's space. */
+    public static Optional<Name> inHubsSpace(Name id) {
+        var text = id.toString();
+        int colon = text.indexOf(':');
+        return colon < 1 || colon == text.length() - 1
+                ? Optional.empty()
+                : Optional.of(Name.of(text.substring(colon + 1)));
     }
 }

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import ringwatch.base.input.EventParser;
 import ringwatch.base.loop.Nanos;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.dataset.FileOptions;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -75,6 +77,9 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
     @Option(names = "--json", description = "Print one JSON object instead of a table.")
     private boolean json;
 
+    @Mixin
+    private FileOptions files = new FileOptions();
+
     private long lastProgressNanos = System.nanoTime();
 
     @Override
@@ -112,7 +117,12 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
     }
 
     private FraudReport judgeFraud(RingwatchClient client, Path file) throws IOException, InterruptedException {
-        var fraud = KnownFraud.read(file, id -> positionOf(client, id));
+        var config = dir.folder().config();
+        var fraud = KnownFraud.read(
+                file,
+                files.options(config.currency()),
+                new EventParser(config.currency(), config.zone()),
+                id -> positionOf(client, id));
         fraud.problems().forEach(err()::println);
         long[] positions = fraud.positions().stream().mapToLong(Long::longValue).toArray();
         var change = RuleOptions.change(spec());

@@ -3,7 +3,6 @@ package ringwatch.tools.dataset;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import ringwatch.base.input.BadInput;
@@ -32,10 +31,9 @@ final class DataSetFolder {
     /** Those that may have been meant to load: any other CSV file, and a known name with another ending. */
     List<Path> unread() {
         return files.stream()
-                .filter(file -> Arrays.stream(FileKind.values()).noneMatch(kind -> isOf(kind, file)))
+                .filter(file -> FileKind.ofDataSet().noneMatch(kind -> isOf(kind, file)))
                 .filter(file -> nameOf(file).matches("(?s)[^.].*\\.[ct]sv(\\..*)?")
-                        || Arrays.stream(FileKind.values())
-                                .anyMatch(kind -> nameOf(file).startsWith(Header.normal(kind.name()))))
+                        || FileKind.ofDataSet().anyMatch(kind -> nameOf(file).startsWith(Header.normal(kind.name()))))
                 .toList();
     }
 

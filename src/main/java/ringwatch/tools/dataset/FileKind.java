@@ -14,7 +14,7 @@ public enum FileKind {
     FLAGS(List.of("subject", "flag"), List.of("remove")),
     HISTORY(
             List.of("id", "payer", "payee", "amount", "time"),
-            List.of("currency", "payee_country", FileKind.TIME_ZONE)),
+            List.of("currency", "payee_country", FileKind.TIME_ZONE, FileKind.BANK)),
     LIVE(
             List.of("id", "payer", "payee", "amount"),
             List.of(
@@ -23,9 +23,12 @@ public enum FileKind {
                     "payee_country",
                     EventParser.RESEND_TIME,
                     EventParser.RESEND_KEY,
-                    FileKind.TIME_ZONE));
+                    FileKind.TIME_ZONE)),
+    /** A list of saved transfers, which is part of no data set. */
+    IDS(List.of("id"), List.of());
 
     static final String TIME_ZONE = "time_zone";
+    static final String BANK = "bank";
 
     private static final Pattern ANY = Pattern.compile(".+");
     private static final Pattern KEYWORD = Pattern.compile("(?i)\"?(mule|exempt|phone|email|address|device)\"?");
@@ -38,6 +41,10 @@ public enum FileKind {
     FileKind(List<String> required, List<String> optional) {
         this.required = required;
         this.columns = Stream.concat(required.stream(), optional.stream()).toList();
+    }
+
+    static Stream<FileKind> ofDataSet() {
+        return Stream.of(values()).filter(kind -> kind != IDS);
     }
 
     List<String> required() {
@@ -56,13 +63,14 @@ public enum FileKind {
 
     /** Whether release 0.3.0 did not read this column under its name. A file may have it in another sense, so it can be ignored. */
     boolean isRecent(String column) {
-        return column.equals(TIME_ZONE) || (this == HISTORY && column.equals("bank"));
+        return column.equals(TIME_ZONE) || (this == HISTORY && column.equals(BANK));
     }
 
     /** The column by which a row is best told from prose. */
     String tellingColumn() {
         return switch (this) {
             case ACCOUNTS -> "account";
+            case IDS -> "id";
             case IDENTIFIERS -> "kind";
             case HIGH_RISK -> "country";
             case FLAGS -> "flag";
@@ -73,7 +81,7 @@ public enum FileKind {
     /** Matches all that this column may hold, and some more. */
     Pattern tellingValue() {
         return switch (this) {
-            case ACCOUNTS -> ANY;
+            case ACCOUNTS, IDS -> ANY;
             case IDENTIFIERS, FLAGS -> KEYWORD;
             case HIGH_RISK -> TWO_LETTERS;
             case HISTORY, LIVE -> NUMBER;

@@ -148,7 +148,9 @@ public record Header(FileKind kind, long line, char separator, List<String> name
     }
 
     boolean hasTellingColumn() {
-        return kind != FileKind.ACCOUNTS && !telling().cells().isEmpty();
+        return kind != FileKind.ACCOUNTS
+                && kind != FileKind.IDS
+                && !telling().cells().isEmpty();
     }
 
     private Source telling() {

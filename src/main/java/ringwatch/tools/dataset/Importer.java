@@ -3,7 +3,6 @@ package ringwatch.tools.dataset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
@@ -93,7 +92,7 @@ public final class Importer {
 
     private List<TableImport> openAll(DataSetFolder folder, Request request, TableImport.Run run) throws IOException {
         var imports = new ArrayList<TableImport>();
-        for (var kind : EnumSet.complementOf(EnumSet.of(FileKind.LIVE))) {
+        for (var kind : FileKind.ofDataSet().filter(it -> it != FileKind.LIVE).toList()) {
             try {
                 var file = folder.find(kind);
                 if (file.isPresent()) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Currency;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Currencies;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Zones;
 import ringwatch.tools.dataset.CsvLines.Line;
@@ -48,7 +50,7 @@ final class OpenQuestions {
     OpenQuestions(Table table, EventParser parser) throws IOException {
         this.table = table;
         header = table.header();
-        meanings = table.dialect().stated().meanings();
+        meanings = table.dialect().options().meanings();
         var ignored = header.placesOf(meanings.ignoredColumns());
         table.unreadPlaces()
                 .filter(place -> !meanings.ignoresOthers() && !ignored.contains(place))
@@ -167,12 +169,24 @@ final class OpenQuestions {
 
     /** A header that is picked may name a unit, as {@code amount_usd} and {@code Time (UTC)} do. That is not read, so it must be said. */
     private void askAboutUnits(EventParser parser) {
+        if (!header.isPicked("currency")) {
+            wordInHeaderOf("amount", word -> isOtherUnit(word, parser.currency()))
+                    .ifPresent(word -> others.add("the amount's header names " + word + ". If the amounts are in "
+                            + parser.currency() + " all the same, give --column \"currency='" + parser.currency()
+                            + "'\". If a column has their currency, give --column currency=NAME"));
+        }
         if (!meanings.zones().containsKey("") && !header.isPicked(FileKind.TIME_ZONE)) {
             boolean isUtc = parser.zone().normalized().equals(ZoneOffset.UTC);
             wordInHeaderOf("time", word -> Zones.isAbbreviation(word) && !(isUtc && word.matches("UTC|GMT")))
                     .ifPresent(word -> others.add("the time's header names " + word
                             + ". Say which zone the times are in, as in --zone UTC or --zone Europe/Berlin"));
         }
+    }
+
+    private static boolean isOtherUnit(String word, Currency currency) {
+        return Currencies.isSign(word)
+                ? !currency.getSymbol(Locale.US).contains(word)
+                : Currencies.isUnit(word) && !word.startsWith(currency.getCurrencyCode());
     }
 
     private Optional<String> wordInHeaderOf(String column, Predicate<String> isUnit) {

@@ -3,7 +3,10 @@ package ringwatch.tools.dataset;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,18 @@ final class StoredRows {
                 .toList();
     }
 
+    /** Those whose ids are stored with the same accounts, amount and time. */
+    synchronized Set<Transfer> samePayments(List<Transfer> transfers) {
+        return transfers.stream()
+                .gather(Gatherers.mapConcurrent(
+                        AT_ONCE,
+                        transfer -> Optional.of(transfer)
+                                .filter(it -> isSamePayment(
+                                        it, client.transfer(it.id().toString()).join()))))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toSet());
+    }
+
     /** For reference data, of which a read of an account does not show all. */
     private List<State> withRowsInForce(List<Event> events, List<State> states) {
         var notInForce = StaleRows.notInForce(client).among(events).join();
@@ -99,19 +114,30 @@ final class StoredRows {
     }
 
     private static State stateOf(Transfer transfer, Reply reply) {
-        if (reply.status() == NOT_FOUND || reply.status() == ONLY_IN_ANOTHER_CASE) {
+        if (isAbsent(reply)) {
             return State.NEVER_SAVED;
         }
+        return isSamePayment(transfer, reply) && has(reply.json(), "payee_country", transfer.payeeCountry())
+                ? State.SAVED
+                : State.ID_TAKEN;
+    }
+
+    private static boolean isAbsent(Reply transfer) {
+        return transfer.status() == NOT_FOUND || transfer.status() == ONLY_IN_ANOTHER_CASE;
+    }
+
+    private static boolean isSamePayment(Transfer transfer, Reply reply) {
+        if (isAbsent(reply)) {
+            return false;
+        }
         var stored = reply.orThrow().json();
-        boolean isSame = hasAccount(stored, "payer", transfer.payer())
+        return hasAccount(stored, "payer", transfer.payer())
                 && hasAccount(stored, "payee", transfer.payee())
                 && has(stored, "time", Times.format(transfer.timeMicros()))
-                && has(stored, "payee_country", transfer.payeeCountry())
                 && new BigDecimal(stored.required("amount").asString())
                                 .unscaledValue()
                                 .longValue()
                         == transfer.amountMinor();
-        return isSame ? State.SAVED : State.ID_TAKEN;
     }
 
     private static State stateOf(Event.Account row, Reply reply) {

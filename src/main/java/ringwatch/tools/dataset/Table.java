@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.Names;
+import ringwatch.base.input.NonValues;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
 import ringwatch.tools.dataset.ReadOptions.Quotes;
 
 /** A CSV file with its dialect. Its rows give their fields as the API would take them. Any thread may call. */
@@ -167,11 +170,24 @@ public final class Table {
         return switch (kind) {
             case ACCOUNTS -> parser.account(row);
             case IDENTIFIERS -> parser.identifier(row);
-            case HISTORY -> parser.history(row);
+            case HISTORY -> inItsBank(parser.history(row), row.get(FileKind.BANK));
             case HIGH_RISK -> parser.highRisk(row);
             case FLAGS -> parser.flag(row);
             case LIVE -> new Event.Live(parser.transfer(row));
+            case IDS -> throw new IllegalStateException("A list of ids has no events");
         };
+    }
+
+    private static Event inItsBank(Event.History row, @Nullable String cell) {
+        var bank = cell == null || NonValues.isNoDetail(cell) ? "" : NonValues.unpadded(cell);
+        if (bank.isEmpty()) {
+            return row;
+        } else if (bank.contains(":")) {
+            throw new BadInput(FileKind.BANK, bank, "the name of a bank's token, which has no colon");
+        }
+        return new Event.History(row.transfer()
+                .under(Name.of(
+                        Names.id(FileKind.BANK, bank) + ":" + row.transfer().id())));
     }
 
     Rows rows() throws IOException {

@@ -46,6 +46,7 @@ final class TableImport {
     private final ImportReport report;
     private final GuardedRows guarded;
     private final ContactRows contacts;
+    private final Optional<IdSpaces> idSpaces;
     private final boolean hasVersions;
 
     /** It is to overwrite what has been changed since an earlier run. */
@@ -71,6 +72,7 @@ final class TableImport {
         contacts = new ContactRows(run.client);
         report = new ImportReport(run.listener, table);
         hasVersions = table.kind() != FileKind.HISTORY;
+        idSpaces = hasVersions ? Optional.empty() : Optional.of(new IdSpaces(run.client, table));
     }
 
     Table table() {
@@ -162,6 +164,7 @@ final class TableImport {
             loader.end();
         }
         stopped.ifPresent(run.listener::problem);
+        idSpaces.stream().flatMap(IdSpaces::notes).forEach(note -> run.listener.problem(fileName() + ": " + note));
         return report.finish() && stopped.isEmpty();
     }
 
@@ -228,9 +231,9 @@ final class TableImport {
         try (var chunks = new Chunks(table);
                 var missing = new MissingRows(run.client, others, savesAgain)) {
             for (var chunk = chunks.next(); chunk != null; chunk = chunks.next()) {
-                var rows = chunk.rows();
+                var current = chunk;
                 var onlyMissing = missing.among(chunk);
-                loader.add(() -> prepare(rows, onlyMissing));
+                loader.add(() -> prepare(current, onlyMissing));
             }
             loader.finish();
             return chunks.stopped();
@@ -238,11 +241,13 @@ final class TableImport {
     }
 
     /** Runs on any thread. */
-    private ChunkLoader.Part prepare(List<TableRow> rows, UnaryOperator<Parsed> onlyMissing) {
+    private ChunkLoader.Part prepare(Chunks.Rows chunk, UnaryOperator<Parsed> onlyMissing) {
+        var rows = chunk.rows();
         var all = Parsed.of(rows);
         int read = all.size();
         contacts.note(all);
-        var missing = guarded.takeFrom(onlyMissing.apply(withoutStale(all)));
+        var fresh = idSpaces.map(it -> it.withoutTwins(all, chunk.number())).orElseGet(() -> withoutStale(all));
+        var missing = guarded.takeFrom(onlyMissing.apply(fresh));
         table.file().requireUnchanged();
         long readBytes = table.file().readBytes();
         return new ChunkLoader.Part(missing.events(), loaded -> {

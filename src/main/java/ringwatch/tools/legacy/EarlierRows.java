@@ -43,6 +43,7 @@ final class EarlierRows {
     private boolean thirdTookAlike(String column, String cell) {
         return switch (column) {
             case "time_zone" -> cell.isBlank();
+            case "bank" -> cell.isBlank() || !today.kind().hasValues();
             case "amount" -> readsAlike(column, cell);
             case "time" -> TimeCells.withoutZoneName(cell).equals(cell) && readsAlike(column, cell);
             case "currency" ->

@@ -55,6 +55,7 @@ abstract class ImportStory {
     volatile Runnable afterChunk = () -> {};
     volatile Predicate<String> isLost = _ -> false;
     Runnable onStarted = () -> {};
+    volatile List<String> banks = List.of();
     volatile boolean looksUpTransfers;
     volatile int largestBodyBytes;
     volatile long forgottenThrough;
@@ -192,6 +193,11 @@ abstract class ImportStory {
         var steps = path.split("/", -1);
         if (path.equals("/v1/retention")) {
             call.answer(200, "{\"records_forgotten_through\":" + forgottenThrough + "}");
+        } else if (path.equals("/v1/tokens")) {
+            var tokens = banks.stream().map(name -> Map.of("name", name, "role", "bank"));
+            call.answer(200, JsonMapper.shared().writeValueAsString(Map.of("items", tokens.toList())));
+        } else if (path.equals("/v1/totals")) {
+            call.answer(200, "{\"live_transfers\":" + readable.size() + "}");
         } else if (path.equals("/v1/rules")) {
             call.answer(200, "{\"second_approval_from\":null}");
         } else if (!steps[2].equals("imports")) {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
@@ -222,6 +223,17 @@ class MeaningsTest extends ImportStory {
         assertThat(load()).isFalse();
 
         assertThat(savedIds()).containsExactly("H1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"amount_usd", "Amount ($)", "amountCents"})
+    void anotherUnitInAPickedAmountsHeaderMustBeAnswered(String name) throws IOException {
+        writeHistory(name + ",Amount (€)", "7,9");
+
+        assertThatThrownBy(() -> load("--column=amount=" + name, "--ignore-other-columns"))
+                .hasMessageContaining("currency='EUR'");
+        assertThat(load("--column=amount=Amount (€)", "--ignore-other-columns")).isTrue();
+        assertThat(savedLegs()).containsExactly("A>B 900");
     }
 
     @Test

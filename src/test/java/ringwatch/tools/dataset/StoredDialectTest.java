@@ -179,6 +179,19 @@ class StoredDialectTest extends ImportStory {
     }
 
     @Test
+    void aHistorysBankThatItIgnoredStaysIgnored() throws IOException {
+        beganByRelease030(
+                FileKind.HISTORY,
+                HEADER.replace("payee_country", "bank")
+                        + row("H1", "north").repeat(ChunkLoader.CHUNK_EVENTS)
+                        + row("H2", "north"));
+
+        assertThat(load()).isTrue();
+
+        assertThat(savedIds()).containsExactly("H2");
+    }
+
+    @Test
     void aDialectKeepsTheFieldsThatRelease030Needs() throws IOException {
         Files.writeString(dir.resolve("history.csv"), DUMP);
 

@@ -1,0 +1,159 @@
+package ringwatch.tools.dataset;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.client.RingwatchClient;
+
+/**
+ * Keeps a history from saving a payment that the cluster has in another id space: {@code T1} as a bank's {@code NAME:T1}, or
+ * the reverse. Such a <i>twin</i> has the same accounts, amount and time. Safe on any thread.
+ *
+ * <p>A row with no bank may be any bank's, so a long history has too many twins to ask for. Past a bound, it asks for those of each
+ * chunk's newest and oldest rows, which is where two exports overlap, and for all of a chunk in which it finds one.
+ */
+final class IdSpaces {
+    static final int MAX_UNPROMPTED_LOOKUPS = 50_000;
+    private static final int NEWEST_ROWS = 3;
+    private static final int NAMED_BANKS = 5;
+
+    private final StoredRows stored;
+    private final boolean hasBankColumn;
+    private final Set<String> banks = new TreeSet<>();
+
+    /** Whether a row can have a twin at all. */
+    private final boolean mayHaveTwins;
+
+    private final Set<String> tokenless = ConcurrentHashMap.newKeySet();
+    private final AtomicLong twins = new AtomicLong();
+    private final AtomicLong unasked = new AtomicLong();
+
+    IdSpaces(RingwatchClient client, Table table) {
+        stored = new StoredRows(client);
+        hasBankColumn = !table.header().sourceOf(FileKind.BANK).equals(Source.NONE);
+        client.get("/v1/tokens")
+                .join()
+                .orThrow()
+                .json()
+                .required("items")
+                .valueStream()
+                .filter(token -> token.required("role").asString().equals("bank"))
+                .forEach(token -> banks.add(token.required("name").asString()));
+        mayHaveTwins = hasBankColumn || (!banks.isEmpty() && hasLiveTransfers(client));
+    }
+
+    /** Gives a chunk's rows that have no twin. */
+    Parsed withoutTwins(Parsed chunk, int number) {
+        var rows = hasBankColumn ? withoutMisspeltBanks(chunk) : chunk;
+        if (!mayHaveTwins || rows.events().isEmpty()) {
+            return rows;
+        }
+        var transfers = rows.events().stream().map(IdSpaces::transferOf).toList();
+        long lookups =
+                ((long) number * ChunkLoader.CHUNK_EVENTS + transfers.size()) * (hasBankColumn ? 1 : banks.size());
+        if (lookups > MAX_UNPROMPTED_LOOKUPS && haveTwins(ends(transfers)).isEmpty()) {
+            unasked.addAndGet(transfers.size());
+            return rows;
+        }
+        var doubled = haveTwins(transfers);
+        twins.addAndGet(doubled.size());
+        var lines = new HashSet<>(rows.lines());
+        doubled.forEach(index -> lines.remove(rows.lines().get(index)));
+        return rows.only(lines);
+    }
+
+    /** Once all chunks are through. */
+    Stream<String> notes() {
+        var notes = new ArrayList<String>();
+        if (twins.get() > 0) {
+            notes.add(twins + " rows are not saved again, since the cluster has them "
+                    + (hasBankColumn ? "from a history with no bank" : "in their banks' id spaces"));
+        }
+        if (!hasBankColumn && !banks.isEmpty()) {
+            notes.add("it has no column bank, so no bank can read or report its transfers");
+        }
+        if (unasked.get() > 0) {
+            notes.add("of " + unasked + " rows, only the newest and oldest in each " + ChunkLoader.CHUNK_EVENTS
+                    + " were looked for in " + (hasBankColumn ? "histories with no bank" : "the banks' id spaces"));
+        }
+        if (!tokenless.isEmpty()) {
+            notes.add("no bank's token is named " + String.join(" or ", new TreeSet<>(tokenless))
+                    + " yet. If the column bank has other names than the tokens, give --ignore-column bank");
+        }
+        return notes.stream();
+    }
+
+    /** Names compare exactly, so {@code NORTH}'s history would never meet the transfers of {@code north}. */
+    private Parsed withoutMisspeltBanks(Parsed chunk) {
+        var sound = new Parsed(chunk.problems());
+        for (int i = 0; i < chunk.events().size(); i++) {
+            var bank = Subject.senderOf(transferOf(chunk.events().get(i)).id());
+            boolean isUnknown = !bank.equals(Subject.HUB) && !banks.contains(bank);
+            var meant =
+                    isUnknown ? banks.stream().filter(bank::equalsIgnoreCase).findFirst() : Optional.<String>empty();
+            if (meant.isPresent()) {
+                chunk.problems()
+                        .put(
+                                chunk.lines().get(i),
+                                new BadInput("bank", bank, meant.get() + ", as its token is named").getMessage());
+                continue;
+            } else if (isUnknown && tokenless.size() < NAMED_BANKS) {
+                tokenless.add(BadInput.shown(bank));
+            }
+            sound.add(chunk.events().get(i), chunk.lines().get(i));
+        }
+        return sound;
+    }
+
+    /** The indexes of those that have one. */
+    private List<Integer> haveTwins(List<Transfer> transfers) {
+        var found =
+                stored.samePayments(transfers.stream().flatMap(this::twinsOf).toList());
+        return IntStream.range(0, transfers.size())
+                .filter(i -> !found.isEmpty() && twinsOf(transfers.get(i)).anyMatch(found::contains))
+                .boxed()
+                .toList();
+    }
+
+    private Stream<Transfer> twinsOf(Transfer row) {
+        return hasBankColumn && !Subject.senderOf(row.id()).equals(Subject.HUB)
+                ? Subject.inHubsSpace(row.id()).map(row::under).stream()
+                : banks.stream().map(bank -> row.under(Name.of(bank + ":" + row.id())));
+    }
+
+    private static List<Transfer> ends(List<Transfer> transfers) {
+        var byTime = transfers.stream()
+                .sorted(Comparator.comparingLong(Transfer::timeMicros))
+                .toList();
+        return Stream.concat(
+                        Stream.of(byTime.getFirst()), byTime.reversed().stream().limit(NEWEST_ROWS))
+                .toList();
+    }
+
+    private static Transfer transferOf(Event row) {
+        return ((Event.History) row).transfer();
+    }
+
+    private static boolean hasLiveTransfers(RingwatchClient client) {
+        return client.get("/v1/totals")
+                        .join()
+                        .orThrow()
+                        .json()
+                        .required("live_transfers")
+                        .asLong()
+                > 0;
+    }
+}
