@@ -3,7 +3,6 @@ package ringwatch.base.input;
 import java.util.BitSet;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 
 /** The codes that an IBAN or a BIC can carry: those of ISO 3166, and Kosovo's. */
 public final class CountryCodes {
@@ -41,14 +40,6 @@ public final class CountryCodes {
                     MEANT.containsKey(code) ? MEANT.get(code) + ", its code in ISO 3166" : Names.A_COUNTRY);
         }
         return code;
-    }
-
-    /** Takes a code of two or three letters, or an English name. */
-    public static Optional<String> meantBy(String text) {
-        var given = text.strip().toUpperCase(Locale.ROOT);
-        return given.length() == 2
-                ? Optional.of(MEANT.getOrDefault(given, given)).filter(code -> startsAt(code, 0))
-                : CountryNames.codeOf(given);
     }
 
     /** Any two letters, as an earlier release may have stored them. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,10 +21,6 @@ public final class Currencies {
     private static final Set<String> OTHER_UNITS =
             NonValues.words("EURO EUROS YEN BTC ETH USDT USDC CENT CENTS PENCE MINOR MINORUNITS THOUSANDS MILLIONS");
 
-    /** Much traded, and no word or name besides, as {@code BOB}, {@code CUP}, {@code PHP} and {@code TRY} are. */
-    private static final Set<String> UNMISTAKABLE =
-            NonValues.words("EUR USD GBP JPY CHF CNY HKD SGD NZD AUD CAD INR KRW BRL MXN PLN CZK HUF SEK DKK ZAR");
-
     private static final Map<String, List<String>> OTHER_NAMES = Map.of(
             "EUR", List.of("\u20ac"),
             "USD", List.of("US$"),
@@ -35,15 +30,6 @@ public final class Currencies {
 
     private static final Pattern SIGN = Pattern.compile("\\p{Lu}{0,2}\\p{Sc}");
 
-    /** Loading every currency's name takes a while, and few rows need them. */
-    private static final class Known {
-        static final Set<String> SPELLINGS = CODES.stream()
-                .flatMap(code -> spellings(Currency.getInstance(code)))
-                .collect(Collectors.toUnmodifiableSet());
-    }
-
-    private static final Map<Currency, Set<String>> SIGNS = new ConcurrentHashMap<>();
-
     private Currencies() {}
 
     /** Such as {@code $} or {@code R$}. */
@@ -51,31 +37,9 @@ public final class Currencies {
         return SIGN.matcher(word).matches();
     }
 
-    /** Whether it is a sign that some country writes for this currency, and others perhaps for theirs. */
-    static boolean mayBeSignOf(Currency currency, String text) {
-        return isSign(text)
-                && SIGNS.computeIfAbsent(
-                                currency,
-                                _ -> Locale.availableLocales()
-                                        .map(currency::getSymbol)
-                                        .collect(Collectors.toUnmodifiableSet()))
-                        .contains(text);
-    }
-
-    /** Whether the text is known as a spelling of any currency or unit of money. */
-    static boolean isKnown(String text) {
-        var word = Names.upperCaseWithoutSpaces(text);
-        return isUnit(word) || isSign(word) || Known.SPELLINGS.contains(word);
-    }
-
     /** Whether a word in upper case is a currency's code, or another unit in which money is counted. */
     public static boolean isUnit(String word) {
         return CODES.contains(word) || OTHER_UNITS.contains(word);
-    }
-
-    /** Whether the text, in any letter case, is a currency wherever it stands. */
-    public static boolean isUnmistakable(String text) {
-        return text.length() == 3 && UNMISTAKABLE.contains(text.toUpperCase(Locale.ROOT));
     }
 
     /** Takes its code or number in ISO 4217, or its English name. */

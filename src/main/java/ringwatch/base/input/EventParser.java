@@ -56,7 +56,7 @@ public final class EventParser {
 
     /** Puts {@code idPrefix}, such as a bank's {@code NAME:}, before the id. It does not count toward the id's length. */
     public Transfer transfer(Fields row, String idPrefix) {
-        return transfer(row, idPrefix, true, row.qualifiers(States.LIVE), States.LIVE);
+        return transfer(row, idPrefix, true);
     }
 
     /**
@@ -64,25 +64,21 @@ public final class EventParser {
      * is bad even so.
      */
     public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
-        return withAnyNames(row, idPrefix, Qualifiers.NONE);
-    }
-
-    private Optional<Transfer> withAnyNames(Fields row, String idPrefix, Qualifiers qualifiers) {
         try {
-            return Optional.of(transfer(row, idPrefix, false, qualifiers, States.LIVE));
+            return Optional.of(transfer(row, idPrefix, false));
         } catch (BadInput _) {
             return Optional.empty();
         }
     }
 
-    private Transfer transfer(Fields row, String idPrefix, boolean strict, Qualifiers qualifiers, States states) {
+    private Transfer transfer(Fields row, String idPrefix, boolean strict) {
         BinaryOperator<String> asId = strict ? Names::id : Names::anyId;
         BinaryOperator<String> asAccount = strict ? Names::account : Names::anyAccount;
         var id = asId.apply("id", required(row, "id", Names.AN_ID));
         var payer = Name.of(asAccount.apply("payer", required(row, "payer", Names.AN_ID)));
         var payee = Name.of(asAccount.apply("payee", required(row, "payee", Names.AN_ID)));
         var amount = required(row, "amount", Amounts.AN_AMOUNT);
-        requirePlainMoney(row, qualifiers, amount, states);
+        requireCurrency(row);
         long amountMinor = Amounts.parse(amount, currency);
         var time = optional(row, "time", (_, text) -> text);
         int offsetMicros = time == null ? 0 : offsetMicros(row);
@@ -91,12 +87,7 @@ public final class EventParser {
                 payer,
                 payee,
                 amountMinor,
-                time == null
-                        ? 0
-                        : Math.min(
-                                (qualifiers.hasZone() ? qualifiers.time(row, time, zone) : time(row, time, strict))
-                                        + offsetMicros,
-                                Transfer.MAX_TIME_MICROS),
+                time == null ? 0 : Math.min(time(row, time, strict) + offsetMicros, Transfer.MAX_TIME_MICROS),
                 time == null,
                 optional(row, "payee_country", strict ? Names::country : CountryCodes::twoLetters),
                 fingerprint(row, offsetMicros),
@@ -114,18 +105,15 @@ public final class EventParser {
     /** Of an outcome. 0 if it has none. */
     public long amountIfAny(Fields row) {
         var amount = row.get("amount");
-        requirePlainMoney(row, Qualifiers.NONE, "", States.LIVE);
+        requireCurrency(row);
         return amount == null ? 0 : Amounts.parse(amount, currency);
     }
 
-    private void requirePlainMoney(Fields row, Qualifiers qualifiers, String amount, States states) {
+    private void requireCurrency(Fields row) {
         var code = optional(row, "currency", (_, text) -> text.strip());
         if (code != null) {
             Currencies.require(currency, "currency", code);
         }
-        qualifiers.requireCurrency(row, currency, code != null);
-        qualifiers.requireUnscaled(row, amount, currency);
-        qualifiers.requireState(row, states);
     }
 
     private static int offsetMicros(Fields row) {
@@ -159,7 +147,7 @@ public final class EventParser {
     }
 
     public Event.History history(Fields row) {
-        var transfer = transfer(row, "", true, row.qualifiers(States.SETTLED), States.SETTLED);
+        var transfer = transfer(row, "", true);
         if (transfer.stamped()) {
             throw BadInput.missing("time", Times.A_TIME);
         }
@@ -183,7 +171,6 @@ public final class EventParser {
 
     public Event.Identifier identifier(Fields row) {
         boolean remove = remove(row);
-        requireStateUnlessRemoved(row, States.NOT_ENDED);
         var given = required(row, "customer", Names.AN_ID);
         var customer = remove ? Names.anyId("customer", given) : Names.customer("customer", given);
         var kind = required(row, "kind", Names.A_KIND);
@@ -194,7 +181,6 @@ public final class EventParser {
 
     /** A subject is an identifier if it starts with a kind and a colon. Any other is an account, colon or not. */
     public Event.Flagged flag(Fields row) {
-        requireStateUnlessRemoved(row, States.ofFlag(row.get("flag")));
         var subject = required(row, "subject", "an account, or for exempt an identifier as kind:value");
         var flag = required(row, "flag", "mule or exempt");
         boolean mule = switch (Names.keyword(flag)) {
@@ -214,7 +200,6 @@ public final class EventParser {
     }
 
     public Event.HighRisk highRisk(Fields row) {
-        requireStateUnlessRemoved(row, States.HIGH_RISK);
         var text = required(row, "country", Names.A_COUNTRY);
         return remove(row)
                 ? new Event.HighRisk(CountryCodes.twoLetters("country", text), true)
@@ -228,12 +213,6 @@ public final class EventParser {
             case "false" -> false;
             default -> throw new BadInput(field, text, "true or false");
         };
-    }
-
-    private static void requireStateUnlessRemoved(Fields row, States states) {
-        if (!remove(row)) {
-            row.qualifiers(states).requireState(row, states);
-        }
     }
 
     private static boolean remove(Fields row) {

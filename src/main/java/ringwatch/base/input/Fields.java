@@ -13,19 +13,4 @@ public interface Fields {
     default Fields with(String field, @Nullable String text) {
         return name -> name.equals(field) ? text : get(name);
     }
-
-    /** The row's other columns or fields that change its meaning. */
-    default Qualifiers qualifiers() {
-        return Qualifiers.NONE;
-    }
-
-    /** Also those that only their values show, in a row of this sort. */
-    default Qualifiers qualifiers(States states) {
-        return qualifiers();
-    }
-
-    /** A qualifier's value as text, whatever its type. */
-    default @Nullable String anyValue(String name) {
-        return get(name);
-    }
 }

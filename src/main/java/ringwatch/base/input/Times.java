@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import ringwatch.base.model.Transfer;
 
-/** Times as RFC 3339 text and as microseconds since 1970. */
+/** Times as text and as microseconds since 1970. They are written in RFC 3339, and read in the {@link TimeSpellings} too. */
 public final class Times {
     static final String A_TIME = "an RFC 3339 time in the years 1970 to 2199, such as 2027-01-05T10:00:00Z";
 
@@ -58,7 +58,10 @@ public final class Times {
     static long parse(String text, Function<LocalDateTime, ZoneOffset> zone) {
         var time = text.endsWith("]") ? REGION.matcher(text.strip()).replaceFirst("") : text.strip();
         try {
-            long micros = fits(time, 0, TO_SECONDS) ? micros(time, zone) : -1;
+            long micros = micros(time, zone);
+            if (micros < 0) {
+                micros = inAnotherSpelling(time, zone);
+            }
             if (micros < 0 || micros > Transfer.MAX_TIME_MICROS) {
                 throw new BadInput("time", text, A_TIME);
             }
@@ -68,11 +71,24 @@ public final class Times {
         }
     }
 
+    /** Negative if the text is no time. */
+    private static long inAnotherSpelling(String text, Function<LocalDateTime, ZoneOffset> usual) {
+        var zoned = TimeSpellings.zoned(text).orElse(null);
+        Function<LocalDateTime, ZoneOffset> zone =
+                zoned == null ? usual : local -> Zones.onlyOffset(Zones.named("time", zoned.zone(), local), local);
+        return TimeSpellings.rewrite(zoned == null ? text : zoned.time(), TimeSpellings::isDayFirstByItself)
+                .map(plain -> micros(plain, zone))
+                .orElse(-1L);
+    }
+
     /**
      * Negative if the text is no time. The JDK's ISO formats are not RFC 3339: they refuse a space, a leap second and a
      * tenth decimal.
      */
     private static long micros(String time, Function<LocalDateTime, ZoneOffset> zone) {
+        if (!fits(time, 0, TO_SECONDS)) {
+            return -1;
+        }
         int fraction = TO_SECONDS.length() + 1;
         int end = TO_SECONDS.length();
         if (time.startsWith(".", end) && fits(time, fraction, "0")) {

@@ -48,11 +48,7 @@ public final class Zones {
             Australia/Sydney AEST +10 AEDT +11
             Pacific/Auckland NZST +12 NZDT +13""";
 
-    private static final Pattern LIKE_A_ZONE =
-            Pattern.compile("(?:UTC|GMT|[+-]\\d).*|Z|[A-Z]{1,3}T|.*/.*|.*\\b(?:TIME|PACIFIC|MOUNTAIN|CENTRAL|EASTERN)");
-
     private static final Pattern OTHER_ABBREVIATION = Pattern.compile("(?:UTC|GMT)(?:[+-].*)?|[ABCI]ST");
-    private static final Pattern WHOLE_OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
 
     private record Season(ZoneId region, ZoneOffset offset) {}
 
@@ -69,19 +65,6 @@ public final class Zones {
                 || OTHER_ABBREVIATION.matcher(word).matches();
     }
 
-    /** Whether the text is written as nothing but a zone is. {@code +44} may be a phone's prefix, and {@code EST} Estonia. */
-    static boolean isOne(String text) {
-        return ((text.startsWith("UTC") || text.startsWith("GMT")) && isAbbreviation(text))
-                || WHOLE_OFFSET.matcher(text).matches()
-                || REGION_IDS.containsKey(text.toUpperCase(Locale.ROOT));
-    }
-
-    /** Whether the text may be meant as a time zone, also one that cannot be read. */
-    static boolean mayName(String text) {
-        var name = text.toUpperCase(Locale.ROOT);
-        return ABBREVIATIONS.containsKey(name) || LIKE_A_ZONE.matcher(name).matches();
-    }
-
     /** As against an abbreviation, which holds only for a part of the year. */
     public static void requireRegionOrOffset(String field, String text) {
         var name = text.strip().toUpperCase(Locale.ROOT);
@@ -90,13 +73,8 @@ public final class Zones {
         }
     }
 
-    /** The offset that the zone had at this time. In the hour that its clocks repeat, it is the earlier of the two. */
-    public static ZoneOffset offsetAt(LocalDateTime time, String field, String text) {
-        return named(field, text, time).getRules().getOffset(time);
-    }
-
     /** Throws {@link BadInput} if the zone's clocks showed this time twice. */
-    static ZoneOffset onlyOffset(ZoneId zone, LocalDateTime time) {
+    public static ZoneOffset onlyOffset(ZoneId zone, LocalDateTime time) {
         if (zone.getRules().getValidOffsets(time).size() > 1) {
             throw new BadInput("time", time.toString(), "its offset too, since clocks in " + zone + " showed it twice");
         }
@@ -104,7 +82,7 @@ public final class Zones {
     }
 
     /** A region, or the offset that the text stands for at this time. */
-    static ZoneId named(String field, String text, LocalDateTime time) {
+    public static ZoneId named(String field, String text, LocalDateTime time) {
         var name = text.strip().toUpperCase(Locale.ROOT);
         var region = REGION_IDS.get(name);
         if (region != null) {
@@ -112,7 +90,7 @@ public final class Zones {
         }
         var season = ABBREVIATIONS.get(name);
         if (season == null) {
-            return CountedOffsets.read(field, text).orElseGet(() -> offset(field, text, name));
+            return offset(field, text, name);
         } else if (!season.region.getRules().isValidOffset(time, season.offset)) {
             // Many write CET all the year round, and some mean it.
             throw new BadInput(field, text, A_ZONE + ": " + season.region + " did not keep " + name + " on that day");
@@ -120,15 +98,8 @@ public final class Zones {
         return season.offset;
     }
 
-    /** Whether the text names a region whose clocks showed this time twice. */
-    public static boolean repeats(LocalDateTime time, String text) {
-        var region = REGION_IDS.get(text.strip().toUpperCase(Locale.ROOT));
-        return region != null
-                && ZoneId.of(region).getRules().getValidOffsets(time).size() > 1;
-    }
-
     /** Whether a zone may be so far from UTC. */
-    static boolean isInUse(double offsetSeconds) {
+    private static boolean isInUse(int offsetSeconds) {
         return offsetSeconds % QUARTER_HOUR_SECONDS == 0 && Math.abs(offsetSeconds) <= MAX_OFFSET_SECONDS;
     }
 

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
+import ringwatch.base.input.YearLast;
 import ringwatch.tools.dataset.Dialect.Conventions;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
@@ -82,7 +83,7 @@ final class DialectSurvey {
                 "time",
                 stated.dateOrder(),
                 cell -> form.readsBothWays(TimeCells.withoutZoneName(cell)),
-                cell -> form.shownBy(TimeCells.withoutZoneName(cell)));
+                cell -> TimeCells.orderShownBy(form, TimeCells.withoutZoneName(cell)));
     }
 
     /** The option is meant for such files alone, and must not change how the data set's others are read. */

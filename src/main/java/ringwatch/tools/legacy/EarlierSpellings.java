@@ -5,12 +5,13 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.YearLast;
 import ringwatch.tools.dataset.AmountCells;
 import ringwatch.tools.dataset.Dialect;
 import ringwatch.tools.dataset.ReadOptions;
 import ringwatch.tools.dataset.Table;
 import ringwatch.tools.dataset.TableRow;
-import ringwatch.tools.dataset.YearLast;
+import ringwatch.tools.dataset.TimeCells;
 
 /**
  * What the first two releases learnt of a history's spellings. The first, 0.1.0, read by its sample alone. The second put its
@@ -64,7 +65,9 @@ final class EarlierSpellings {
     /** They read a date with dots day first, whatever the option said. */
     private boolean settleAlike(String time, Dialect.Conventions today) {
         if (YearLast.DOTTED.fits(time)) {
-            var order = YearLast.DOTTED.readsBothWays(time) ? today.dottedOrder() : YearLast.DOTTED.shownBy(time);
+            var order = YearLast.DOTTED.readsBothWays(time)
+                    ? today.dottedOrder()
+                    : TimeCells.orderShownBy(YearLast.DOTTED, time);
             return !order.equals(Optional.of(ReadOptions.DateOrder.MDY));
         }
         return YearLast.SLASHED.readsBothWays(time)

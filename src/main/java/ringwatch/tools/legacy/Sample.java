@@ -4,13 +4,14 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import ringwatch.base.input.YearLast;
 import ringwatch.tools.dataset.AmountCells;
 import ringwatch.tools.dataset.ReadOptions;
 import ringwatch.tools.dataset.ReadOptions.DateOrder;
 import ringwatch.tools.dataset.ReadOptions.DecimalMark;
 import ringwatch.tools.dataset.Table;
 import ringwatch.tools.dataset.TableRow;
-import ringwatch.tools.dataset.YearLast;
+import ringwatch.tools.dataset.TimeCells;
 
 /** The spellings that a file's leading rows show, valid or not. Stored digests name them, so none of this may change. */
 final class Sample {
@@ -58,7 +59,7 @@ final class Sample {
             marks.add(
                     AmountCells.shownBy(amount),
                     AmountCells.readsBothWays(amount) && usualMark(amount).isEmpty());
-            orders.add(YearLast.SLASHED.shownBy(time), YearLast.SLASHED.fits(time));
+            orders.add(TimeCells.orderShownBy(YearLast.SLASHED, time), YearLast.SLASHED.fits(time));
         }
         return ++rows < FIRST_ROWS;
     }

@@ -1,9 +1,8 @@
-package ringwatch.tools.dataset;
+package ringwatch.base.input;
 
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import ringwatch.tools.dataset.ReadOptions.DateOrder;
 
 /** The dates in which the day or the month may come first, each with its time of day. */
 public enum YearLast {
@@ -16,7 +15,7 @@ public enum YearLast {
     private final Pattern form;
 
     YearLast(String mark) {
-        form = TimeCells.spelled("(?<a>\\d\\d?)" + mark + "(?<b>\\d\\d?)" + mark + "(?<y>\\d{4})");
+        form = TimeSpellings.spelled("(?<a>\\d\\d?)" + mark + "(?<b>\\d\\d?)" + mark + "(?<y>\\d{4})");
     }
 
     public boolean fits(String cell) {
@@ -30,14 +29,14 @@ public enum YearLast {
     }
 
     /** Empty unless only one of its first two numbers can be a month. */
-    public Optional<DateOrder> shownBy(String cell) {
+    public Optional<Boolean> showsDayFirst(String cell) {
         return parts(cell)
                 .filter(it -> first(it) > MONTHS != second(it) > MONTHS)
-                .map(it -> first(it) > MONTHS ? DateOrder.DMY : DateOrder.MDY);
+                .map(it -> first(it) > MONTHS);
     }
 
     Optional<Matcher> parts(String cell) {
-        return TimeCells.isPlain(cell)
+        return TimeSpellings.isPlain(cell)
                 ? Optional.empty()
                 : Optional.of(form.matcher(cell.strip())).filter(Matcher::matches);
     }
