@@ -24,10 +24,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What was stored in each format must keep opening. A failure here asks for a migration, not for a new archive. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7", "0.2.0"})
+@ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7", "0.2.0", "0.3.0"})
 class StoredClusterIT {
     private static final int POSITION_OF_THE_IMPORTED_FLAG = 7;
     private static final Set<String> WITH_NARROWER_SEEN = Set.of("0.1.0", "packs-v1", "fd837d6");
+    private static final Set<String> WITH_WEAK_ALERTS = Set.of("0.2.0", "0.3.0");
 
     @Parameter
     String format;
@@ -111,7 +112,7 @@ class StoredClusterIT {
                 ((ObjectNode) then).put("seen", POSITION_OF_THE_IMPORTED_FLAG);
             }
             // An account's transfers to itself have become a further group.
-            if (!format.equals("0.2.0") && path.startsWith("/v1/neighbours?kind=account")) {
+            if (!WITH_WEAK_ALERTS.contains(format) && path.startsWith("/v1/neighbours?kind=account")) {
                 then.withArrayProperty("groups").addObject().put("count", 0);
             }
             assertHasAllOf(then, now, path);
@@ -120,7 +121,7 @@ class StoredClusterIT {
 
     private List<String> storedAlerts() {
         var alerts = new ArrayList<>(List.of("R3/ring", "N1/mule", "N2/near_mule", "F2/high_risk_flow", "N3/mule"));
-        if (format.equals("0.2.0")) {
+        if (WITH_WEAK_ALERTS.contains(format)) {
             alerts.addAll(List.of("W3/ring", "F1/report"));
         }
         return alerts;

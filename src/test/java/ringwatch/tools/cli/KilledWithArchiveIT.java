@@ -1,0 +1,85 @@
+package ringwatch.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.tools.cli.StoredCluster.get;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Each entry that {@link StoredKill} left must be applied by the rules of its own format, from the log and from the archive. */
+@ParameterizedClass
+@ValueSource(strings = {"0.2.0", "0.3.0"})
+class KilledWithArchiveIT {
+    @Parameter
+    String release;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void unpack() throws Exception {
+        var stored = Path.of("src/test/resources/stored", release + "-killed.tar.gz");
+        StoredCluster.tar(
+                folder, "--no-same-owner", "-xzf", stored.toAbsolutePath().toString());
+    }
+
+    @Test
+    void itsLogReplaysAndItsArchiveGoesOnThroughTheUpgrade() throws Exception {
+        try (var _ = StoredCluster.takeTurn();
+                var cluster = new LocalCluster(folder, 5)) {
+            cluster.restart();
+
+            assertAnswersAsThen(cluster);
+            cluster.run("upgrade", "--finish").succeeded();
+            StoredCluster.submit(cluster, folder, "LATER,CY,MULE,5,\n");
+            cluster.run("archive", folder.resolve("archive"), "--once").succeeded();
+        }
+        try (var restored = restore()) {
+            assertThat(get(restored, "/v1/transfers/LATER").required("decision").asString())
+                    .isEqualTo("hold");
+            restored.run("audit").succeeded();
+        }
+    }
+
+    @Test
+    void itsArchiveContinuesItsBackup() throws Exception {
+        try (var cluster = restore()) {
+            assertAnswersAsThen(cluster);
+        }
+    }
+
+    private LocalCluster restore() throws Exception {
+        return LocalCluster.up(
+                folder.resolve("restored"),
+                5,
+                "--restore",
+                folder.resolve("backup"),
+                "--archive",
+                folder.resolve("archive"));
+    }
+
+    private void assertAnswersAsThen(LocalCluster cluster) throws Exception {
+        var answers = (ObjectNode) JsonMapper.shared().readTree(folder.resolve("answers.json"));
+        var waiting = idsIn(answers.remove("/v1/approvals"));
+        answers.forEachEntry((path, then) -> StoredClusterIT.assertHasAllOf(then, get(cluster, path), path));
+        // Format 4 did not say which token of the cluster's folder had asked, so the upgrade ends its request.
+        assertThat(idsIn(get(cluster, "/v1/approvals"))).isEqualTo(release.equals("0.2.0") ? List.of() : waiting);
+        cluster.run("audit").succeeded();
+    }
+
+    private static List<String> idsIn(JsonNode page) {
+        return page.required("items")
+                .valueStream()
+                .map(item -> item.required("id").asString())
+                .toList();
+    }
+}
