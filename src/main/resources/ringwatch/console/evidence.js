@@ -1,6 +1,7 @@
 // One alert's evidence: a picture in time order, and the same as a table.
 import { card, el, table } from "./dom.js";
 import { drawGraph } from "./graph.js";
+import { REASONS } from "./reasons.js";
 import { accountHref, endLink, link, money, short, span, stateChips, time } from "./show.js";
 import { traceCards } from "./trace.js";
 
@@ -17,13 +18,14 @@ const PER_ROW = 5;
  * @param {AbortSignal} signal
  */
 export function evidence(alert, signal) {
-  if (alert.kind === "report") return [traceCards(alert.subject.id, signal)];
+  const shape = REASONS[alert.kind].picture;
+  if (shape === "trace") return [traceCards(alert.subject.id, signal)];
   if (alert.legs.length < alert.transfers.length) {
     return [card("Cited transfers, of which some are forgotten", el("p", "", alert.transfers.join(", ")))];
   }
-  const toMule = alert.kind === "mule" || alert.kind === "near_mule";
+  const toMule = shape === "path";
   const steps = toMule ? stepsToMule(alert) : alert.legs.map(stepOf);
-  const isLow = alert.kind !== "ring" && steps.length < PER_ROW;
+  const isLow = shape !== "ring" && steps.length < PER_ROW;
   const picture = el("div", { className: isLow ? "graph low" : "graph", role: "img", ariaLabel: alert.summary });
   drawGraph(picture, signal, (graph) => {
     graph.add([
@@ -36,11 +38,9 @@ export function evidence(alert, signal) {
       location.hash = accountHref(account, step?.leg);
     });
   });
-  const title = toMule
-    ? "The path to the mule"
-    : alert.kind === "ring"
-      ? "The ring, in time order"
-      : "The trail, in time order";
+  const title = { path: "The path to the mule", ring: "The ring, in time order", trail: "The trail, in time order" }[
+    shape
+  ];
   return [
     card(
       title,
@@ -77,20 +77,15 @@ function stepsToMule(alert) {
 function nodesOf(alert, steps) {
   const first = steps[0]?.from ?? "";
   const accounts = alert.accounts.includes(first) ? alert.accounts : [first, ...alert.accounts];
-  const end = {
-    ring: "",
-    report: "",
-    mule: "mule",
-    near_mule: "mule",
-    high_risk_flow: `high-risk: ${alert.countries.join(", ")}`,
-  }[alert.kind];
+  const shape = REASONS[alert.kind].picture;
+  const end = { ring: "", trace: "", path: "mule", trail: `high-risk: ${alert.countries.join(", ")}` }[shape];
   return accounts.map((id, index) => {
     const isEnd = end !== "" && index === accounts.length - 1;
     const role = isEnd ? end : id !== first ? "" : end === "mule" ? "payer" : "start";
     return {
       data: { id, label: `${short(id)}\n${role}`.trim() },
       classes: isEnd ? "danger" : role && "start",
-      position: alert.kind === "ring" ? onRing(index, accounts.length) : inRows(index),
+      position: shape === "ring" ? onRing(index, accounts.length) : inRows(index),
     };
   });
 }

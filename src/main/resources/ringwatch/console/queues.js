@@ -3,6 +3,7 @@ import { act, alertLinks, deedsOn, explain, remark, resolveButtons } from "./act
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
+import { REASONS } from "./reasons.js";
 import { pauseNotice } from "./rules.js";
 import {
   age,
@@ -31,7 +32,6 @@ const VIEWS = {
   unresolved: "Unresolved",
   closed: "Closed",
 };
-const REASONS = ["ring", "mule", "near_mule", "high_risk_flow", "report"];
 
 /** @param {Visit} visit */
 export async function queuePage(visit) {
@@ -174,17 +174,16 @@ async function take(row, visit) {
 
 /** @param {Alert} alert */
 const describe = ({ kind, accounts }) =>
-  ({
-    ring: `Money went round ${counting(accounts.length, "account")}, back to ${accounts[0]}`,
-    mule: `Payment to the mule ${accounts.at(-1)}`,
-    near_mule: `Payment near the mule ${accounts.at(-1)}`,
-    high_risk_flow: `Trail of ${counting(accounts.length - 1, "leg")} to ${accounts.at(-1)}`,
-    report: `Reported payment to ${accounts.at(-1)}`,
-  })[kind];
+  REASONS[kind].describe({
+    first: accounts[0] ?? "",
+    last: accounts.at(-1) ?? "",
+    accounts: counting(accounts.length, "account"),
+    legs: counting(accounts.length - 1, "leg"),
+  });
 
 /** @param {Visit} visit */
 function filters(visit) {
-  const options = REASONS.map((value) => el("option", { value }, label(value)));
+  const options = Object.keys(REASONS).map((value) => el("option", { value }, label(value)));
   const reasons = el(
     "select",
     { name: "reasons", ariaLabel: "Reason" },

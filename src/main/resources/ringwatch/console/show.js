@@ -1,13 +1,10 @@
 // How amounts, times, ids and states look.
 import { el } from "./dom.js";
+import { REASONS } from "./reasons.js";
 
 /** @type {Record<string, [label: string, colour: string]>} */
 const WORDS = {
-  ring: ["Ring", "red"],
-  mule: ["Mule", "red"],
-  near_mule: ["Near a mule", "amber"],
-  high_risk_flow: ["High-risk trail", "amber"],
-  report: ["Reported", "red"],
+  ...Object.fromEntries(Object.entries(REASONS).map(([kind, { label, colour }]) => [kind, [label, colour]])),
   forgotten: ["May have gone on", "amber"],
   went_on: ["Some went on", "amber"],
   strong: ["Strong", "red"],

@@ -55,14 +55,8 @@ public record Alert(
     }
 
     public static String caseIdOf(Evidence evidence) {
-        var accounts = evidence.accounts();
-        return switch (evidence.kind()) {
-            case RING -> "ring-" + digest(accounts);
-            case MULE, NEAR_MULE -> "mule-" + digest(List.of(accounts.getLast()));
-            case HIGH_RISK_FLOW -> "flow-" + digest(List.of(accounts.getLast()));
-            case REPORT -> "report-" + digest(evidence.transfers());
-            case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
-        };
+        var kind = evidence.kind().caseKind();
+        return kind.idPrefix() + digest(kind.keyOf(evidence));
     }
 
     private static String digest(List<Name> accounts) {

@@ -64,7 +64,7 @@ final class Views {
             json.writeStringProperty("strength", evidence.strength());
             Json.strings(json, "transfers", evidence.transfers(), Name::toString);
             Json.strings(json, "accounts", evidence.accounts(), Name::toString);
-            if (evidence.kind() == Reason.MULE || evidence.kind() == Reason.NEAR_MULE) {
+            if (evidence.kind().caseKind().hasLinks()) {
                 Json.strings(json, "links", evidence.links(), link -> link);
             }
         };
@@ -85,13 +85,11 @@ final class Views {
 
     static Json.Members oneCase(StoredCase found) {
         var evidence = found.first().evidence();
-        var kind = evidence.kind() == Reason.NEAR_MULE ? Reason.MULE : evidence.kind();
-        var accounts = evidence.accounts();
-        var key = kind == Reason.RING ? accounts : accounts.subList(accounts.size() - 1, accounts.size());
+        var kind = evidence.kind().caseKind();
         return json -> {
             json.writeStringProperty("id", found.id());
             json.writeStringProperty("kind", kind.label());
-            Json.strings(json, "accounts", key, Name::toString);
+            Json.strings(json, "accounts", kind.accountsIn(evidence), Name::toString);
             json.writeStringProperty("opened_at", Times.format(found.first().madeAtMicros()));
             Json.strings(json, "alerts", found.alerts(), id -> id);
             if (found.moreAfter() != 0) {

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Reason;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.casework.CaseFile.Exhibit;
 
@@ -78,7 +77,7 @@ final class Exhibits {
     }
 
     private static boolean isTrail(Exhibit exhibit) {
-        return exhibit.alert().evidence().kind() == Reason.HIGH_RISK_FLOW;
+        return Explanation.of(exhibit).restsOnCountries();
     }
 
     private static Optional<Exhibit> exhibit(Alert alert, Kept kept) {

@@ -6,9 +6,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
-import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -101,59 +99,14 @@ final class Gradings {
     }
 
     private static Stream<Suspicion> suspicions(Exhibit exhibit, Rules rules) {
-        var evidence = exhibit.alert().evidence();
-        if (!evidence.weak() || !exhibit.isWhole()) {
-            return Stream.of();
-        }
-        var legs =
-                exhibit.gradedLegs(rules).stream().map(TransferFile::transfer).toList();
-        long now = exhibit.subject().transfer().timeMicros();
-        long window = Math.min(rules.busyWindowMicros(), Transfer.MAX_TIME_MICROS);
-        var period = new Times(Math.max(0, now - window), Math.min(Transfer.MAX_TIME_MICROS, now + window));
-        return switch (evidence.kind()) {
-            case RING ->
-                IntStream.range(0, legs.size()).mapToObj(i -> {
-                    var later = i == 0 ? legs.getLast() : legs.get(i);
-                    return isBusy(exhibit, rules, legs.get(i).payer(), betweenLegs(legs, i), later.amountMinor());
-                });
-            case HIGH_RISK_FLOW ->
-                legs.stream().skip(1).map(leg -> isBusy(exhibit, rules, leg.payer(), period, leg.amountMinor()));
-            case NEAR_MULE ->
-                Stream.concat(
-                        legs.stream()
-                                .flatMap(leg -> Stream.of(leg.payer(), leg.payee()))
-                                .filter(account ->
-                                        !account.equals(evidence.accounts().getLast()))
-                                .distinct()
-                                .map(account -> isBusy(exhibit, rules, account, period, 0)),
-                        evidence.links().stream()
-                                .filter(link -> !link.startsWith("customer:"))
-                                .distinct()
-                                .map(link -> new IsWidelyHeld(
-                                        Name.of(link), exhibit.alert().position())));
-            case MULE, TIMEOUT, REPORT -> Stream.of();
-        };
+        return exhibit.alert().evidence().weak()
+                        && exhibit.isWhole()
+                        && Explanation.of(exhibit) instanceof Explanation.Graded graded
+                ? graded.suspicions(exhibit, rules)
+                : Stream.of();
     }
 
-    /** For the payer of one of a ring's legs. */
-    private static Times betweenLegs(List<Transfer> ring, int leg) {
-        return new Times(
-                ring.get(Math.max(0, leg - 1)).timeMicros(), (leg == 0 ? ring.getLast() : ring.get(leg)).timeMicros());
-    }
-
-    /** A strong ring may have one busy account. A retention can leave just that one, of several that made a ring weak. */
-    static boolean busyAccountsExplain(Exhibit exhibit) {
-        var busy = exhibit.grading().busy();
-        if (exhibit.alert().evidence().kind() != Reason.RING || busy.size() != 1) {
-            return !busy.isEmpty();
-        }
-        var ring = exhibit.legs().stream().map(TransferFile::transfer).toList();
-        var between =
-                betweenLegs(ring, ring.stream().map(Transfer::payer).toList().indexOf(busy.getFirst()));
-        return between.toMicros - between.fromMicros > Rules.BUSY_SPAN_MICROS;
-    }
-
-    private static Suspicion isBusy(Exhibit exhibit, Rules rules, Name account, Times times, long amountMinor) {
+    static Suspicion isBusy(Exhibit exhibit, Rules rules, Name account, Times times, long amountMinor) {
         var uncounted = exhibit.transfers().map(TransferFile::position).toList();
         return new IsBusy(
                 account,

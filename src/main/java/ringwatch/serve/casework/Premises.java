@@ -8,7 +8,6 @@ import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Reason;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.query.AccountLookup;
 import ringwatch.store.reference.AccountState;
@@ -25,7 +24,8 @@ public final class Premises {
     static void read(Archive archive, Reads reads, List<TransferFile> files, Consumer<List<Premise>> done) {
         var rows = new ArrayList<Premise>();
         var flows = files.stream()
-                .filter(file -> file.caseOf(Reason.HIGH_RISK_FLOW).isPresent())
+                .filter(file -> file.findings().stream()
+                        .anyMatch(finding -> Explanation.of(finding.kind()).restsOnCountries()))
                 .toList();
         TrailCountries.read(archive, reads, flows, countries -> {
             for (int i = 0; i < flows.size(); i++) {

@@ -12,44 +12,13 @@ public final class Sentence {
     private Sentence() {}
 
     public static String of(CaseFile.Exhibit exhibit, Currency currency) {
-        var evidence = exhibit.alert().evidence();
-        var legs = exhibit.legs().stream().map(TransferFile::transfer).toList();
-        var paid = money(exhibit.subject().transfer(), currency);
-        if (!exhibit.isWhole()) {
-            return "%s was sent. Transfers that the alert cites have outlived the retention.".formatted(paid);
-        }
-        return switch (evidence.kind()) {
-            case RING ->
-                "%s left an account and %s came back through %s in %s."
-                        .formatted(
-                                money(legs.getFirst(), currency),
-                                money(legs.getLast(), currency),
-                                count(legs.size() - 1, "other account"),
-                                span(legs));
-            case HIGH_RISK_FLOW ->
-                "%s left an account and %s reached a high-risk country through %s in %s."
-                        .formatted(
-                                money(legs.getFirst(), currency),
-                                paid,
-                                count(legs.size() - 1, "other account"),
-                                span(legs));
-            case MULE ->
-                "%s was sent to %s, which was flagged as a mule."
-                        .formatted(paid, evidence.accounts().getFirst());
-            case NEAR_MULE ->
-                "%s was sent to an account %s from the mule %s."
-                        .formatted(
-                                paid,
-                                count(evidence.accounts().size() - 1, "step"),
-                                evidence.accounts().getLast());
-            case REPORT ->
-                "%s was sent to %s, and has been reported as fraud."
-                        .formatted(paid, evidence.accounts().getLast());
-            case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
-        };
+        return exhibit.isWhole()
+                ? Explanation.of(exhibit).summary(exhibit, currency)
+                : "%s was sent. Transfers that the alert cites have outlived the retention."
+                        .formatted(money(exhibit.subject().transfer(), currency));
     }
 
-    private static String money(Transfer transfer, Currency currency) {
+    static String money(Transfer transfer, Currency currency) {
         return money(transfer.amountMinor(), currency);
     }
 
@@ -60,7 +29,7 @@ public final class Sentence {
         return String.format(Locale.ROOT, "%,." + decimals + "f %s", amount, currency);
     }
 
-    private static String span(List<Transfer> legs) {
+    static String span(List<Transfer> legs) {
         return span(legs.getLast().timeMicros() - legs.getFirst().timeMicros());
     }
 

@@ -7,80 +7,37 @@ import static ringwatch.serve.casework.Sentence.span;
 import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import ringwatch.base.model.Action;
-import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
-import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.pipeline.sink.OutcomeSink;
 
 /** Says in one plain sentence why a finding is strong or weak. */
 public final class StrengthSentence {
     private final CaseFile.Exhibit exhibit;
-    private final Evidence evidence;
+    private final Explanation.Graded graded;
     private final Rules rules;
     private final Currency currency;
 
-    private StrengthSentence(CaseFile.Exhibit exhibit, Currency currency) {
+    private StrengthSentence(CaseFile.Exhibit exhibit, Explanation.Graded graded, Currency currency) {
         this.exhibit = exhibit;
-        this.evidence = exhibit.alert().evidence();
+        this.graded = graded;
         this.rules = exhibit.grading().rules();
         this.currency = currency;
     }
 
     public static String of(CaseFile.Exhibit exhibit, Currency currency) {
-        var sentence = new StrengthSentence(exhibit, currency);
-        return sentence.evidence.weak()
-                ? "Weak, because " + sentence.weakness() + "."
-                : "Strong, because " + sentence.strength() + ".";
-    }
-
-    private String strength() {
-        if (evidence.kind() != Reason.MULE && evidence.kind() != Reason.REPORT && !rules.graded()) {
-            return "the policy was strict, which makes every finding so";
+        var explanation = Explanation.of(exhibit);
+        var rules = exhibit.grading().rules();
+        if (explanation instanceof Explanation.Graded graded) {
+            if (exhibit.alert().evidence().weak()) {
+                return "Weak, because " + new StrengthSentence(exhibit, graded, currency).weakness() + ".";
+            } else if (!rules.graded()) {
+                return "Strong, because the policy was strict, which makes every finding so.";
+            }
         }
-        var others = count(rules.busyLimit(), "other transfer");
-        return switch (evidence.kind()) {
-            case MULE -> "a payment to a flagged mule always is";
-            case RING ->
-                "at most one of its accounts had more than %s of half that size or more between its two legs, and then those are within an hour"
-                        .formatted(others);
-            case HIGH_RISK_FLOW ->
-                "its last %d legs are within %s of this transfer, and no account between them had more than %s of half that size or more within %s"
-                        .formatted(rules.flowMinLegs(), span(recentMicros()), others, span(rules.busyWindowMicros()));
-            case NEAR_MULE -> strengthOfPath(others);
-            case REPORT -> "a report of fraud always is";
-            case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
-        };
-    }
-
-    private String strengthOfPath(String others) {
-        var link = "a shared customer, or an identifier that at most " + Rules.MAX_HOLDERS + " customers hold";
-        var transfer = "a transfer within %s of this one, whose accounts, the mule apart, had at most %s within %s"
-                .formatted(span(recentMicros()), others, span(rules.busyWindowMicros()));
-        if (carriesMuleMoney()) {
-            return "at least %s went from the mule to the payee, and no account that got it was busy with such sums before"
-                    .formatted(money(rules.muleMoneyMinor(), currency));
-        } else if (!exhibit.isWhole()) {
-            return "of a path whose transfers are no longer all kept";
-        } else if (evidence.transfers().isEmpty() || evidence.links().isEmpty()) {
-            return "each step is " + (evidence.links().isEmpty() ? transfer : link);
-        }
-        return "one step is " + link + ", and the other " + transfer;
-    }
-
-    /** The accounts run from the payee to the mule. */
-    private boolean carriesMuleMoney() {
-        var accounts = evidence.accounts();
-        return rules.muleMoneyMinor() != Rules.NO_AMOUNT
-                && IntStream.range(1, accounts.size())
-                        .allMatch(i -> exhibit.legs().stream()
-                                .map(TransferFile::transfer)
-                                .anyMatch(step -> step.payer().equals(accounts.get(i))
-                                        && step.payee().equals(accounts.get(i - 1))
-                                        && step.amountMinor() >= rules.muleMoneyMinor()));
+        return "Strong, because " + explanation.strength(exhibit, rules, currency) + ".";
     }
 
     private String weakness() {
@@ -97,7 +54,7 @@ public final class StrengthSentence {
     }
 
     private Optional<String> rejectedLeg() {
-        return exhibit.gradedLegs(rules).stream()
+        return graded.gradedLegs(exhibit, rules).stream()
                 .filter(leg -> leg.outcomes().entries().stream()
                         .allMatch(told -> told.position() > exhibit.alert().position()))
                 .flatMap(leg -> leg.history().resolution().stream())
@@ -108,7 +65,7 @@ public final class StrengthSentence {
     }
 
     private Optional<String> undoneLeg() {
-        return exhibit.gradedLegs(rules).stream()
+        return graded.gradedLegs(exhibit, rules).stream()
                 .flatMap(leg -> leg.outcomes().undoing().stream())
                 .filter(told -> told.position() < exhibit.alert().position())
                 .map(OutcomeSink.Told::outcome)
@@ -121,29 +78,25 @@ public final class StrengthSentence {
 
     private Optional<String> busyAccounts() {
         var busy = exhibit.grading().busy();
-        if (!Gradings.busyAccountsExplain(exhibit)) {
-            return Optional.empty();
-        }
-        var size = evidence.kind() == Reason.NEAR_MULE ? "" : " of half that size or more";
-        var between = "between its two legs" + (busy.size() == 1 ? ", which are over an hour apart" : "");
-        var when = evidence.kind() == Reason.RING ? between : "within " + span(rules.busyWindowMicros());
-        return Optional.of("%s %s more than %s%s %s, so this may be chance"
-                .formatted(
-                        listed(busy),
-                        busy.size() == 1 ? "had" : "each had",
-                        count(rules.busyLimit(), "other transfer"),
-                        size,
-                        when));
+        return busy.isEmpty()
+                ? Optional.empty()
+                : graded.busyWith(exhibit, rules)
+                        .map(counted -> "%s %s more than %s%s, so this may be chance"
+                                .formatted(
+                                        listed(busy),
+                                        busy.size() == 1 ? "had" : "each had",
+                                        count(rules.busyLimit(), "other transfer"),
+                                        counted));
     }
 
     private Optional<String> distantLeg() {
         long now = exhibit.subject().transfer().timeMicros();
-        return exhibit.gradedLegs(rules).stream()
+        return graded.gradedLegs(exhibit, rules).stream()
                 .map(TransferFile::transfer)
-                .filter(leg -> evidence.kind() != Reason.RING && Math.abs(leg.timeMicros() - now) > recentMicros())
+                .filter(leg -> graded.needsRecentLegs() && Math.abs(leg.timeMicros() - now) > recentMicros(rules))
                 .findFirst()
                 .map(leg -> "the transfer %s was made more than %s %s this one"
-                        .formatted(leg.id(), span(recentMicros()), leg.timeMicros() < now ? "before" : "after"));
+                        .formatted(leg.id(), span(recentMicros(rules)), leg.timeMicros() < now ? "before" : "after"));
     }
 
     private Optional<String> widelyHeldIdentifier() {
@@ -153,7 +106,7 @@ public final class StrengthSentence {
     }
 
     /** Only a transfer in the period can be recent. */
-    private long recentMicros() {
+    static long recentMicros(Rules rules) {
         return Math.min(rules.recentWindowMicros(), rules.busyWindowMicros());
     }
 

@@ -6,23 +6,23 @@ import ringwatch.base.model.Reason;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A set of findings as the bits of a short, so that one can be kept for each of many millions of transfers. The low byte has
- * their reasons, and the high byte marks those that are weak.
+ * A set of findings as the bits of an int, so that one can be kept for each of many millions of transfers. The low half has
+ * their reasons, and the high half marks those that are weak.
  */
 public final class Reasons {
     private Reasons() {}
 
     public static int of(Reason reason, boolean weak) {
-        return bit(reason) | (weak ? bit(reason) << Byte.SIZE : 0);
+        return bit(reason) | (weak ? bit(reason) << Short.SIZE : 0);
     }
 
     public static int weak(int reasons) {
-        return reasons >>> Byte.SIZE;
+        return reasons >>> Short.SIZE;
     }
 
     /** With the timeout, if there is one. */
     public static int strong(int reasons) {
-        return reasons & 0xFF & ~weak(reasons);
+        return reasons & 0xFFFF & ~weak(reasons);
     }
 
     public static int bit(Reason reason) {
@@ -57,6 +57,6 @@ public final class Reasons {
 
     /** The alerts that a row rules out. One that timed out rules out only a weak alert for a strong finding that it lists. */
     public static int surplusAlerts(int row, int alerted) {
-        return alerted & (has(row, Reason.TIMEOUT) ? strong(row) << Byte.SIZE : ~row);
+        return alerted & (has(row, Reason.TIMEOUT) ? strong(row) << Short.SIZE : ~row);
     }
 }

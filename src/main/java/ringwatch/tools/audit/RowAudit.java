@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
@@ -74,7 +73,7 @@ final class RowAudit {
         return listed(json, "reasons").equals(row.reasons())
                 && listed(json, "weak_reasons").equals(row.weakReasons())
                 && json.required("decision").asString().equals(row.decision().label())
-                && Collections.disjoint(row.weakReasons(), List.of(Reason.MULE, Reason.TIMEOUT))
+                && row.weakReasons().stream().allMatch(Reason::canBeWeak)
                 && !(Reasons.has(bits, Reason.MULE) && Reasons.has(bits, Reason.NEAR_MULE));
     }
 

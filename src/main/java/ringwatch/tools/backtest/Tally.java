@@ -26,7 +26,7 @@ final class Tally {
     static final List<String> DECISIONS =
             List.of(Decision.HOLD.label(), Decision.REVIEW.label(), Decision.APPROVE.label(), UNFINISHED);
     static final List<String> REASONS = Stream.of(Reason.values())
-            .filter(reason -> reason != Reason.TIMEOUT && reason != Reason.REPORT)
+            .filter(Reason::isFoundByCheck)
             .map(Reason::label)
             .toList();
 

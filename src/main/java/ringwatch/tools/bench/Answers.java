@@ -15,8 +15,8 @@ final class Answers {
     final Schedule schedule;
 
     private final long[] positions;
-    private final short[] reasons;
-    private final short[] alerted;
+    private final int[] reasons;
+    private final int[] alerted;
 
     /** One more than {@link #refusedMillis}. */
     private final char[] refused;
@@ -25,14 +25,14 @@ final class Answers {
         this.meridian = meridian;
         this.schedule = schedule;
         positions = new long[schedule.turns()];
-        reasons = new short[schedule.turns()];
-        alerted = new short[schedule.turns()];
+        reasons = new int[schedule.turns()];
+        alerted = new int[schedule.turns()];
         refused = new char[schedule.turns()];
     }
 
     void onRow(int turn, long position, int rowReasons) {
         positions[turn] = position;
-        reasons[turn] = (short) rowReasons;
+        reasons[turn] = rowReasons;
     }
 
     void onEnded(int turn, long refusedMillis) {
@@ -50,7 +50,7 @@ final class Answers {
     /** Says whether this was the first alert of its kind for the transfer. */
     boolean onAlert(int turn, Reason kind, boolean weak) {
         boolean first = !Reasons.has(alerted[turn], kind);
-        alerted[turn] = (short) (alerted[turn] | Reasons.of(kind, weak));
+        alerted[turn] |= Reasons.of(kind, weak);
         return first;
     }
 

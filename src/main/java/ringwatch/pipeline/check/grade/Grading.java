@@ -4,7 +4,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Evidence;
-import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Agenda;
@@ -60,7 +59,9 @@ public final class Grading {
     }
 
     public void onOrdinarySearchEnded(Optional<Evidence> found) {
-        if (found.isEmpty() || !subject.policy().rules().graded() || found.get().kind() == Reason.MULE) {
+        if (found.isEmpty()
+                || !subject.policy().rules().graded()
+                || !found.get().kind().canBeWeak()) {
             end(found);
         } else {
             synchronized (this) {

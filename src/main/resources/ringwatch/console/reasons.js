@@ -1,0 +1,43 @@
+// All that the console knows of each reason that raises an alert.
+
+/**
+ * @typedef {object} Reason
+ * @property {string} label
+ * @property {string} colour
+ * @property {(of: { first: string, last: string, accounts: string, legs: string }) => string} describe one line on an alert
+ * @property {"ring" | "path" | "trail" | "trace"} picture a path leads to a mule, and may have steps that are no transfers
+ */
+
+/** @type {Record<Kind, Reason>} */
+export const REASONS = {
+  ring: {
+    label: "Ring",
+    colour: "red",
+    describe: ({ accounts, first }) => `Money went round ${accounts}, back to ${first}`,
+    picture: "ring",
+  },
+  mule: {
+    label: "Mule",
+    colour: "red",
+    describe: ({ last }) => `Payment to the mule ${last}`,
+    picture: "path",
+  },
+  near_mule: {
+    label: "Near a mule",
+    colour: "amber",
+    describe: ({ last }) => `Payment near the mule ${last}`,
+    picture: "path",
+  },
+  high_risk_flow: {
+    label: "High-risk trail",
+    colour: "amber",
+    describe: ({ legs, last }) => `Trail of ${legs} to ${last}`,
+    picture: "trail",
+  },
+  report: {
+    label: "Reported",
+    colour: "red",
+    describe: ({ last }) => `Reported payment to ${last}`,
+    picture: "trace",
+  },
+};
