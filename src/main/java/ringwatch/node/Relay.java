@@ -29,7 +29,7 @@ final class Relay implements Follower.Listener {
     private final Expiry expiry;
     private final Rush rush;
     private IntConsumer formatListener = _ -> {};
-    private int format;
+    private int format = Formats.WRITTEN.oldest();
     private boolean begun;
 
     /** The wiring is given this relay, as the listener to the log. */

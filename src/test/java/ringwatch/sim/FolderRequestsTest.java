@@ -27,18 +27,7 @@ class FolderRequestsTest {
     }
 
     @Test
-    void itCanOnlyBeDeclinedAndANamedTokenCanAskInstead() {
-        assertThat(staff.answer(ada, ofFolder, true))
-                .isInstanceOfSatisfying(
-                        Fate.Refused.class,
-                        refused -> assertThat(refused.cause()).contains("rotated"));
-
-        assertThat(staff.answer(ada, ofFolder, false)).isInstanceOf(Fate.Counted.class);
-        assertThat(staff.answer(ada, ask(ben), true)).isInstanceOf(Fate.Counted.class);
-    }
-
-    @Test
-    void finishingTheUpgradeEndsItAndNoOther() {
+    void theUpgradeEndsItAndNoOther() {
         var his = ask(ben);
 
         cluster.ask(node -> node.controls().raiseFormat());

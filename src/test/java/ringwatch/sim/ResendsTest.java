@@ -143,14 +143,6 @@ class ResendsTest {
     }
 
     @Test
-    @KnownBug("In format 4, two copies of a UETR that come at once in different letter cases are both saved")
-    void soTheyAreInFormat4() {
-        cluster = SimulatedCluster.inFormat(4, 1);
-
-        twoSpellingsThatComeAtOnceAreOnePayment(true);
-    }
-
-    @Test
     void aCopyThatIsHeldBackUntilTheLogHasForgottenTheOtherSpellingIsNotSaved() {
         var far = cluster.followers().getFirst();
         var copies = new ArrayList<Transfer>();

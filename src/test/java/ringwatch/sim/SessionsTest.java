@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -84,8 +83,7 @@ class SessionsTest {
     }
 
     @Test
-    @KnownBug("Restoring a backup of format 4 ends its sessions with no item in the feed")
-    void soItHasIfTheBackupIsOfTheLastRelease() {
+    void soItHasIfTheBackupIsOfFormat4() {
         var old = SimulatedCluster.inFormat(4, 1);
         var oldStaff = new Staff(old);
         var admin = oldStaff.hire("ada", Grant.Role.ADMIN);

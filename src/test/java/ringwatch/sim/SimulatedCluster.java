@@ -105,7 +105,7 @@ final class SimulatedCluster {
         KnownBug.MustFail.checkAfterwards(this::healAndCheckSafety);
     }
 
-    /** As between the start of an upgrade and its finish. */
+    /** As between the start of an upgrade and its finish. Format 4 is only for what it leaves behind: see {@link LogOfFormat4}. */
     static SimulatedCluster inFormat(int format, long seed) {
         return inFormat(format, seed, Shape.FIVE_NODES);
     }

@@ -137,7 +137,8 @@ final class SimulatedMachine implements Machine, Transport {
 
     @Override
     public ReplicatedLog log() {
-        return host.config.restoredFrom() == null ? host.logMember : new RestoredLog(host.logMember);
+        var log = host.config.restoredFrom() == null ? host.logMember : new RestoredLog(host.logMember);
+        return host.config.firstFormat() == 4 ? LogOfFormat4.over(log) : log;
     }
 
     @Override

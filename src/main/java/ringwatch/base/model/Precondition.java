@@ -77,11 +77,6 @@ public record Precondition(long readAt, List<Thing> reads) {
                 .toList();
     }
 
-    /** As much of it as a log of format 4 can judge. */
-    public Precondition inFormat4() {
-        return without(Thing.Alerts.class).without(Thing.Row.class).without(Thing.Holders.class);
-    }
-
     public Precondition without(Class<? extends Thing> kind) {
         return new Precondition(
                 readAt, reads.stream().filter(read -> !kind.isInstance(read)).toList());

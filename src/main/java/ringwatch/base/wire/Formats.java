@@ -10,8 +10,8 @@ public record Formats(int oldest, int newest) {
 
     public static final int NEWEST = 6;
 
-    /** Those that can be in force while this release runs. */
-    public static final Formats WRITTEN = new Formats(4, NEWEST);
+    /** Those in which this release serves. It replays earlier ones, and the first entry that it writes ends them. */
+    public static final Formats WRITTEN = new Formats(5, NEWEST);
 
     /** Throws {@link NewerFormat}, naming {@code what}, if a later release brought the format. */
     public static int requireKnown(int format, String what) {

@@ -142,7 +142,7 @@ public final class Archives {
 
     private final List<Archive> archives = new ArrayList<>();
     private final List<Mark> marks = new ArrayList<>();
-    private int format;
+    private boolean standAlone;
     private long index;
     private long micros;
     private @Nullable Moment begun;
@@ -179,7 +179,7 @@ public final class Archives {
 
     /** Before the entry takes effect. */
     void onEntry(Envelope.Opened entry, Placement placement, int formatInForce) {
-        format = formatInForce;
+        standAlone = LogRule.ARCHIVES_STAND_ALONE.holdsIn(formatInForce);
         index = entry.index();
         micros = entry.wallMicros();
         bytes += entry.bytesOnOneOf(placement.members().size());
@@ -192,7 +192,7 @@ public final class Archives {
     }
 
     void onBackupBegan() {
-        begun = format >= 5 || state().unbroken().findAny().isEmpty() ? new Moment(index - 1, micros) : null;
+        begun = standAlone || state().unbroken().findAny().isEmpty() ? new Moment(index - 1, micros) : null;
     }
 
     void note(Note note) {
@@ -212,7 +212,7 @@ public final class Archives {
             case Note.BackedUp(var of) -> backup = backup == null || of.index > backup.index ? of : backup;
             case Note.Waived(long through) -> waivedThrough = Math.max(waivedThrough, Math.min(through, index));
             case Note.Forgotten _ -> {
-                if (format < 5) {
+                if (!standAlone) {
                     archives.clear();
                 }
             }
@@ -238,7 +238,7 @@ public final class Archives {
         }
         if (archives.size() < MOST) {
             archives.add(new Archive(
-                    archive.id, archive.afterIndex, archive.throughIndex, archive.atMicros, format >= 5 ? index : 0));
+                    archive.id, archive.afterIndex, archive.throughIndex, archive.atMicros, standAlone ? index : 0));
         }
     }
 }

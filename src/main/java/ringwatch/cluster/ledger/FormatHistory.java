@@ -8,6 +8,9 @@ public final class FormatHistory {
     /** The first whose beginning is kept. */
     private static final int FIRST = 3;
 
+    /** Its rules apply the entries of all earlier formats too. That must never change, whatever a release writes. */
+    private static final int OLDEST_RULES = 4;
+
     private final LongArrayList savedBefore;
 
     FormatHistory(LedgerState state) {
@@ -25,7 +28,7 @@ public final class FormatHistory {
 
     /** The newest format in which this state may be stored, so that a node can still go back to its last release. */
     public static int inForce(LedgerState state) {
-        return new FormatHistory(state).inForce();
+        return Math.max(new FormatHistory(state).inForce(), Formats.WRITTEN.oldest());
     }
 
     /** Whether a release of format 1 or 2 made the last entry in the state. */
@@ -45,9 +48,9 @@ public final class FormatHistory {
         }
     }
 
-    /** One that this release cannot write gives way to the oldest that it can, with its first entry. */
+    /** The format by whose rules the last entry was applied. */
     int inForce() {
-        return Math.max(reached(), Formats.WRITTEN.oldest());
+        return Math.max(reached(), OLDEST_RULES);
     }
 
     long savedBefore(int format, long lastPosition) {

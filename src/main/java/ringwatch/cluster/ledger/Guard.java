@@ -17,7 +17,8 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Pr
     /** The change that has to wait, if the event is one. */
     Optional<Guarded> of(Event event, Signature sender) {
         return rules.hasSecondApprovals()
-                ? loosening(event, sender).filter(change -> format >= 5 || waitsInFormat4(change))
+                ? loosening(event, sender)
+                        .filter(change -> LogRule.GUARDS_DATA.holdsIn(format) || waitsInFormat4(change))
                 : Optional.empty();
     }
 

@@ -115,16 +115,7 @@ public final class Ledger {
         Invariant.check(entry.index() > index, "entries come in order", entry.index());
         index = entry.index();
         var changes = new ArrayList<Change>();
-        boolean mayInheritOrphans = entry.format() > format || entry.term() > term;
-        if (format < 5 && entry.format() >= 5) {
-            preconditions.beginAlertsAfter(owed.alerts());
-            approvals.onFormat5(lastPosition);
-        }
-        formats.reach(entry.format(), lastPosition);
-        format = formats.inForce();
-        if (format >= 5 && mayInheritOrphans) {
-            approvals.endOrphans(lastPosition);
-        }
+        enterFormatOf(entry);
         policy = policy.inFormat(format);
         archives.onEntry(entry, placement, format);
         if (!ending.isReached(lastPosition)) {
@@ -178,6 +169,21 @@ public final class Ledger {
         return changes;
     }
 
+    private void enterFormatOf(Envelope.Opened entry) {
+        int before = format;
+        formats.reach(entry.format(), lastPosition);
+        format = formats.inForce();
+        if (LogRule.SHARES_RECENT_ALERTS.beginsBetween(before, format)) {
+            preconditions.beginAlertsAfter(owed.alerts());
+        }
+        if (LogRule.ENDS_ORPHANED_REQUESTS.beginsBetween(before, format)) {
+            approvals.onFormat5(lastPosition);
+        }
+        if (LogRule.ENDS_ORPHANED_REQUESTS.holdsIn(format) && (format > before || entry.term() > term)) {
+            approvals.endOrphans(lastPosition);
+        }
+    }
+
     public long index() {
         return index;
     }
@@ -195,7 +201,7 @@ public final class Ledger {
         return appliedThrough;
     }
 
-    /** The format in force: no node writes a later one. Any thread may ask. */
+    /** The format in force, which is that of the last entry: no node writes a later one. Any thread may ask. */
     public int format() {
         return format;
     }
@@ -319,7 +325,7 @@ public final class Ledger {
 
     /** Whether a handle would count now, from a node that knows the flags through a position. */
     public boolean takesParcels(long mulesThrough) {
-        return format >= 4 && parcels.hasRoom() && knowsAllMules(mulesThrough);
+        return parcels.hasRoom() && knowsAllMules(mulesThrough);
     }
 
     /** Ledgers that were stored in earlier formats do not know their last flag. */
@@ -354,7 +360,10 @@ public final class Ledger {
                 entry,
                 entry.term() > term,
                 () -> new Aging.Progress(
-                        checkedThrough(), owed.rows(), owed.alerts(), format >= 5 ? announcedThrough() : 0));
+                        checkedThrough(),
+                        owed.rows(),
+                        owed.alerts(),
+                        LogRule.NOTES_WHAT_IS_FORGOTTEN.holdsIn(format) ? announcedThrough() : 0));
         preconditions.forgetThrough(() -> aging.progressAtAge(RecentWrites.KEPT_MICROS));
         aging.beyond(policy.cutoff(), aging.retention(), lastPosition + 1, format)
                 .ifPresent(cutoff -> saveOwn(new Event.Forgot(cutoff), changes));
@@ -426,7 +435,7 @@ public final class Ledger {
                     preconditions.uuids().knowsAllAfter(batch.lookedUpAt));
         }
         var transfers = new SavedEvents.Batch(
-                format >= 5
+                LogRule.JOINS_SPELLINGS.holdsIn(format)
                         ? preconditions.uuids().inFirstSpellings(accepted.transfers(), lastPosition + 1)
                         : accepted.transfers());
         var events = SavedEvents.of(lastPosition + 1, transfers);
@@ -460,7 +469,7 @@ public final class Ledger {
         repeats.trails().note(taken, batch.chunk(), lastPosition);
         lastPosition += events.size();
         aging.onSaved(taken, lastPosition);
-        if (format >= 5 && isNew && batch.chunk() != null) {
+        if (LogRule.NOTES_WHAT_IS_FORGOTTEN.holdsIn(format) && isNew && batch.chunk() != null) {
             repeats.onSaved(batch.chunk().fileDigest(), lastPosition);
         }
         events.forEachHandle((handle, last) -> parcels.onSaved(handle.parcel(), last));
@@ -499,7 +508,8 @@ public final class Ledger {
                         .toList();
             }
             case Event.Flagged flagged when flagged.flag() == Flag.MULE -> parcels.onFlagged(saved.position());
-            case Event.TokenRevoked(var hash) when format >= 5 -> approvals.onRevoked(hash, saved.position());
+            case Event.TokenRevoked(var hash)
+            when LogRule.ENDS_ORPHANED_REQUESTS.holdsIn(format) -> approvals.onRevoked(hash, saved.position());
             case Event.Operated(var operation) -> operations.add(operation);
             case Event.RetentionChanged(var retention) -> aging.set(retention);
             case Event.ImportBegan(var digest, long position, var dialect) ->

@@ -189,8 +189,9 @@ public record LedgerState(
         var owed = decisions.owed.stream()
                 .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.recorded))
                 .toList();
-        // A backup of format 4 must give the same ledger as 0.2.0 makes of it.
-        var sessions = new FormatHistory(this).inForce() >= 5
+        // Every host must make the same ledger, and releases before format 6 did not list those of a backup of format
+        // 4.
+        var sessions = config.firstFormat() >= 6 || FormatHistory.formatOf(this) >= 5
                 ? grants.stream().filter(Grant::isSession).map(Grant::tokenHash).toList()
                 : List.<String>of();
         return new LedgerState(

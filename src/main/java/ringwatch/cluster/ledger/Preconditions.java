@@ -106,7 +106,7 @@ public final class Preconditions {
                 recent.state(),
                 settings.state(),
                 conditions.state(),
-                format >= 5 ? alerts.state() : null,
+                LogRule.SHARES_RECENT_ALERTS.holdsIn(format) ? alerts.state() : null,
                 uuids.state(),
                 uuids.forgottenThrough());
     }

@@ -50,13 +50,12 @@ public final class Keeper {
     @WireId(262)
     record Lost(Parcel parcel) {}
 
-    /** The answer of a node that does not have it. Sent since format 5. */
+    /** The answer of a node that does not have it. */
     @WireId(266)
     record Lacks(Parcel parcel) {}
 
     /** What the ledger said at one review. */
-    private record Duty(
-            List<Parcel> open, long floorIndex, List<Integer> retired, Succession succession, boolean isLackTold) {}
+    private record Duty(List<Parcel> open, long floorIndex, List<Integer> retired, Succession succession) {}
 
     private static final class Fetch {
         final Set<Integer> lacking = new HashSet<>();
@@ -139,11 +138,7 @@ public final class Keeper {
             if (!parcels.areAllReleased() || !files.isEmpty()) {
                 isReviewing = true;
                 var next = new Duty(
-                        parcels.open(),
-                        parcels.floorIndex(),
-                        ledger.placement().retired(),
-                        succession.get(),
-                        ledger.format() >= 5);
+                        parcels.open(), parcels.floorIndex(), ledger.placement().retired(), succession.get());
                 loop.execute(() -> review(next));
             }
         }
@@ -255,9 +250,6 @@ public final class Keeper {
             if (node != mesh.self() && !likely.contains(node)) {
                 mesh.send(node, new Lost(parcel));
             }
-            if (!now.isLackTold && !parcel.keepers().contains(node)) {
-                fetch.lacking.add(node);
-            }
         }
     }
 
@@ -267,9 +259,7 @@ public final class Keeper {
             mesh.send(from, new Keep(parcel, ParcelFiles.seal(parcel, chunks.get())), Transport.Way.BACKGROUND);
         } else {
             sound.remove(ParcelFiles.nameOf(parcel));
-            if (ledger.format() >= 5) {
-                mesh.send(from, new Lacks(parcel));
-            }
+            mesh.send(from, new Lacks(parcel));
         }
     }
 

@@ -301,6 +301,11 @@ public final class NodeProcess {
         var statusLog = new StatusLog(
                 config.rebuildAfter(), (level, text) -> LOG.atLevel(level).log(text));
         while (!until.isDone()) {
+            if (node.status().ready() && node.format() < Formats.WRITTEN.oldest()) {
+                // Any leader of this release would have raised it.
+                throw new IllegalStateException("The cluster is still in format " + node.format()
+                        + ". Start this node with the others' release, and run `upgrade --finish` with that first");
+            }
             statusLog.note(node.status(), node.peers(), node.placement().staying());
             aside.look(node.status(), node.peers(), System.nanoTime());
             LockSupport.parkNanos(WATCH_NANOS);

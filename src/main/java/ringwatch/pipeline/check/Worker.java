@@ -147,8 +147,7 @@ public final class Worker {
         if (node == mesh.self()) {
             onAssigned(node, new Assigned(positions, leftNanos));
         } else {
-            // Format 4 has no time left below zero.
-            mesh.send(node, new Assigned(positions, ledger.format() >= 5 ? leftNanos : Math.max(LATE, leftNanos)));
+            mesh.send(node, new Assigned(positions, leftNanos));
         }
     }
 

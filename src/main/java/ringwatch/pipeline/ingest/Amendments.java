@@ -39,8 +39,6 @@ public final class Amendments {
 
     private static final long LIFE_NANOS = Nanos.seconds(3);
 
-    private static final long SHORTEST_LIFE_NANOS = Nanos.millis(100);
-
     /** Chunks queue at the leader for long. */
     private static final long CHUNK_LIFE_NANOS = Nanos.seconds(10);
 
@@ -127,11 +125,6 @@ public final class Amendments {
         };
     }
 
-    /** For an offer that only this node can hold against all that it read, and only as it leaves. */
-    private long shortLifeNanos() {
-        return Math.clamp(3 * outbox.tripNanos(), SHORTEST_LIFE_NANOS, LIFE_NANOS);
-    }
-
     /** Also notices that this node has stood still. */
     private long nowNanos() {
         long now = loop.nowNanos();
@@ -203,17 +196,15 @@ public final class Amendments {
         }
 
         private void send(@Nullable String loggedToken, long now) {
-            var logged = ledger.format() >= 5 ? precondition : precondition.inFormat4();
             long lifeNanos = outbox.deadline().stretch(chunk == null ? LIFE_NANOS : CHUNK_LIFE_NANOS);
             isOffered = true;
             dueNanos = now + lifeNanos + MARGIN_NANOS;
-            var permit = ledger.permit(
-                    NANOSECONDS.toMicros(logged.equals(precondition) ? lifeNanos : shortLifeNanos()), loggedToken);
+            var permit = ledger.permit(NANOSECONDS.toMicros(lifeNanos), loggedToken);
             outbox.send(
                             chunk,
                             amendment.events(),
-                            ledger.format() >= 5 ? permit.naming(folderTokenHash.get()) : permit,
-                            logged,
+                            permit.naming(folderTokenHash.get()),
+                            precondition,
                             this::succeed,
                             this::offer)
                     .map(Amendments::receiptFor)

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.order;
 
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.mesh.Releases;
@@ -12,9 +13,9 @@ final class EntryFormat {
     private int wanted;
     private int sealed;
 
-    /** {@code first} is the format that the cluster was made in. A restored ledger is in its backup's until the first entry. */
+    /** {@code first} is the format that the cluster was made in. Until the first entry, a restored or upgraded ledger may be in an earlier one. */
     EntryFormat(Ledger ledger, Presence presence, int first) {
-        this.first = first;
+        this.first = Math.max(first, Formats.WRITTEN.oldest());
         this.ledger = ledger;
         this.presence = presence;
     }

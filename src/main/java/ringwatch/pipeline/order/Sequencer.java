@@ -131,11 +131,10 @@ public final class Sequencer {
     }
 
     private void enqueue(byte[] proposal) {
-        if (waitingBytes < MAX_WAITING_BYTES) {
-            Misfit.fit(proposal, ledger.format()).ifPresent(fitting -> {
-                waiting.add(fitting);
-                waitingBytes += fitting.length;
-            });
+        if (waitingBytes < MAX_WAITING_BYTES
+                && Misfit.of(proposal, ledger.format()).isEmpty()) {
+            waiting.add(proposal);
+            waitingBytes += proposal.length;
         }
     }
 

@@ -12,13 +12,13 @@ import ringwatch.base.config.Tokens;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.input.RuleValues;
+import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.FormerBanks;
-import ringwatch.serve.query.Results;
 
 /** Creates, lists, enables and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 final class TokenRoutes {
@@ -100,16 +100,10 @@ final class TokenRoutes {
     }
 
     /** A token that is not in force may still wait for its approval, or be an ended session whose requests wait. */
-    private CompletionStage<Reply> revokeWaiting(Call call, String id, Results.Waiting waiting) {
-        for (var request : waiting.requests()) {
+    private CompletionStage<Reply> revokeWaiting(Call call, String id, List<ApprovalRequest> waiting) {
+        for (var request : waiting) {
             if (request.change() instanceof Event.TokenGranted(var grant)
                     && grant.id().equals(id)) {
-                if (!waiting.endWithTheirGrant()) {
-                    throw new Problem(
-                            409,
-                            "id: this token still waits for its approval. Have the request " + request.id()
-                                    + " declined");
-                }
                 return revoke(call, grant);
             } else if (id.equals(request.signature().tokenId())) {
                 return save(call, new Event.TokenRevoked(id)).thenCompose(_ -> notInForce(call, id));

@@ -116,9 +116,7 @@ public final class ArchiveDesk {
                     return true;
                 })
                 .thenCompose(_ -> node.inquiries.<Answer>ofLedger(ledger -> new Answer.Standing(
-                        ledger.archives().state(),
-                        ledger.placement().members(),
-                        ledger.format() >= 5 ? ledger.format() : 0)))
+                        ledger.archives().state(), ledger.placement().members(), ledger.format())))
                 .thenApply(read -> read instanceof Read.Unavailable<Answer>(var cause)
                         ? new Answer.Unavailable(cause)
                         : ((Read.Found<Answer>) read).value());

@@ -25,7 +25,6 @@ public final class ArchiveWriter {
     private long length;
     private long afterIndex;
     private boolean isCopy;
-    private boolean isUnclaimed;
 
     /** Begins an archive on an empty shelf, and else goes on after the last sound block. */
     public ArchiveWriter(Shelf shelf, String cluster, String idIfNew, int segmentBytes) throws IOException {
@@ -42,9 +41,7 @@ public final class ArchiveWriter {
             throw new IOException(shelf.where() + " is the archive of another cluster, " + label.cluster()
                     + ". Each cluster needs a folder of its own, and so does a restored one");
         }
-        var claimed = shelf.claimedPlace();
-        isUnclaimed = claimed.isEmpty();
-        isCopy = !claimed.equals(place);
+        isCopy = !shelf.claimedPlace().equals(place);
         findEnd(Segment.namesOn(shelf));
     }
 
@@ -59,20 +56,6 @@ public final class ArchiveWriter {
     /** Whether its id may still be that of an archive which it was copied from. It takes one of its own when it next vouches. */
     boolean isCopy() {
         return isCopy;
-    }
-
-    /** Whether nothing says yet if it is the original. It must not vouch before {@link #settleClaim}. */
-    boolean isUnclaimed() {
-        return isUnclaimed;
-    }
-
-    /** In doubt it counts as a copy. But before format 5 it keeps its id, since the cluster could not forget that alone. */
-    void settleClaim(int formatInForce) throws IOException {
-        if (isUnclaimed && formatInForce < 5) {
-            shelf.claim(place);
-            isCopy = false;
-        }
-        isUnclaimed = false;
     }
 
     /** The cluster has heard this of the id. If that is more than this label vouches for, another folder has the id too. */

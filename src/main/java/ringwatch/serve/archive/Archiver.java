@@ -139,11 +139,10 @@ public final class Archiver {
                 onOtherHistory("its log ends before the archive's entry " + last.index());
             } else {
                 sources.learn(standing.members());
-                settleClaim(standing.format());
                 onStanding(standing.archives());
             }
             boolean hasLooked = note == null && answer instanceof Answer.Standing && !isRefused;
-            var next = hasLooked && isOneHistory && !writer.isUnclaimed() ? note() : null;
+            var next = hasLooked && isOneHistory ? note() : null;
             if (next != null) {
                 tell(next);
             } else {
@@ -164,14 +163,6 @@ public final class Archiver {
         } catch (IOException e) {
             onDiskFailed(e);
             return noted == null || writer.isCopy() ? null : new Archives.Note.Reached(noted);
-        }
-    }
-
-    private void settleClaim(int formatInForce) {
-        try {
-            writer.settleClaim(formatInForce);
-        } catch (IOException e) {
-            onDiskFailed(e);
         }
     }
 

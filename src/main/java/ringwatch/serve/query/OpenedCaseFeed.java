@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import ringwatch.base.model.Keys;
-import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.OpenedCases;
@@ -17,13 +16,10 @@ record OpenedCaseFeed(Keys keys, long after, int limit) {
     /** Each comes with its alert, which can name some kilobytes. */
     private static final int MAX_CASES = 1000;
 
-    /** It is empty until format 5, since a node of 0.2.0 cannot be asked. */
     CompletableFuture<Read<OpenedPage>> read(Inquiries inquiries) {
-        return inquiries.<Integer, OpenedPage>ofShards(Ledger::format, format -> (moment, reads, done) -> {
+        return inquiries.<OpenedPage>ofShards((moment, reads, done) -> {
             if (after > moment.lastPosition()) {
                 done.accept(new Read.Missing<>());
-            } else if (format < 5) {
-                done.accept(new Read.Found<>(new OpenedPage(List.of(), after, 0)));
             } else {
                 gather(reads, moment.lastPosition(), page -> done.accept(new Read.Found<>(page)));
             }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
@@ -147,8 +148,8 @@ public final class Queries implements Results {
     }
 
     @Override
-    public CompletableFuture<Read<Waiting>> waiting() {
-        return inquiries.ofLedger(now -> new Waiting(now.approvals().waiting().toList(), now.format() >= 5));
+    public CompletableFuture<Read<List<ApprovalRequest>>> waiting() {
+        return inquiries.ofLedger(now -> now.approvals().waiting().toList());
     }
 
     @Override

@@ -77,10 +77,8 @@ public interface Results {
     /** The tokens in force, oldest first, without the one that the cluster was created with. */
     CompletableFuture<Read<List<Grant>>> grants();
 
-    /** The requests that wait for a second approval, and whether revoking a token ends one that would grant it. */
-    record Waiting(List<ApprovalRequest> requests, boolean endWithTheirGrant) {}
-
-    CompletableFuture<Read<Waiting>> waiting();
+    /** The requests that wait for a second approval. */
+    CompletableFuture<Read<List<ApprovalRequest>>> waiting();
 
     /** The last position that is saved. */
     CompletableFuture<Read<Long>> endOfLog();

@@ -22,29 +22,16 @@ record Forgetting(RingwatchClient client, String cluster) {
 
     /** Gives those that it has dropped. Without a name, they are the ones that do not run. */
     List<Archive> forget(String name) throws InterruptedException {
-        var standing = standing();
-        var known = standing.archives();
+        var known = standing().archives();
         var chosen = name.isEmpty()
                 ? givenUp(known, () -> standing().archives(), BETWEEN_LOOKS)
                 : List.of(named(name, known));
-        if (standing.format() >= 5) {
-            for (var archive : chosen) {
-                Backup.tell(
-                        client,
-                        cluster,
-                        new Archives.Note.Dropped(archive.id()),
-                        now -> now.find(archive.id()).isEmpty());
-            }
-        } else if (!known.unbroken().allMatch(chosen::contains)) {
-            throw new Failure(
-                    "Until `upgrade --finish` the cluster can forget only all archives together, which could ruin"
-                            + " one that is to stay. Nothing was changed");
-        } else {
+        for (var archive : chosen) {
             Backup.tell(
                     client,
                     cluster,
-                    new Archives.Note.Forgotten(),
-                    now -> now.archives().isEmpty());
+                    new Archives.Note.Dropped(archive.id()),
+                    now -> now.find(archive.id()).isEmpty());
         }
         return chosen;
     }

@@ -18,6 +18,7 @@ import ringwatch.base.config.SealingKey;
 import ringwatch.base.config.Tokens;
 import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
@@ -401,8 +402,8 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
-    public CompletableFuture<Read<Waiting>> waiting() {
-        return found(new Waiting(List.of(), true));
+    public CompletableFuture<Read<List<ApprovalRequest>>> waiting() {
+        return found(List.of());
     }
 
     @Override

@@ -153,17 +153,6 @@ class ArchiveFilesTest {
         assertThat(idAfterRun(Files.move(original, path), 2)).isEqualTo(originalId);
     }
 
-    @Test
-    void anArchiveWithoutAPlaceKeepsItsIdIfItRunsBeforeFormat5AndItsLaterCopiesDoNot() throws IOException {
-        fill(writerOn(shelf), 1, 2);
-        shelf.claimed = "";
-
-        writerOn(shelf).settleClaim(4);
-
-        assertThat(fill(writerOn(shelf.copy()), 3, 3).id()).isNotEqualTo("id");
-        assertThat(fill(writerOn(shelf), 3, 3).id()).isEqualTo("id");
-    }
-
     private static String idAfterRun(Path path, long index) throws IOException {
         var folder = new FolderShelf(path);
         try (var _ = folder.lock()) {

@@ -58,7 +58,7 @@ public final class MuleCheck implements Check, Packer.Mules {
                 Optional.empty(),
                 Turns.UNCOUNTED,
                 heap,
-                Formats.WRITTEN::oldest,
+                () -> Probe.ANY_MULE_FORMAT - 1,
                 LongStream::empty);
     }
 

@@ -1,0 +1,46 @@
+package ringwatch.cluster.ledger;
+
+/**
+ * Each way in which a format applies the log differently from those before it. Logs and archives of every format are still replayed,
+ * so what the ledger does without a rule must never change.
+ */
+enum LogRule {
+    /** History is dated by its own times. */
+    DATES_HISTORY(4),
+    /** Payments that are dated ahead of their saving are noted. */
+    NOTES_DATED_AHEAD(5),
+    /** The limit that the retention of records puts on edges counts from their saving, and not from the history's own times. */
+    RECORDS_AGE_FROM_SAVING(5),
+    /** A cutoff says which transfers its alerts are about, and a file where its rows end. */
+    NOTES_WHAT_IS_FORGOTTEN(5),
+    /** All nodes know the same recent alerts. Before, each knew those since its own start. */
+    SHARES_RECENT_ALERTS(5),
+    /** A UUID in another letter case than a recent one is that id. */
+    JOINS_SPELLINGS(5),
+    /** Changes of data and banks' tokens can wait for a second name too. */
+    GUARDS_DATA(5),
+    /** A request ends with the sign-in, provider or token that it rests on. */
+    ENDS_ORPHANED_REQUESTS(5),
+    /** A request that comes again takes no further room, and one that is asked anew waits anew. */
+    KNOWS_REPEATED_REQUESTS(5),
+    /** The end of a session that another displaces is saved. */
+    SIGNS_DISPLACED_OUT(5),
+    /** Each archive is heard, forgotten and given a backup by itself. */
+    ARCHIVES_STAND_ALONE(5),
+    /** An outcome ends the requests to release its transfer. */
+    OUTCOMES_END_REQUESTS(6);
+
+    private final int since;
+
+    LogRule(int since) {
+        this.since = since;
+    }
+
+    boolean holdsIn(int format) {
+        return format >= since;
+    }
+
+    boolean beginsBetween(int before, int now) {
+        return !holdsIn(before) && holdsIn(now);
+    }
+}
