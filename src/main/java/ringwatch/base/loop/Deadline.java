@@ -15,12 +15,19 @@ public record Deadline(long extraNanos) {
 
     public static final Deadline USUAL = of(SHORTEST);
 
+    private static final Duration TIME_FOR_COLD_CODE = Duration.ofSeconds(5);
+
     public static Deadline of(Duration length) {
         if (length.compareTo(SHORTEST) < 0 || length.compareTo(LONGEST) > 0) {
             throw new IllegalArgumentException(
                     "The deadline must be " + SHORTEST + " to " + LONGEST + ", not " + length);
         }
         return new Deadline(length.minus(SHORTEST).toNanos());
+    }
+
+    /** Whether code that the JVM has not compiled yet would miss it. */
+    public boolean needsWarmCode() {
+        return length().compareTo(TIME_FOR_COLD_CODE) < 0;
     }
 
     public Duration length() {

@@ -33,7 +33,11 @@ final class NodeCommand implements Callable<Integer> {
         var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
         try (var _ = claim.take(dataFolder)) {
             var tls = folder.credentials(id);
-            new NodeProcess(folder, id, dataFolder).run(() -> Rehearsal.run(self, tls, dataFolder.resolve("warm-up")));
+            new NodeProcess(folder, id, dataFolder).run(() -> {
+ if (folder.config().deadline().needsWarmCode()) {
+ Rehearsal.run(self, tls, dataFolder.resolve("warm-up"));
+}
+});
         }
         return 0;
     }
