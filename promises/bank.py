@@ -47,7 +47,7 @@ class Bank:
 
     async def refer(self, path: str, row: Json) -> bool:
         """Saves a row of reference data. False means that a stray copy may be saved at an unknown position."""
-        body, sure = json.dumps(row | {"nonce": self._rng.getrandbits(48)}), True
+        body, sure = json.dumps(row | {"metadata": self._rng.getrandbits(48)}), True
         after = self._told if row.get("remove") else None
         while (call := await self._wire.call(self._node(), path, body, after=after)).status != 200:
             sure &= call.status in (NOT_SENT, 429)

@@ -34,10 +34,10 @@ final class NodeCommand implements Callable<Integer> {
         try (var _ = claim.take(dataFolder)) {
             var tls = folder.credentials(id);
             new NodeProcess(folder, id, dataFolder).run(() -> {
- if (folder.config().deadline().needsWarmCode()) {
- Rehearsal.run(self, tls, dataFolder.resolve("warm-up"));
-}
-});
+                if (folder.config().deadline().needsWarmCode()) {
+                    Rehearsal.run(self, tls, dataFolder.resolve("warm-up"));
+                }
+            });
         }
         return 0;
     }
