@@ -1,4 +1,5 @@
 package ringwatch.pipeline.ingest;
+import ringwatch.base.model.Subject;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -67,7 +68,10 @@ final class Identification {
         if (ledger.format() < 6) {
             ticket.transfer = Inquiry.inFormat5(ticket.transfer);
         }
-        if (!Inquiry.isNeededBy(ticket.transfer) && (open.isEmpty() || !open.containsKey(ticket.submission))) {
+        if (!ticket.transfer.stamped() && ledger.aging().mayBeInHistory(ticket.transfer.givenMicros())) {
+            ticket.idInHistory = Subject.inHubsSpace(ticket.transfer.id());
+        }
+        if (!ticket.needsInquiry() && (open.isEmpty() || !open.containsKey(ticket.submission))) {
             return false;
         }
         var inquiries = open.computeIfAbsent(ticket.submission, _ -> new ArrayDeque<>());

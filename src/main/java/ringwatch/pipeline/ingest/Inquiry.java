@@ -1,4 +1,5 @@
 package ringwatch.pipeline.ingest;
+import ringwatch.base.model.Event;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,12 +128,13 @@ final class Inquiry {
         if (unanswered > 0) {
             return;
         }
-        if (step == Step.NEW && tickets.stream().anyMatch(ticket -> isNeededBy(ticket.transfer))) {
+        if (step == Step.NEW && tickets.stream().anyMatch(Ticket::needsInquiry)) {
             step = Step.CATCHING_UP;
             unanswered++;
             barrier.accept(this::onAnswer);
         } else if (step == Step.NEW || step == Step.CATCHING_UP) {
             tickets.forEach(this::lookUpOtherIds);
+            tickets.forEach(this::lookUpInHistory);
             if (tickets.getFirst().submission.bringsNewNames) {
                 tickets.stream()
                         .filter(it -> !it.transfer.asRead().numberings().isEmpty())
@@ -180,6 +182,24 @@ final class Inquiry {
                         })));
             }
         }
+    }
+
+    /** It would be a leg twice. One that was saved before that history still gets its row. */
+    private void lookUpInHistory(Ticket ticket) {
+        var transfer = ticket.transfer;
+        ticket.idInHistory.ifPresent(id -> ifStored(id, past -> {
+            if (past.payment() instanceof Event.History(var imported) && isSamePayment(transfer, imported)) {
+                outcomes.put(ticket, new Outcome.Conflict(true));
+                ifStored(transfer.id(), _ -> outcomes.remove(ticket));
+            }
+        }));
+    }
+
+    private static boolean isSamePayment(Transfer live, Transfer imported) {
+        return live.payer().equals(imported.payer())
+                && live.payee().equals(imported.payee())
+                && live.amountMinor() == imported.amountMinor()
+                && (live.timeMicros() == imported.timeMicros() || live.givenMicros() == imported.timeMicros());
     }
 
     private void ifStored(Name id, Consumer<StoredTransfer> then) {
