@@ -1,5 +1,4 @@
 package ringwatch.pipeline.ingest;
-import ringwatch.base.model.Subject;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.sink.TransferLookup;

@@ -1,5 +1,4 @@
 package ringwatch.pipeline.ingest;
-import ringwatch.base.model.Event;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;

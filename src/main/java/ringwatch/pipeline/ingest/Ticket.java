@@ -1,6 +1,6 @@
 package ringwatch.pipeline.ingest;
-import java.util.Optional;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;

@@ -7,11 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.tools.cli.ChunkGate;
+import ringwatch.tools.dataset.ChunkLoader;
 
 /** Whatever became of earlier runs, each row of a file is stored, or is named with exit status 1. */
 class RepeatedImportsIT extends CaseworkStory {
@@ -27,30 +30,28 @@ class RepeatedImportsIT extends CaseworkStory {
         var taken = random.ints(0, ROWS).distinct().limit(30).boxed().toList();
         cluster.run("import", history("OLD", taken.size(), taken::get)).succeeded();
         long oldThrough = position();
-        long oldNanos = System.nanoTime();
-        // The cutoff moves on for as long as the retention below is set, and must not reach the new rows.
-        cluster.await("the old rows' age", () -> wouldForget("PT20S") >= oldThrough);
         var folder = history("NEW", ROWS, row -> row);
 
-        long stopAt = position() + 10 + random.nextInt(ROWS / 2);
-        var first = cluster.spawn("import", folder);
-        cluster.await("some chunks", () -> position() > stopAt);
-        first.process().destroyForcibly().waitFor();
-        forget("PT" + (System.nanoTime() - oldNanos) / 1_000_000_000 + "S", oldThrough);
+        ChunkGate.importAndKill(
+                cluster, folder, Set.of(3, 4), () -> position() >= oldThrough + 3 * ChunkLoader.CHUNK_EVENTS);
+        forget(oldThrough);
+        // The cutoff may have reached the first chunks too. With one saved after it, the file is not all forgotten.
+        long forgotten = position();
+        ChunkGate.importAndKill(cluster, folder, Set.of(4), () -> position() >= forgotten + ChunkLoader.CHUNK_EVENTS);
         var runs = List.of(cluster.spawn("import", folder), cluster.spawn("import", folder));
 
         for (var run : runs) {
             var result = run.finish();
-            var lost = taken.stream()
-                    .filter(row -> admin.get("/v1/transfers/T" + row).status() == 404)
-                    .toList();
-            assertThat(lost)
-                    .isNotEmpty()
-                    .allMatch(row -> result.err().contains("history.csv:" + (row + 2) + ": this is not stored"));
+            for (int row : taken) {
+                boolean hadLostItsId = row < 3 * ChunkLoader.CHUNK_EVENTS;
+                assertThat(admin.get("/v1/transfers/T" + row).status()).isEqualTo(hadLostItsId ? 404 : 200);
+                assertThat(result.err().contains("history.csv:" + (row + 2) + ": this is not stored"))
+                        .isEqualTo(hadLostItsId);
+            }
             assertThat(result.status()).isEqualTo(1);
         }
 
-        forget("PT1S", position());
+        forget(position());
         cluster.run("import", folder).succeeded();
         assertThat(admin.get("/v1/transfers/T0").status()).isEqualTo(404);
     }
@@ -93,20 +94,40 @@ class RepeatedImportsIT extends CaseworkStory {
         assertThat(admin.get("/v1/accounts/BACK").body()).contains("right");
     }
 
+    @Test
+    void aPaymentThatItsBankSendsTooIsOneLegInEitherOrderWithOrWithoutAColumnForTheBank() throws Exception {
+        var north = admin.as("bank", "north");
+        north.submit(timed("EARLY", "OA", "OB", "5", "10:00")).ok();
+        north.submit(timed("EARLY2", "OA", "OB", "5", "10:00")).ok();
+        var ids = List.of("EARLY", "LATE", "OTHER", "EARLY2", "LATE2");
+        IntFunction<String> line = row -> ids.get(row) + ",OA,OB,5,2027-01-04T10:00:00Z";
+
+        cluster.run("import", dataSet("history.csv", "id,payer,payee,amount,time", 3, line))
+                .succeeded();
+        cluster.run(
+                        "import",
+                        dataSet(
+                                "history.csv",
+                                "id,payer,payee,amount,time,bank",
+                                2,
+                                row -> line.apply(row + 3) + ",north"))
+                .succeeded();
+
+        north.submit(timed("LATE", "OA", "OB", "5", "10:00")).isProblem(409, "imported history");
+        north.submit(timed("LATE2", "OA", "OB", "5", "10:00")).isProblem(409, "imported history");
+        north.submit(timed("EARLY", "OA", "OB", "5", "10:00")).ok();
+        north.submit(timed("OTHER", "OA", "OB", "6", "10:00")).ok();
+        north.post("/v1/transfers/LATE2/report", "{'why':'a scam'}").ok();
+        assertThat(Stream.of("EARLY", "north%3ALATE", "EARLY2", "LATE2"))
+                .allMatch(id -> admin.get("/v1/transfers/" + id).status() == 404);
+    }
+
     private static long position() {
         return admin.get("/v1/imports").ok().get("position").asLong();
     }
 
-    private static long wouldForget(String age) {
-        return admin.post("/v1/retention", "{'records':'" + age + "','dry_run':true}")
-                .ok()
-                .get("records_forgotten_through")
-                .asLong();
-    }
-
-    private static void forget(String age, long through) throws InterruptedException {
-        admin.overwrite("/v1/retention", "{'records':'" + age + "','confirm':true}")
-                .ok();
+    private static void forget(long through) throws InterruptedException {
+        admin.overwrite("/v1/retention", "{'records':'PT1S','confirm':true}").ok();
         cluster.await(
                 "the cutoff",
                 () -> admin.get("/v1/retention")

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -115,9 +116,10 @@ class CommandsIT {
     void aResumedImportUndoesNoChangeThatWasMadeMeanwhile() throws Exception {
         write("accounts.csv", "account,customer\nRB,first\n" + lines(200_000, i -> "RA" + i + ",c") + "\nRB,last\n");
         write("flags.csv", "subject,flag,remove\nRA0,mule,true\n");
-        cluster.killOnce(
-                cluster.spawn("import", files),
-                "the first chunk",
+        ChunkGate.importAndKill(
+                cluster,
+                files,
+                Set.of(50),
                 () -> cluster.client().get("/v1/accounts/RB").join().status() == 200);
         cluster.client()
                 .post("/v1/flags", "{\"subject\":\"RA0\",\"flag\":\"mule\"}")
@@ -147,10 +149,12 @@ class CommandsIT {
         awaitWriters();
         long edgesBefore = edges();
 
-        cluster.killOnce(
-                cluster.spawn("import", files),
-                "the first chunk",
+        ChunkGate.importAndKill(
+                cluster,
+                files,
+                Set.of(50),
                 () -> cluster.client().transfer("K0").join().status() == 200);
+        assertThat(cluster.client().transfer("K100000").join().status()).isEqualTo(404);
         var resumed = cluster.run("import", files).succeeded();
 
         assertThat(resumed.out()).doesNotContain(" 0 saved earlier").contains(" 0 refused");

@@ -1,7 +1,6 @@
 package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -20,16 +19,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Data sets whose right answers were worked out apart from this code. Their accounts differ, so they share a cluster. */
 @Tag("samples")
 class SamplesIT {
     private static final Path BASIC = Path.of("../shared/examples/basic");
     private static final Path AMLSIM = Path.of("../shared/samples/amlsim-cycle200");
-
-    /** Each takes 150 ms at least, so these outlast a stall of seven seconds. */
-    private static final int MOST_TIMEOUTS = 50;
 
     @TempDir
     Path scratch;
@@ -62,32 +57,9 @@ class SamplesIT {
                     .filteredOn(alert -> alert.required("transfer").asString().equals(id(row)))
                     .map(alert -> alert.required("kind").asString())
                     .containsExactlyInAnyOrderElementsOf(reasons);
-            var inTime = decidedInTime(cluster, row, reasons);
-            assertThat(inTime.required("decision").asString()).isEqualTo(due.getField("decision"));
-            assertThat(reasons(inTime)).isEqualTo(reasons);
+            assertThat(row.required("decision").asString()).isEqualTo(due.getField("decision"));
+            assertThat(reasons(row)).isEqualTo(reasons);
         });
-    }
-
-    /**
-     * Any pause of a busy machine makes a row time out. The same payment is then made again under a new id, which in this sample
-     * has the same right answer.
-     */
-    private static JsonNode decidedInTime(LocalCluster cluster, JsonNode first, List<String> due) {
-        var row = first;
-        for (int again = 1; !row.has("decision") || reasons(row).contains("timeout"); again++) {
-            assertThat(row.path("decision").asString("")).isNotEqualTo("approve");
-            assertThat(reasons(row)).filteredOn(not("timeout"::equals)).isSubsetOf(due);
-            assertThat(again).as("timeouts of %s in a row", id(first)).isLessThan(MOST_TIMEOUTS);
-            var twin = ((ObjectNode) StoredCluster.get(cluster, "/v1/transfers/" + id(first)))
-                    .retain("payer", "payee", "amount", "time")
-                    .put("id", id(first) + "-" + again);
-            row = cluster.client()
-                    .submit(twin.toString().getBytes(UTF_8))
-                    .join()
-                    .orThrow()
-                    .json();
-        }
-        return row;
     }
 
     private static String id(JsonNode row) {
@@ -114,6 +86,7 @@ class SamplesIT {
                 .jsonLines();
 
         assertThat(rows.size()).isEqualTo(117_805);
+        assertThat(rows).noneMatch(row -> !row.has("decision") || reasons(row).contains("timeout"));
         cluster.awaitChecks();
         assertThat(ringAlerts(cluster)).hasSize(8).containsExactlyInAnyOrderElementsOf(closing);
     }
