@@ -21,6 +21,7 @@ import ringwatch.pipeline.ingest.Author;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.signin.Attempt;
+import ringwatch.serve.signin.Origin;
 import ringwatch.serve.signin.RelyingParty;
 import ringwatch.serve.signin.SignInFailed;
 import ringwatch.serve.signin.Visitor;
@@ -28,6 +29,10 @@ import ringwatch.serve.signin.Visitor;
 /** Turns the provider's word into a session, which is a token like any other. No later call waits for the provider. */
 final class SignInRoutes {
     private static final Map<String, String> UNCACHED = Map.of("cache-control", "no-store");
+    private static final String PASS = "ringwatch_pass";
+
+    /** With no path, it goes to the calls beside this one, also behind a proxy's prefix. 400 days are a browser's most. */
+    private static final String FOR_SIGNING_IN = "; Max-Age=34560000; HttpOnly; SameSite=Strict";
 
     private final Service service;
     private final RelyingParty party;
@@ -98,7 +103,14 @@ final class SignInRoutes {
                 .thenCompose(read -> call.read(
                         completedFuture(read),
                         Authenticator::unknownToken,
-                        session -> Reply.ok(ChangeViews.grant(session))));
+                        session -> Reply.ok(ChangeViews.grant(session)).with(passOf(session))));
+    }
+
+    private Map<String, String> passOf(Grant session) {
+        var key = service.folderSecrets().sealingKey();
+        return key == null
+                ? Map.of()
+                : Map.of("set-cookie", PASS + "=" + Origin.passOf(session.name(), key) + FOR_SIGNING_IN);
     }
 
     /** The ledger has the last word on the name, so the session is read back. */
@@ -106,7 +118,12 @@ final class SignInRoutes {
         var setting = required();
         var hash = Tokens.hash(attempt.token());
         var author = new Author(Author.NODE, call.arrivedNanos(), call.sender()::isWaiting);
-        var from = String.valueOf(call.request().remoteAddress().hostAddress());
+        var pass = call.request().getCookie(PASS);
+        var from = Origin.of(
+                String.valueOf(call.request().remoteAddress().hostAddress()),
+                pass == null ? null : pass.getValue(),
+                service.folderSecrets().sealingKey(),
+                call.sender()::isWaiting);
         return orProblem(party.finish(opened(setting), attempt, code, from))
                 .thenCompose(visitor ->
                         service.intake().save(new Amendment(List.of(signIn(visitor, hash, setting)), author)))

@@ -6,9 +6,6 @@ import com.nimbusds.oauth2.sdk.ParseException;
 import java.io.IOException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -18,18 +15,17 @@ import ringwatch.base.model.Provider;
 
 /** Runs the {@link CodeFlow} for callers who have no token yet, and so bounds what they can cost. Any thread may call. */
 public final class RelyingParty {
-    private static final int MAX_UNDER_WAY = 16;
-    private static final int MAX_FROM_ONE_ADDRESS = 8;
+    private static final int PLACES = 32;
+    private static final int PLACES_WITH_PASS = 8;
 
-    /** An address with no try under way is let in up to here, so a few that flood cannot keep it out. */
-    private static final int MAX_WITH_FIRST_TRIES = 128;
+    /** What the places take in eight seconds, which a browser still waits for. */
+    private static final int WAITING_FOR_EACH_PLACE = 16;
 
     private static final long DISCOVERY_KEPT_NANOS = Nanos.seconds(2);
     private static final Executor OWN_THREAD =
             work -> Thread.ofPlatform().name("sign-in").daemon().start(work);
 
-    /** A try that fails keeps its place for a while, which bounds the rate of made-up codes. */
-    private static final Executor AFTER_A_FAILURE = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final Executor AFTER_A_FAILURE = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
     private record Discovery(Provider provider, long beganNanos, CompletableFuture<CodeFlow> flow) {}
 
@@ -37,7 +33,8 @@ public final class RelyingParty {
         T take(ProviderLink link) throws IOException, ParseException;
     }
 
-    private final List<String> addressesUnderWay = new ArrayList<>();
+    private final Tries byAddress = tries(PLACES);
+    private final Tries byPass = tries(PLACES_WITH_PASS);
     private @Nullable Discovery last;
 
     /** Completes once the provider has described itself. Like the other futures, it fails with {@link SignInFailed}. */
@@ -50,16 +47,17 @@ public final class RelyingParty {
         return flowOf(provider).thenApplyAsync(flow -> flow.loginPage(attempt, asksAnew), executor);
     }
 
-    public CompletableFuture<Visitor> finish(Provider provider, Attempt attempt, String code, String fromAddress) {
-        if (!tryEnter(fromAddress)) {
-            return CompletableFuture.failedFuture(new SignInFailed(UNAVAILABLE, "too many sign-ins are under way"));
-        }
-        return flowOf(provider)
-                .thenCompose(flow -> ask(provider, link -> flow.finish(attempt, code, link)))
-                .whenComplete((_, failure) -> {
-                    Executor when = failure == null ? Runnable::run : AFTER_A_FAILURE;
-                    when.execute(() -> leave(fromAddress));
-                });
+    public CompletableFuture<Visitor> finish(Provider provider, Attempt attempt, String code, Origin origin) {
+        return (origin.hasPass() ? byPass : byAddress)
+                .inTurn(
+                        origin.name(),
+                        origin.isWaiting(),
+                        () -> flowOf(provider)
+                                .thenCompose(flow -> ask(provider, link -> flow.finish(attempt, code, link))));
+    }
+
+    private static Tries tries(int places) {
+        return new Tries(places, places * WAITING_FOR_EACH_PLACE, AFTER_A_FAILURE);
     }
 
     private synchronized CompletableFuture<CodeFlow> flowOf(Provider provider) {
@@ -70,17 +68,6 @@ public final class RelyingParty {
             last = new Discovery(provider, now, ask(provider, link -> CodeFlow.discover(provider, link)));
         }
         return last.flow;
-    }
-
-    private synchronized boolean tryEnter(String address) {
-        int own = Collections.frequency(addressesUnderWay, address);
-        return addressesUnderWay.size() < (own == 0 ? MAX_WITH_FIRST_TRIES : MAX_UNDER_WAY)
-                && own < MAX_FROM_ONE_ADDRESS
-                && addressesUnderWay.add(address);
-    }
-
-    private synchronized void leave(String address) {
-        addressesUnderWay.remove(address);
     }
 
     private static <T> CompletableFuture<T> ask(Provider provider, Step<T> step) {

@@ -9,6 +9,7 @@ import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
@@ -77,12 +78,19 @@ final class ProviderFront implements AutoCloseable {
     }
 
     String signedOn(Curve curve, JWTClaimsSet.Builder claims) throws GeneralSecurityException {
+        return signedOn(curve, new JWSHeader(JWSAlgorithm.EdDSA), KeyUse.SIGNATURE, claims);
+    }
+
+    String signedOn(Curve curve, JWSHeader header, KeyUse use, JWTClaimsSet.Builder claims)
+            throws GeneralSecurityException {
         var pair = KeyPairGenerator.getInstance(curve.getName()).generateKeyPair();
         var point = SubjectPublicKeyInfo.getInstance(pair.getPublic().getEncoded())
                 .getPublicKeyData()
                 .getBytes();
-        publish(new OctetKeyPair.Builder(curve, Base64URL.encode(point)).build());
-        var input = new SignedJWT(new JWSHeader(JWSAlgorithm.EdDSA), dated(claims)).getSigningInput();
+        publish(new OctetKeyPair.Builder(curve, Base64URL.encode(point))
+                .keyUse(use)
+                .build());
+        var input = new SignedJWT(header, dated(claims)).getSigningInput();
         var signature = Signature.getInstance("EdDSA");
         signature.initSign(pair.getPrivate());
         signature.update(input);

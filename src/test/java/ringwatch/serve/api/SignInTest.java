@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.LocalProvider.beginAt;
 import static ringwatch.serve.api.LocalProvider.claims;
 
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -16,7 +18,10 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -29,12 +34,26 @@ import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.config.SealingKey;
 import ringwatch.base.model.Event;
 import ringwatch.base.wire.Codec;
+import ringwatch.cluster.ledger.SignIns;
+import ringwatch.serve.signin.Origin;
 
 class SignInTest {
     private static final String ANA = claims("ana", "fraud");
 
+    private final AtomicInteger looksAtTheSetting = new AtomicInteger();
+
     @AutoClose
-    private final Served served = new Served();
+    private final Served served = new Served(
+            new FakeService() {
+                @Override
+                public Optional<SignIns.Setting> provider() {
+                    var setting = super.provider();
+                    looksAtTheSetting.incrementAndGet();
+                    return setting;
+                }
+            },
+            Optional.empty(),
+            Limits.DEFAULT);
 
     private final Caller admin = served.admin;
 
@@ -220,6 +239,56 @@ class SignInTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'alg':'EdDSA','typ':'JWT'}          | sig | 200
+            {'alg':'Ed25519'}                    | sig | 200
+            {'alg':'EdDSA','typ':'at+jwt'}       | sig | 401
+            {'alg':'EdDSA','crit':['x'],'x':1}   | sig | 401
+            {'alg':'Ed448'}                      | sig | 401
+            {'alg':'EdDSA'}                      | enc | 401
+            """)
+    void itsHeaderAndItsKeyAreCheckedAsAnyOthers(String header, String use, int status) throws Exception {
+        try (var front = new ProviderFront(provider, admin)) {
+            var answered = front.begin();
+            var claims = new JWTClaimsSet.Builder().audience("ringwatch").claim("nonce", answered.nonce());
+            front.idToken = front.signedOn(
+                    Curve.Ed25519,
+                    JWSHeader.parse(Caller.quoted(header)),
+                    KeyUse.parse(use),
+                    claims.claim("groups", "fraud"));
+
+            assertThat(answered.finishAt(admin).status()).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void aFloodOfMadeUpCodesFromHerOwnAddressKeepsNobodyOut() {
+        var first = beginAt(admin, "s1", ANA);
+        var again = beginAt(admin, "s1", ANA);
+        var madeUp = new LocalProvider.Answered(beginAt(admin, "s2", ANA).token(), "made-up", "");
+        var flood = IntStream.range(0, 100)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(() -> madeUp.finishAt(admin), Thread::startVirtualThread))
+                .toList();
+        CompletableFuture.anyOf(flood.toArray(CompletableFuture[]::new)).join();
+
+        var got = first.finishAt(admin);
+
+        got.ok();
+        var pass = got.header("set-cookie").split(";", 2)[0];
+        assertThat(Origin.of("", pass.split("=", 2)[1], served.node.secrets.sealingKey(), () -> true)
+                        .hasPass())
+                .isTrue();
+        admin.with(again.token())
+                .send(
+                        "POST",
+                        "/v1/session" + LocalProvider.REDIRECT + "&code=" + again.code(),
+                        new byte[0],
+                        request -> request.header("Cookie", pass))
+                .ok();
+        assertThat(flood).map(each -> each.join().status()).containsOnly(401);
+    }
+
+    @ParameterizedTest
     @CsvSource({"ringwatch, true, signed-ana", "other, true, another client", "ringwatch, false, Invalid signature"})
     void theUserInfoMayBeSigned(String audience, boolean isKeyPublished, String words) throws Exception {
         try (var front = new ProviderFront(provider, admin)) {
@@ -258,18 +327,18 @@ class SignInTest {
         var answered = beginAt(admin, "s1", ANA);
         provider.close();
         try (var _ = new ServerSocket(provider.port(), 100, InetAddress.getLoopbackAddress())) {
+            looksAtTheSetting.set(0);
             var tries = Stream.generate(() ->
                             CompletableFuture.supplyAsync(() -> answered.finishAt(admin), Thread::startVirtualThread))
-                    .limit(9)
+                    .limit(8)
                     .toList();
-            var first = CompletableFuture.anyOf(tries.toArray(CompletableFuture<?>[]::new));
-            ((Caller.Got) first.join()).isProblem(503, "too many sign-ins");
+            Served.await(() -> looksAtTheSetting.get() == 8);
 
             admin.submit(Caller.transfer("T1")).ok();
             admin.with("").get("/readyz").ok();
             admin.post("/v1/provider", "{'enabled':false}").ok();
 
-            assertThat(tries).filteredOn(CompletableFuture::isDone).hasSize(1);
+            assertThat(tries).noneMatch(CompletableFuture::isDone);
             assertThat(tries)
                     .filteredOn(each -> each.join().body().contains("has not answered in 8 s"))
                     .hasSize(8);

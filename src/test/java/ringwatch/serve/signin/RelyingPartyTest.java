@@ -8,44 +8,62 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
+import ringwatch.base.config.SealingKey;
 import ringwatch.base.model.Provider;
 
-/** Two addresses have made-up codes under way, at a provider that has not answered yet. */
+/** Made-up codes are under way, at a provider that has not answered yet. */
 class RelyingPartyTest {
+    private static final SealingKey KEY = new SealingKey("of this cluster");
+
     private final RelyingParty party = new RelyingParty();
 
     @AutoClose
     private ServerSocket silent;
 
     @BeforeEach
-    void flood() throws IOException {
+    void listen() throws IOException {
         silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
-        for (int i = 0; i < 100; i++) {
-            var _ = finishFrom("flood " + i % 2);
-        }
     }
 
     @Test
     void someoneAtAnotherAddressGetsHerTurn() {
-        assertThat(finishFrom("hers")).isNotDone();
+        flood(2000, 200);
+
+        assertThat(finishFrom("hers", null)).isNotDone();
     }
 
     @Test
-    @KnownBug(
-            value = "A flood of made-up codes keeps people at its own address from signing in",
-            failsWith = "too many sign-ins are under way")
     void soDoesSomeoneBehindTheSameProxy() {
-        assertThat(finishFrom("flood 0")).isNotDone();
+        flood(500, 1);
+
+        assertThat(finishFrom("flood 0", null)).isNotDone();
     }
 
-    private CompletableFuture<Visitor> finishFrom(String address) {
+    @Test
+    void noFloodKeepsOutSomeoneWhoHasSignedInBefore() {
+        flood(2000, 2000);
+
+        assertThat(finishFrom("flood 0", Origin.passOf("ana", KEY))).isNotDone();
+        for (var forged : List.of(Origin.passOf("ana", new SealingKey("other")), KEY.seal("x".repeat(32)), "%", "")) {
+            assertThat(finishFrom("flood 0", forged)).isCompletedExceptionally();
+        }
+    }
+
+    private void flood(int codes, int addresses) {
+        for (int i = 0; i < codes; i++) {
+            var _ = finishFrom("flood " + i % addresses, null);
+        }
+    }
+
+    private CompletableFuture<Visitor> finishFrom(String address, @Nullable String pass) {
         var issuer = "http://127.0.0.1:" + silent.getLocalPort();
         var provider =
                 new Provider(true, issuer, "hub", null, null, "", null, "groups", List.of("a"), List.of(), 1, false);
-        return party.finish(provider, new Attempt("token", URI.create(issuer)), "code", address);
+        var origin = Origin.of(address, pass, KEY, () -> true);
+        return party.finish(provider, new Attempt("token", URI.create(issuer)), "code", origin);
     }
 }
