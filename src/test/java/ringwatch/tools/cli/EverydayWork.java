@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import ringwatch.base.wire.Release;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
 import ringwatch.serve.iso.Messages;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Rounds of the requests that banks, analysts and admins make, each round over names of its own and through one node. */
@@ -38,19 +41,20 @@ final class EverydayWork {
         }
     }
 
-    /** Every node has applied the same log, so what it says of all rounds so far cannot depend on its release. */
+    /** Every node has applied the same log, so what it says of all rounds so far cannot depend on its release, but for added fields. */
     void assertAllNodesAgree() {
-        var answers = new ArrayList<List<String>>();
+        var byRelease = new HashMap<String, JsonNode>();
         for (var node : cluster.status()) {
+            var answers = JsonMapper.shared().createObjectNode();
             try (var client = new RingwatchClient(cluster.settingsOf(node.id()))) {
-                answers.add(reads.stream()
-                        .map(path -> path + " "
-                                + withoutCursor(
-                                        client.get(path).join().orThrow().json()))
-                        .toList());
+                reads.forEach(path -> answers.set(
+                        path, withoutCursor(client.get(path).join().orThrow().json())));
             }
+            assertThat((Object) answers).isEqualTo(byRelease.computeIfAbsent(node.version(), _ -> answers));
         }
-        assertThat(answers).allSatisfy(ofOne -> assertThat(ofOne).containsExactlyElementsOf(answers.getFirst()));
+        if (byRelease.size() > 1) {
+            StoredClusterIT.assertHasAllOf(byRelease.get(LastRelease.VERSION), byRelease.get(Release.VERSION), "");
+        }
     }
 
     /** The load moves the cursors. */

@@ -21,10 +21,9 @@ final class LastRelease {
     LastRelease(Path folder, LocalCluster cluster) throws IOException, InterruptedException {
         this.cluster = cluster;
         launcher = folder.resolve("ringwatch");
-        StoredCluster.tar(
-                Files.createDirectories(folder),
-                "-xzf",
-                SOURCES.toAbsolutePath().toString());
+        if (Files.notExists(launcher)) {
+            StoredCluster.tar(folder, "-xzf", SOURCES.toAbsolutePath().toString());
+        }
     }
 
     /** As {@link LocalCluster#run}. */

@@ -16,6 +16,10 @@ import ringwatch.tools.command.NodeClaim;
 class LastReleaseIT {
     private static final int NODES = 5;
 
+    /** So that it is built once. */
+    @TempDir
+    static Path lastRelease;
+
     @TempDir
     Path scratch;
 
@@ -26,9 +30,7 @@ class LastReleaseIT {
 
     @Test
     void aLoadedClusterOfTheLastReleaseGoesForwardBackAndForwardToTheNewFormat() throws Exception {
-        cluster = new LocalCluster(scratch, NODES);
-        try (var _ = cluster) {
-            last = new LastRelease(scratch.resolve("last"), cluster);
+        try (var _ = besideTheLastRelease()) {
             last.run("up", "--nodes", NODES, "--base-port", cluster.basePort(), "--wait", 180)
                     .succeeded();
             work = new EverydayWork(cluster);
@@ -44,6 +46,37 @@ class LastReleaseIT {
             roll.assertEveryRowIsRight(work.transfers());
             cluster.run("audit").succeeded();
         }
+    }
+
+    @Test
+    void aNodeEndsInAClusterThatHasNotFinishedItsLastUpgradeAndCanGoBack() throws Exception {
+        var stored = Path.of("src/test/resources/stored/0.2.0-killed.tar.gz").toAbsolutePath();
+        StoredCluster.tar(scratch, "--no-same-owner", "-xzf", stored.toString());
+        try (var _ = StoredCluster.takeTurn();
+                var _ = besideTheLastRelease()) {
+            last.run("up", "--wait", 180).succeeded();
+            int node = (cluster.leader() + 1) % NODES;
+            cluster.kill(node);
+
+            var early = cluster.start(node).finish();
+
+            assertThat(early.status()).isOne();
+            assertThat(early.out() + early.err()).contains("still in format 4", "upgrade --finish");
+            last.run("up", "--wait", 180).succeeded();
+            assertThat(last.run("upgrade", "--finish").succeeded().out()).contains("is in format 5");
+            cluster.kill(node);
+            cluster.start(node);
+            cluster.awaitReady(node);
+            cluster.run("audit").succeeded();
+        }
+    }
+
+    /** That knows no other deadline than the real one, so the stories judge the timeouts themselves. */
+    private LocalCluster besideTheLastRelease() throws Exception {
+        cluster = new LocalCluster(scratch, NODES).withRealDeadline();
+        cluster.provoke();
+        last = new LastRelease(lastRelease, cluster);
+        return cluster;
     }
 
     /** The first node has only old ones to copy from. */
