@@ -92,8 +92,7 @@ public final class Aging {
 
     /** The cutoff that a retention calls for now, if it is beyond the one in force. It would be saved at {@code position}. */
     public Optional<Cutoff> beyond(Cutoff inForce, Retention wanted, long position, int format) {
-        // Records age from their saving, and so does the limit that they put on edges. Format 4 dated that back too.
-        long datedMicros = format >= 5 ? wanted.wantedEdgesMicros() : wanted.edgesMicros();
+        long datedMicros = LogRule.RECORDS_AGE_FROM_SAVING.holdsIn(format) ? wanted.wantedEdgesMicros() : wanted.edgesMicros();
         var old = progressAtAge(wanted.recordsMicros());
         long edges = Math.max(inForce.edges(), Math.max(old.position, edgesAtAge(wanted, datedMicros)));
         long records = Math.max(inForce.records(), old.position);
@@ -154,7 +153,7 @@ public final class Aging {
     /** After {@link #onEntry}, with the position before the entry. */
     void date(Envelope.Opened entry, Agreement agreement, long lastPosition) {
         historyEnd.onEntry(entry, lastPosition);
-        if (dates == null && entry.format() >= 4) {
+        if (dates == null && LogRule.DATES_HISTORY.holdsIn(entry.format())) {
             dates = new HistoryDates();
             if (lastPosition > 0) {
                 dates.onUndated(clockMicros);
@@ -163,7 +162,7 @@ public final class Aging {
         if (dates != null && agreement == Agreement.AGREED) {
             dates.onAgreedTime(entry.wallMicros(), clockMicros);
         }
-        aheadOfMicros = dates != null && entry.format() >= 5 ? dates.wallAt(clockMicros) : Long.MAX_VALUE;
+        aheadOfMicros = dates != null && LogRule.NOTES_DATED_AHEAD.holdsIn(entry.format()) ? dates.wallAt(clockMicros) : Long.MAX_VALUE;
     }
 
     /** For each batch that may have transfers. */

@@ -189,8 +189,7 @@ public record LedgerState(
         var owed = decisions.owed.stream()
                 .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.recorded))
                 .toList();
-        // Every host must make the same ledger, and releases before format 6 did not list those of a backup of format
-        // 4.
+        // Every host must make the same ledger, and 0.3.0 did not list those of a backup of format 4.
         var sessions = config.firstFormat() >= 6 || FormatHistory.formatOf(this) >= 5
                 ? grants.stream().filter(Grant::isSession).map(Grant::tokenHash).toList()
                 : List.<String>of();

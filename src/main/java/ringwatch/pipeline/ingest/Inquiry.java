@@ -168,7 +168,7 @@ final class Inquiry {
     /** Its own id is ruled on once it is saved, so that matters here only beside another. */
     private void lookUpOtherIds(Ticket ticket) {
         var transfer = ticket.transfer;
-        if (ledger.format() >= 5 && !transfer.asRead().otherIds().isEmpty()) {
+        if (!transfer.asRead().otherIds().isEmpty()) {
             ticket.lookedUpAt = ledger.lastPosition();
         }
         for (var id : transfer.asRead().otherIds()) {
@@ -306,7 +306,7 @@ final class Inquiry {
                         Stream.of(transfer.id()),
                         transfer.asRead().otherIds().stream().limit(1))
                 .anyMatch(id -> Uuids.inSmallLettersIfNot(id).isPresent());
-        return hasCapitals && ledger.format() >= 5 ? transfer.respelt() : transfer;
+        return hasCapitals ? transfer.respelt() : transfer;
     }
 
     /** Ids compare exactly, unless one of them came as a UETR. */
