@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.serve.backup.Replay;
@@ -95,7 +95,6 @@ class SeveralArchivesTest {
     }
 
     @Test
-    @KnownBug("An archive that is stopped while a clone of its volume runs is outrun")
     void aCloneLeavesTheLogToAnOriginalThatHasNotRunSince() {
         var cluster = SimulatedCluster.withSeed(2, Shape.FIVE_NODES);
         var original = SimulatedArchiver.following(cluster);
@@ -107,6 +106,55 @@ class SeveralArchivesTest {
         cluster.runFor(ofSeconds(8));
 
         assertCatchesUp(cluster, original);
+    }
+
+    @Test
+    void aRestartOnTheSameMountHoldsNoLog() {
+        var cluster = SimulatedCluster.withSeed(2, Shape.FIVE_NODES);
+        var archiver = SimulatedArchiver.following(cluster);
+        long stoppedAt = archiver.copiedIndex;
+
+        archiver.start();
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(cluster.witness.trimmedThrough).isGreaterThan(stoppedAt);
+    }
+
+    @Test
+    void afterARemountTheLogIsHeldOnlyUpToTheBoundAndNoOtherArchiveIsListed() {
+        var cluster = SimulatedCluster.withSeed(2, Shape.FIVE_NODES);
+        var archiver = SimulatedArchiver.following(cluster);
+        long stoppedAt = archiver.copiedIndex;
+        archiver.shelf.mount = "after a reboot";
+
+        archiver.start();
+        while (archiver.copiedIndex < stoppedAt + SimulatedMachine.ENTRIES_FOR_ARCHIVES) {
+            cluster.runFor(ofSeconds(1));
+        }
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(cluster.witness.trimmedThrough).isGreaterThan(stoppedAt);
+        assertThat(known(cluster)).hasSize(1);
+        assertCatchesUp(cluster, archiver);
+    }
+
+    @Test
+    void anOriginalThatMayNotExistKeepsNoNodeFromLeaving() {
+        var cluster = ParcelsTest.inParcels(SimulatedCluster.withSeed(2, Shape.SIX_IMPATIENT_NODES));
+        var archiver = SimulatedArchiver.following(cluster);
+        archiver.shelf.mount = "after a reboot";
+        assertCatchesUp(cluster, archiver);
+        long forkedBy = archiver.copiedIndex;
+        new ParcelsTest.Loader(cluster)
+                .load(Stream.generate(cluster.world::harmless).limit(50).toList());
+        cluster.runFor(ofSeconds(1));
+        int keeper =
+                cluster.witness.ledger.parcels().open().getFirst().keepers().getLast();
+
+        new Operator(cluster).remove(keeper);
+        cluster.runUntil("it has left", () -> cluster.witness.placement().left().contains(keeper));
+
+        assertThat(cluster.witness.ledger.index()).isLessThan(forkedBy + SimulatedMachine.ENTRIES_FOR_ARCHIVES);
     }
 
     @Test

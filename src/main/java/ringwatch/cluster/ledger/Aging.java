@@ -92,7 +92,8 @@ public final class Aging {
 
     /** The cutoff that a retention calls for now, if it is beyond the one in force. It would be saved at {@code position}. */
     public Optional<Cutoff> beyond(Cutoff inForce, Retention wanted, long position, int format) {
-        long datedMicros = LogRule.RECORDS_AGE_FROM_SAVING.holdsIn(format) ? wanted.wantedEdgesMicros() : wanted.edgesMicros();
+        long datedMicros =
+                LogRule.RECORDS_AGE_FROM_SAVING.holdsIn(format) ? wanted.wantedEdgesMicros() : wanted.edgesMicros();
         var old = progressAtAge(wanted.recordsMicros());
         long edges = Math.max(inForce.edges(), Math.max(old.position, edgesAtAge(wanted, datedMicros)));
         long records = Math.max(inForce.records(), old.position);
@@ -162,7 +163,9 @@ public final class Aging {
         if (dates != null && agreement == Agreement.AGREED) {
             dates.onAgreedTime(entry.wallMicros(), clockMicros);
         }
-        aheadOfMicros = dates != null && LogRule.NOTES_DATED_AHEAD.holdsIn(entry.format()) ? dates.wallAt(clockMicros) : Long.MAX_VALUE;
+        aheadOfMicros = dates != null && LogRule.NOTES_DATED_AHEAD.holdsIn(entry.format())
+                ? dates.wallAt(clockMicros)
+                : Long.MAX_VALUE;
     }
 
     /** For each batch that may have transfers. */

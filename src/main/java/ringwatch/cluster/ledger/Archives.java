@@ -17,6 +17,9 @@ public final class Archives {
     /** An archive that starts this soon after a backup began still continues that backup. */
     private static final long BACKUP_HOLDS_MICROS = 300_000_000;
 
+    /** An archiver may run in a new machine each time. */
+    private static final int MOST_FORKS = 64;
+
     private static final long MARK_EVERY_BYTES = 16 << 20;
 
     /**
@@ -48,6 +51,9 @@ public final class Archives {
         }
     }
 
+    /** Where an archive stood when it came back on another mount. That may have been a clone, whose original needs the log from here. */
+    public record Fork(String id, long throughIndex) {}
+
     /** An entry's index and time. */
     public record Moment(long index, long micros) {}
 
@@ -73,6 +79,10 @@ public final class Archives {
         /** An operator gives one archive up. If it still runs, it comes back with its next note. */
         @Since(5)
         record Dropped(String id) implements Note {}
+
+        /** It goes on from a {@link Fork}. */
+        @Since(6)
+        record Remounted(String id) implements Note {}
     }
 
     /**
@@ -90,7 +100,8 @@ public final class Archives {
             long waivedThrough,
             long trimmedThrough,
             long bytes,
-            List<Mark> marks) {
+            List<Mark> marks,
+            @Since(6) List<Fork> forks) {
 
         public Optional<Archive> find(String id) {
             return archives.stream().filter(archive -> archive.id.equals(id)).findAny();
@@ -124,8 +135,17 @@ public final class Archives {
                                     .reduce(0, Math::max);
         }
 
-        /** For each archive, and for one that may yet continue a backup: the index above which it needs the log. */
+        public boolean hasForkAt(Archive archive) {
+            return forks.contains(new Fork(archive.id, archive.throughIndex));
+        }
+
+        /** The {@link #certainNeeds}, and those of the originals that forks may have left behind. */
         public Stream<Long> needs() {
+            return Stream.concat(certainNeeds(), forks.stream().map(Fork::throughIndex));
+        }
+
+        /** For each archive, and for one that may yet continue a backup: the index above which it needs the log. */
+        public Stream<Long> certainNeeds() {
             return Stream.concat(
                     unbroken().map(Archive::throughIndex),
                     Stream.ofNullable(begun).map(Moment::index));
@@ -142,6 +162,7 @@ public final class Archives {
 
     private final List<Archive> archives = new ArrayList<>();
     private final List<Mark> marks = new ArrayList<>();
+    private final List<Fork> forks = new ArrayList<>();
     private boolean standAlone;
     private long index;
     private long micros;
@@ -155,6 +176,7 @@ public final class Archives {
         if (state != null) {
             archives.addAll(state.archives);
             marks.addAll(state.marks);
+            forks.addAll(state.forks);
             index = state.last.index;
             micros = state.last.micros;
             begun = state.begun;
@@ -174,7 +196,8 @@ public final class Archives {
                 waivedThrough,
                 trimmedThrough,
                 bytes,
-                List.copyOf(marks));
+                List.copyOf(marks),
+                List.copyOf(forks));
     }
 
     /** Before the entry takes effect. */
@@ -216,7 +239,11 @@ public final class Archives {
                     archives.clear();
                 }
             }
-            case Note.Dropped(var id) -> archives.removeIf(archive -> archive.id.equals(id));
+            case Note.Dropped(var id) -> {
+                archives.removeIf(archive -> archive.id.equals(id));
+                forks.removeIf(fork -> fork.id.equals(id));
+            }
+            case Note.Remounted(var id) -> state().find(id).ifPresent(this::forkAt);
         }
     }
 
@@ -225,10 +252,20 @@ public final class Archives {
         long limit = state().trimLimit();
         long through = limit < index ? Math.min(allowedIndex, limit) : allowedIndex;
         trimmedThrough = Math.max(trimmedThrough, through);
+        forks.removeIf(fork -> fork.throughIndex < trimmedThrough);
         while (marks.size() > 1 && marks.get(1).index <= trimmedThrough) {
             marks.removeFirst();
         }
         return through;
+    }
+
+    private void forkAt(Archive archive) {
+        if (!state().isOutrun(archive) && !state().hasForkAt(archive)) {
+            forks.add(new Fork(archive.id, archive.throughIndex));
+            if (forks.size() > MOST_FORKS) {
+                forks.removeFirst();
+            }
+        }
     }
 
     /** One that is outrun stays, for the alert's sake, until a new one takes its place. */

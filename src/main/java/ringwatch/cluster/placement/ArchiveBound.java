@@ -62,10 +62,11 @@ public final class ArchiveBound {
         }
         lookedNanos = nowNanos;
         var archives = ledger.archives().state();
-        if (usedAfter(archives.trimLimit(), archives) <= 1) {
+        boolean forksGiveWay = !archives.forks().isEmpty() && parcelsHoldBackALeaver();
+        if (usedAfter(archives.trimLimit(), archives) <= 1 && !forksGiveWay) {
             return;
         }
-        long through = archives.needs()
+        long through = (forksGiveWay ? archives.certainNeeds() : archives.needs())
                 .filter(index -> usedAfter(index, archives) <= 1)
                 .reduce(ledger.index(), Math::min);
         archives.unbroken()
@@ -77,6 +78,13 @@ public final class ArchiveBound {
                         ledger.index() - archive.throughIndex(),
                         archives.bytesAfter(archive.throughIndex()) >> 20));
         propose.accept(new Proposal.Archival(new Archives.Note.Waived(through)));
+    }
+
+    /** An operator shall not wait for the sake of an archive that may not exist. */
+    private boolean parcelsHoldBackALeaver() {
+        return ledger.placement().retired().stream()
+                .anyMatch(node -> !ledger.placement().left().contains(node)
+                        && !ledger.parcels().keptBy(node).isEmpty());
     }
 
     /** From any thread: for an operator, a word on each archive. Empty if there is none. */

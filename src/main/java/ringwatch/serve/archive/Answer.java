@@ -36,7 +36,7 @@ public sealed interface Answer {
     /** The node lacks the file. It is open if the ledger, as of its index, counts on it. */
     record NoParcel(boolean isOpen, long ledgerIndex, long trimmedThrough) implements Answer {}
 
-    /** As of a moment after the request came. Only archivers of 0.3.0 look at the format in force. */
+    /** As of a moment after the request came. */
     record Standing(
             Archives.State archives,
             List<Member> members,

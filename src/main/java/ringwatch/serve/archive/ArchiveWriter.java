@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.serve.archive.Shelf.Mark;
 
 /** Adds blocks to an archive. A crash or a failed write at any line loses at most the block under way, and the next one takes its place. */
 public final class ArchiveWriter {
@@ -17,7 +18,6 @@ public final class ArchiveWriter {
 
     private final Shelf shelf;
     private final int segmentBytes;
-    private final String place;
     private final String idIfNew;
     private Label label;
     private ReplicatedLog.@Nullable Entry last;
@@ -25,15 +25,16 @@ public final class ArchiveWriter {
     private long length;
     private long afterIndex;
     private boolean isCopy;
+    private boolean isRemounted;
 
     /** Begins an archive on an empty shelf, and else goes on after the last sound block. */
     public ArchiveWriter(Shelf shelf, String cluster, String idIfNew, int segmentBytes) throws IOException {
         this.shelf = shelf;
         this.segmentBytes = segmentBytes;
-        this.place = shelf.place();
         this.idIfNew = idIfNew;
         if (shelf.list().isEmpty()) {
-            shelf.claim(place);
+            shelf.claim(Mark.PLACE);
+            shelf.claim(Mark.MOUNT);
             new Label(cluster, idIfNew, 0).writeTo(shelf);
         }
         label = Label.readFrom(shelf);
@@ -41,7 +42,8 @@ public final class ArchiveWriter {
             throw new IOException(shelf.where() + " is the archive of another cluster, " + label.cluster()
                     + ". Each cluster needs a folder of its own, and so does a restored one");
         }
-        isCopy = !shelf.claimedPlace().equals(place);
+        isCopy = !shelf.isClaimed(Mark.PLACE);
+        isRemounted = !shelf.isClaimed(Mark.MOUNT);
         findEnd(Segment.namesOn(shelf));
     }
 
@@ -56,6 +58,11 @@ public final class ArchiveWriter {
     /** Whether its id may still be that of an archive which it was copied from. It takes one of its own when it next vouches. */
     boolean isCopy() {
         return isCopy;
+    }
+
+    /** Whether nothing tells if it is the original or a clone of its volume. It forgets that when it next vouches. */
+    boolean mayBeClone() {
+        return isRemounted && !isCopy;
     }
 
     /** The cluster has heard this of the id. If that is more than this label vouches for, another folder has the id too. */
@@ -87,8 +94,12 @@ public final class ArchiveWriter {
         if (isCopy) {
             var id = UUID.nameUUIDFromBytes((idIfNew + id()).getBytes(UTF_8)).toString();
             relabel(id, last == null ? 0 : last.index());
-            shelf.claim(place);
+            shelf.claim(Mark.PLACE);
             isCopy = false;
+        }
+        if (isRemounted) {
+            shelf.claim(Mark.MOUNT);
+            isRemounted = false;
         }
         if (last == null) {
             return new Archives.Note.Began(id());

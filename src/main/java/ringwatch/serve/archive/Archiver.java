@@ -18,6 +18,7 @@ public final class Archiver {
     /** With one trip and one sync, this is what the loss of the whole cluster costs. */
     private static final long PAUSE_NANOS = Nanos.millis(100);
 
+    private static final int FORMAT_OF_FORKS = 6;
     private static final long TELL_NANOS = Nanos.seconds(1);
     private static final long DISK_RETRY_NANOS = Nanos.seconds(1);
 
@@ -141,14 +142,26 @@ public final class Archiver {
                 sources.learn(standing.members());
                 onStanding(standing.archives());
             }
-            boolean hasLooked = note == null && answer instanceof Answer.Standing && !isRefused;
-            var next = hasLooked && isOneHistory ? note() : null;
+            var next = note == null && answer instanceof Answer.Standing standing && !isRefused && isOneHistory
+                    ? noteAfter(standing)
+                    : null;
             if (next != null) {
                 tell(next);
             } else {
                 later(hasCaughtUp ? TELL_NANOS : PAUSE_NANOS, this::look);
             }
         });
+    }
+
+    /** What may be a clone reports no progress until the cluster keeps the log for its original. */
+    private Archives.@Nullable Note noteAfter(Answer.Standing standing) {
+        var archives = standing.archives();
+        boolean mustFork = writer.mayBeClone()
+                && standing.format() >= FORMAT_OF_FORKS
+                && noted != null
+                && !archives.isOutrun(noted)
+                && !archives.hasForkAt(noted);
+        return mustFork ? new Archives.Note.Remounted(writer.id()) : note();
     }
 
     /** While the label cannot be written it repeats what the ledger has, to show that it runs. */

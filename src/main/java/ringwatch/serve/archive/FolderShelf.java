@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import ringwatch.base.files.Folders;
 
@@ -19,7 +20,7 @@ import ringwatch.base.files.Folders;
 public record FolderShelf(Path folder) implements Shelf {
     private static final String LOCK = "lock";
     private static final String DRAFT = "draft";
-    private static final String PLACE = "place";
+    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
     /** Creates the folder if need be, and keeps other archivers out until it is closed or this process ends. Only its owner can read a new one. */
     public Closeable lock() throws IOException {
@@ -42,22 +43,34 @@ public record FolderShelf(Path folder) implements Shelf {
         return folder.toString();
     }
 
-    /** Another host may have the same path. But the lock's file is never written or replaced, and a copy of it is born anew. */
     @Override
-    public String place() throws IOException {
+    public String present(Mark mark) throws IOException {
         var lock = folder.resolve(LOCK);
-        return folder.toRealPath() + "\n" + Files.getAttribute(lock, "unix:ino") + "\n"
-                + Files.getAttribute(lock, "creationTime") + "\n";
+        return switch (mark) {
+            // Another host may have the same path. But the lock's file is never written or replaced, and a copy of it
+            // is born anew.
+            case PLACE ->
+                folder.toRealPath() + "\n" + Files.getAttribute(lock, "unix:ino") + "\n"
+                        + Files.getAttribute(lock, "creationTime") + "\n";
+            case MOUNT ->
+                Files.readString(BOOT_ID) + Files.getAttribute(lock, "unix:dev") + "\n"
+                        + Files.getFileStore(lock).name() + "\n";
+        };
     }
 
     @Override
-    public String claimedPlace() throws IOException {
-        return Files.notExists(folder.resolve(PLACE)) ? "" : new String(read(PLACE), StandardCharsets.UTF_8);
+    public String claimed(Mark mark) throws IOException {
+        var file = folder.resolve(fileOf(mark));
+        return Files.notExists(file) ? "" : new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
     }
 
     @Override
-    public void claim(String place) throws IOException {
-        replace(PLACE, place.getBytes(StandardCharsets.UTF_8));
+    public void claim(Mark mark) throws IOException {
+        replace(fileOf(mark), present(mark).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String fileOf(Mark mark) {
+        return mark.name().toLowerCase(Locale.ROOT);
     }
 
     @Override
@@ -67,7 +80,8 @@ public record FolderShelf(Path folder) implements Shelf {
         }
         try (var files = Files.list(folder)) {
             return files.map(file -> folder.relativize(file).toString())
-                    .filter(name -> !List.of(LOCK, DRAFT, PLACE, "lost+found").contains(name))
+                    .filter(name -> !List.of(LOCK, DRAFT, fileOf(Mark.PLACE), fileOf(Mark.MOUNT), "lost+found")
+                            .contains(name))
                     .sorted()
                     .toList();
         }

@@ -8,14 +8,25 @@ public interface Shelf {
     /** For people. */
     String where();
 
-    /** The same by whichever name it is reached, and another for a copy. */
-    String place() throws IOException;
+    /** What tells an archive from others that began as the same files. */
+    enum Mark {
+        /** The same by whichever name the files are reached, and another for a copy of them. */
+        PLACE,
+        /** Another for a clone of their whole volume, which keeps the place. But also another after each start of the machine. */
+        MOUNT
+    }
 
-    /** The place that the label's id belongs to, which a copy takes along. Empty if none was noted, as by 0.2.0. */
-    String claimedPlace() throws IOException;
+    String present(Mark mark) throws IOException;
 
-    /** In one durable step. */
-    void claim(String place) throws IOException;
+    /** The one that the label's id belongs to, which a copy takes along. Empty if an earlier release noted none. */
+    String claimed(Mark mark) throws IOException;
+
+    /** Notes the present one, in one durable step. */
+    void claim(Mark mark) throws IOException;
+
+    default boolean isClaimed(Mark mark) throws IOException {
+        return claimed(mark).equals(present(mark));
+    }
 
     /** Sorted. */
     List<String> list() throws IOException;

@@ -26,7 +26,9 @@ class RecordedLogsTest {
         assertThat(logs).isNotEmpty().allSatisfy(log -> {
             int first = Arrays.mismatch(log.replay().toArray(), log.sums().toArray());
             assertThat(first < 0 ? null : log.entries().get(first).open())
-                    .as("the first entry that differs, or ends a stretch whose state does, in a story of %s", log.story())
+                    .as(
+                            "the first entry that differs, or ends a stretch whose state does, in a story of %s",
+                            log.story())
                     .isNull();
         });
     }

@@ -153,6 +153,19 @@ class ArchiveFilesTest {
         assertThat(idAfterRun(Files.move(original, path), 2)).isEqualTo(originalId);
     }
 
+    @Test
+    void aFolderMayBeACloneOnlyUntilItHasVouchedOnItsNewMount(@TempDir Path path) throws IOException {
+        var id = idAfterRun(path, 1);
+        var folder = new FolderShelf(path);
+        assertThat(writerOn(folder).mayBeClone()).isFalse();
+
+        Files.writeString(path.resolve("mount"), "another boot");
+
+        assertThat(writerOn(folder).mayBeClone()).isTrue();
+        assertThat(idAfterRun(path, 2)).isEqualTo(id);
+        assertThat(writerOn(folder).mayBeClone()).isFalse();
+    }
+
     private static String idAfterRun(Path path, long index) throws IOException {
         var folder = new FolderShelf(path);
         try (var _ = folder.lock()) {

@@ -19,11 +19,17 @@ public final class MemoryShelf implements Shelf {
 
     public String claimed = "";
 
+    public String mount = "disk";
+
+    private String claimedMount = "";
+
     public MemoryShelf copy() {
         var copy = new MemoryShelf();
         copy.files.putAll(files);
         copy.place = place + " copy";
         copy.claimed = claimed;
+        copy.mount = mount + " copy";
+        copy.claimedMount = claimedMount;
         return copy;
     }
 
@@ -33,19 +39,23 @@ public final class MemoryShelf implements Shelf {
     }
 
     @Override
-    public String place() {
-        return place;
+    public String present(Mark mark) {
+        return mark == Mark.PLACE ? place : mount;
     }
 
     @Override
-    public String claimedPlace() {
-        return claimed;
+    public String claimed(Mark mark) {
+        return mark == Mark.PLACE ? claimed : claimedMount;
     }
 
     @Override
-    public void claim(String own) throws IOException {
+    public void claim(Mark mark) throws IOException {
         requireRoom();
-        claimed = own;
+        if (mark == Mark.PLACE) {
+            claimed = place;
+        } else {
+            claimedMount = mount;
+        }
     }
 
     @Override

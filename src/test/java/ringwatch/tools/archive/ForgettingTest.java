@@ -30,6 +30,7 @@ class ForgettingTest {
     }
 
     private static Archives.State state(Archive... archives) {
-        return new Archives.State(List.of(archives), new Archives.Moment(100, 0), null, null, 0, 10, 0, List.of());
+        return new Archives.State(
+                List.of(archives), new Archives.Moment(100, 0), null, null, 0, 10, 0, List.of(), List.of());
     }
 }
