@@ -38,7 +38,7 @@ final class FormerNames {
     private static final int MAX_NAMED = 100;
 
     /** The releases before it took values that are now refused. */
-    private static final int FORMAT_OF_READINGS = 5;
+    private static final int FORMAT_OF_READINGS = 6;
 
     private final Service service;
     private final boolean mayHaveAny;

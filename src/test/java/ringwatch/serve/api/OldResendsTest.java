@@ -63,6 +63,17 @@ class OldResendsTest {
         }
     }
 
+    @Test
+    void soDoesWhatFormat5TookBeforeAnyNameIsSaved() {
+        var old = new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 500, 1, true, null);
+        try (var upgraded = Served.createdIn(5, new FakeService())) {
+            upgraded.node.stored =
+                    new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
+
+            upgraded.admin.submit(ClosedSchemaTest.transferWith("'memo':1")).ok();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             {}                        | IR | 'to':'Iran'            | 200
