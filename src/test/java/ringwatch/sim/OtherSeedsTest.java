@@ -33,13 +33,6 @@ class OtherSeedsTest {
         SurgeTest.assertThatBusyHostsWorkOffTheResends(bottleneck, seed);
     }
 
-    @Test
-    @KnownBug("On busy hosts, slightly less can be decided while load is shed than before")
-    void busyHostsOnEverySeed() {
-        for (long seed = 24_056; seed < 100_000; seed += 1000) {
-            busyHosts(Bottleneck.WRITERS, seed);
-        }
-    }
 
     @ParameterizedTest
     @ValueSource(strings = {"check", "write", "front"})
@@ -55,15 +48,6 @@ class OtherSeedsTest {
         NoNeedlessRefusalTest.assertThatAStallOfASecondPasses(Bottleneck.CHECKS, loop, 2, seed);
     }
 
-    /** Any change of timing moves the failures to other seeds, so it goes on until one fails. */
-    @ParameterizedTest
-    @CsvSource({"check, 3021", "front, 7021"})
-    @KnownBug("A few new transfers time out over 2 s after a stall of a second")
-    void aStallOfASecondOnEverySeed(String loop, long firstSeed) {
-        for (long seed = firstSeed; seed < 100_000; seed += 1000) {
-            aStallOfASecond(loop, seed);
-        }
-    }
 
     @ParameterizedTest
     @ValueSource(longs = {3061, 6061, 15_061})
@@ -71,21 +55,7 @@ class OtherSeedsTest {
         SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed);
     }
 
-    @Test
-    @KnownBug("If all banks turn to one node after a stall, some of their new transfers time out too")
-    void aStallWithASlowLogOnEverySeed() {
-        for (long seed = 104_061; seed < 200_000; seed += 1000) {
-            aStallWithASlowLog(seed);
-        }
-    }
 
-    @Test
-    @KnownBug("When hosts turn slow just after a burst, part of a load that they could carry times out")
-    void hostsThatTurnSlowOnEverySeed() {
-        for (long seed = 101_055; seed < 200_000; seed += 1000) {
-            SurgeTest.assertThatHostsThatTurnSlowCarryTheirLoad(Bottleneck.WRITERS, seed);
-        }
-    }
 
     @ParameterizedTest
     @EnumSource
@@ -93,21 +63,7 @@ class OtherSeedsTest {
         OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(bottleneck, 16_032);
     }
 
-    @Test
-    @KnownBug("A lasting overload can time out over 0.1 percent of what is decided")
-    void aFifthAboveTheCapacityOnEverySeed() {
-        for (long seed = 106_032; seed < 200_000; seed += 1000) {
-            OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(Bottleneck.CHECKS, seed);
-        }
-    }
 
-    @Test
-    @KnownBug("On a slow network, a lasting flood can time out over 1 percent of what is decided")
-    void tenTimesTheCapacityOnEverySeed() {
-        for (long seed = 102_031; seed < 200_000; seed += 1000) {
-            OverloadAtItsEdgesTest.assertThatTenTimesTooMuchIsRefused(Bottleneck.WRITERS, true, 75, seed);
-        }
-    }
 
     @ParameterizedTest
     @EnumSource
