@@ -92,12 +92,7 @@ final class MeridianIT {
             int graded = due.stream()
                     .mapToInt(reason -> Reasons.of(reason, !oracle.isStrong(positions.get(id), reason)))
                     .sum();
-            int given = Reasons.of(row);
-            if (Reasons.has(given, Reason.TIMEOUT)) {
-                assertThat(given & ~graded).as("%s", row).isEqualTo(Reasons.bit(Reason.TIMEOUT));
-            } else {
-                assertThat(given).as("%s", row).isEqualTo(graded);
-            }
+            assertThat(Reasons.of(row)).as("%s", row).isEqualTo(graded);
             var raised = alerts.getOrDefault(id, List.of());
             assertThat(raised).as("%s", row).extracting(ShownAlert::kind).containsExactlyInAnyOrderElementsOf(due);
             raised.forEach(alert -> assertThat(oracle.fault(positions.get(id), evidence(alert)))

@@ -272,7 +272,7 @@ class CommandsIT {
     /** Otherwise a copy that lags would add an earlier test's edges later. */
     private static void awaitWriters() throws InterruptedException {
         cluster.awaitChecks();
-        var nodes = IntStream.range(0, 5).mapToObj(cluster::patientClientOf).toList();
+        var nodes = IntStream.range(0, 5).mapToObj(cluster::clientOf).toList();
         long furthest = nodes.stream().mapToLong(CommandsIT::writtenIndex).max().orElseThrow();
         cluster.await("every writer", () -> nodes.stream().allMatch(node -> writtenIndex(node) > furthest));
     }

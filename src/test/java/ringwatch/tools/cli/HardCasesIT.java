@@ -1,5 +1,6 @@
 package ringwatch.tools.cli;
 
+import ringwatch.base.loop.Deadline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +49,7 @@ class HardCasesIT {
         var hosts = Collections.nCopies(ZONES.size(), "127.0.0.1");
         cluster.folder()
                 .create(new Blueprint(
-                        hosts, cluster.basePort(), false, false, YEN, ZoneOffset.UTC, Blueprint.DEFAULT_REBUILD_AFTER));
+                        hosts, cluster.basePort(), false, false, YEN, ZoneOffset.UTC, Blueprint.DEFAULT_REBUILD_AFTER).withDeadline(Deadline.of(Deadline.LONGEST)));
         startEachInItsZone(0);
     }
 

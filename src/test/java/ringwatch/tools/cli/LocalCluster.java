@@ -266,27 +266,6 @@ public final class LocalCluster implements AutoCloseable {
         frozen.remove(node);
     }
 
-    /** Lets a command run only for a moment between two looks, so that it cannot finish while the test is held up. */
-    public void killOnce(Running command, String what, BooleanSupplier condition) throws InterruptedException {
-        var step = new ProcessBuilder(
-                "sh",
-                "-c",
-                "kill -CONT %1$d; sleep 0.1; kill -STOP %1$d"
-                        .formatted(command.process().pid()));
-        await(what, () -> {
-            assertThat(command.process().isAlive())
-                    .as("the command runs until %s", what)
-                    .isTrue();
-            try {
-                step.start().onExit().join();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            return condition.getAsBoolean();
-        });
-        command.process().destroyForcibly().waitFor();
-    }
-
     public void freeze(int node) throws IOException, InterruptedException {
         misses.pause();
         frozen.add(node);
@@ -390,7 +369,7 @@ public final class LocalCluster implements AutoCloseable {
         return new NodeClaim(folder, node).process();
     }
 
-    private void signal(String name, int node) throws IOException, InterruptedException {
+    void signal(String name, int node) throws IOException, InterruptedException {
         spawn(List.of("sh", "-c", "kill -" + name + " " + pid(node))).finish().succeeded();
     }
 
