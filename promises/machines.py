@@ -78,8 +78,14 @@ class Machines:
         self.fillable = self.nodes[-3:]
         for node in self.nodes:
             self.data(node).mkdir()
-            if node in self.fillable:
-                subprocess.run(["mount", "-t", "tmpfs", "-o", ROOMY, "disk", self.data(node)], check=True)
+        self._in_memory: list[int] = []
+        self.keep_in_memory(self.fillable)
+
+    def keep_in_memory(self, nodes: list[int]) -> None:
+        """Gives each an empty disk that no other program can hold up."""
+        self._in_memory += nodes
+        for node in nodes:
+            subprocess.run(["mount", "-t", "tmpfs", "-o", ROOMY, "disk", self.data(node)], check=True)
 
     def found(self, name: str, options: list[str]) -> None:
         """From now on the machines belong to a new cluster, whose folder has this name."""
@@ -229,7 +235,7 @@ class Machines:
             shell(f"ip link del node{node}")
             network.kill()
             network.wait()
-        for node in self.fillable:
+        for node in self._in_memory:
             subprocess.run(["umount", self.data(node)], check=True)
 
     def _resize(self, node: int, size: str) -> None:

@@ -62,7 +62,7 @@ def _address(text: str) -> tuple[str, int]:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="promises/run", description=__doc__)
     add = parser.add_argument
-    add("command", nargs="?", default="short", choices=[*PLANS, *NEEDS])
+    add("command", nargs="?", default="short", choices=["calm", *PLANS, *NEEDS])
     add("--timed", action="store_true", help="fail on the promises about time too; for dedicated machines")
     add("--seed", type=int, default=1, help="picks the stories and the victims (default: 1)")
     add("--rate", type=float, help=f"stories a second, of about 7 transfers each (default: {RATE})")
@@ -83,6 +83,7 @@ def parse() -> argparse.Namespace:
     add("--mark", nargs="+", metavar="WORD", help="note: `begun NAME KIND [NODE ...]`, `applied` or `lifted`")
     add("--stalled", action="store_true", help="note, with `begun`: its nodes run on, but can get nothing saved")
     options = parser.parse_args()
+    options.timed |= options.command == "calm"
     for name in NEEDS.get(options.command, "").split():
         if getattr(options, name) is None:
             parser.error(f"{options.command} needs --{name}")
@@ -97,7 +98,10 @@ def run_plans(options: argparse.Namespace, report: Report) -> None:
     load = Load(options.seed, rate, rate if gentle else max(rate, CALM_RATE), gentle, options.timed)
     if gentle:
         print(f"With under {STRICT_CORES} cores the load is lighter, and faults are held until decisions flow")
-    for plan in PLANS[options.command]:
+    if options.command == "calm":
+        root.mkdir(parents=True, exist_ok=True)
+        Suite(Machines(options.launcher, root, 5, [], gentle), root, report, load).judge_time()
+    for plan in PLANS.get(options.command, []):
         if chosen := [scenario for scenario in plan.faults if options.only.search(scenario.name)]:
             folder = root / f"{plan.nodes}-nodes"
             folder.mkdir(parents=True)

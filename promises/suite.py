@@ -21,6 +21,7 @@ from scenarios import MAIN, Scenario, Scene
 EXAMPLES_SHOWN = 8
 SERVICE_SECONDS = 60
 CALM_SECONDS = 6
+WARMING_SECONDS, JUDGED_SECONDS = 15, 30
 CHECKS = safety.CHECKS + timing.CHECKS + service.CHECKS
 
 
@@ -106,6 +107,23 @@ class Suite:
             self._end(ending.title, findings)
         machines.close()
         self._report.check(faulty)
+
+    def judge_time(self) -> None:
+        """Once the nodes are warm and the clients are connected, nothing excuses a late answer."""
+        machines, folder = self._machines, self._folder / "calm"
+        machines.keep_in_memory([node for node in machines.nodes if node not in machines.fillable])
+        machines.start(*machines.nodes)
+        machines.wait_until_ready()
+        begun = time.monotonic()
+        with self._record(folder, "C", self._load.rate, WARMING_SECONDS + JUDGED_SECONDS, beats=True):
+            machines.wait("the clients to start", 300, (folder / "started").exists)
+            warm = time.monotonic() + WARMING_SECONDS
+            record.add_fault(folder, record.Fault("warming up", "outage", [], begun, begun, warm, warm, []))
+        machines.close()
+        decided = sum(attempt.call.began > warm for attempt in History(record.load(folder)).decided)
+        enough = decided >= self._load.rate * JUDGED_SECONDS
+        self._report.add("the load was decided", [] if enough else [f"only {decided} transfers were"])
+        self._report.check(folder)
 
     def _record_calm(self, folder: Path) -> None:
         """The doctor needs decisions that were in time, and a small machine makes none in its first seconds."""
