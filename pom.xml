@@ -113,7 +113,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
         <!-- Each order starts the long classes early, so that no fork is left working alone at the end. -->
-        <configuration><argLine>${jvm.flags} -Xmx6g -Dfork=${surefire.forkNumber}</argLine><forkCount>${tests.at.once}</forkCount><runOrder>reversealphabetical</runOrder></configuration>
+        <configuration><argLine>${jvm.flags} -Xmx6g -Dfork=${surefire.forkNumber}</argLine><forkCount>${tests.at.once}</forkCount><runOrder>reversealphabetical</runOrder><tempDir>surefire-${part}</tempDir></configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId><version>3.6.1</version>

@@ -5,7 +5,7 @@ from collections import Counter
 from xml.etree import ElementTree
 
 suites = [ElementTree.parse(path).getroot() for path in sys.argv[1:]]
-for suite in sorted(suites, key=lambda suite: -float(suite.attrib["time"]))[:10]:
+for suite in sorted(suites, key=lambda suite: -float(suite.attrib["time"]))[:20]:
     print(f"{float(suite.attrib['time']):5.0f} s  {suite.attrib['name']}")
 
 counts: Counter[str] = Counter()

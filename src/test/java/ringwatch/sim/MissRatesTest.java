@@ -13,32 +13,48 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MissRatesTest {
     @Test
     void busyHostsSeldomDecideLessWhileShedding() {
-        assertThat(Seeds.missesOfThirty(24_056, seed -> SurgeTest.assertThatBusyHostsWorkOffTheResends(Bottleneck.WRITERS, seed))).hasSizeLessThanOrEqualTo(8);
+        assertThat(Seeds.missesOfThirty(
+                        24_056, seed -> SurgeTest.assertThatBusyHostsWorkOffTheResends(Bottleneck.WRITERS, seed)))
+                .hasSizeLessThanOrEqualTo(8);
     }
 
     @ParameterizedTest
     @CsvSource({"check, 3021, 5", "front, 7021, 8"})
     void timeoutsSeldomGoOnTwoSecondsAfterAStall(String loop, long firstSeed, int most) {
-        assertThat(Seeds.missesOfThirty(firstSeed, seed -> NoNeedlessRefusalTest.assertThatAStallOfASecondPasses(Bottleneck.CHECKS, loop, 2, seed))).hasSizeLessThanOrEqualTo(most);
+        assertThat(Seeds.missesOfThirty(
+                        firstSeed,
+                        seed -> NoNeedlessRefusalTest.assertThatAStallOfASecondPasses(
+                                Bottleneck.CHECKS, loop, 2, seed)))
+                .hasSizeLessThanOrEqualTo(most);
     }
 
     @Test
     void banksThatTurnToOneNodeAfterAStallSeldomTimeOut() {
-        assertThat(Seeds.missesOfThirty(104_061, seed -> SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed))).hasSizeLessThanOrEqualTo(5);
+        assertThat(Seeds.missesOfThirty(104_061, seed -> SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed)))
+                .hasSizeLessThanOrEqualTo(5);
     }
 
     @Test
     void hostsThatTurnSlowAfterABurstMostlyCarryTheirLoad() {
-        assertThat(Seeds.missesOfThirty(101_055, seed -> SurgeTest.assertThatHostsThatTurnSlowCarryTheirLoad(Bottleneck.WRITERS, seed))).hasSizeLessThanOrEqualTo(13);
+        assertThat(Seeds.missesOfThirty(
+                        101_055, seed -> SurgeTest.assertThatHostsThatTurnSlowCarryTheirLoad(Bottleneck.WRITERS, seed)))
+                .hasSizeLessThanOrEqualTo(13);
     }
 
     @Test
     void aLastingOverloadSeldomTimesOutMoreThanItsShare() {
-        assertThat(Seeds.missesOfThirty(106_032, seed -> OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(Bottleneck.CHECKS, seed))).hasSizeLessThanOrEqualTo(5);
+        assertThat(Seeds.missesOfThirty(
+                        106_032,
+                        seed -> OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(Bottleneck.CHECKS, seed)))
+                .hasSizeLessThanOrEqualTo(5);
     }
 
     @Test
     void norDoesAFloodOnASlowNetwork() {
-        assertThat(Seeds.missesOfThirty(102_031, seed -> OverloadAtItsEdgesTest.assertThatTenTimesTooMuchIsRefused(Bottleneck.WRITERS, true, 75, seed))).hasSizeLessThanOrEqualTo(5);
+        assertThat(Seeds.missesOfThirty(
+                        102_031,
+                        seed -> OverloadAtItsEdgesTest.assertThatTenTimesTooMuchIsRefused(
+                                Bottleneck.WRITERS, true, 75, seed)))
+                .hasSizeLessThanOrEqualTo(5);
     }
 }

@@ -2,14 +2,12 @@ package ringwatch.sim;
 
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 
 /** Stories of overload, on seeds on which they have failed: see journal/bugs/overload/overload-stories-turn-on-their-seeds.md. */
 class OtherSeedsTest {
@@ -33,7 +31,6 @@ class OtherSeedsTest {
         SurgeTest.assertThatBusyHostsWorkOffTheResends(bottleneck, seed);
     }
 
-
     @ParameterizedTest
     @ValueSource(strings = {"check", "write", "front"})
     void aFloodBehindAWave(String loop) {
@@ -48,22 +45,17 @@ class OtherSeedsTest {
         NoNeedlessRefusalTest.assertThatAStallOfASecondPasses(Bottleneck.CHECKS, loop, 2, seed);
     }
 
-
     @ParameterizedTest
     @ValueSource(longs = {3061, 6061, 15_061})
     void aStallWithASlowLog(long seed) {
         SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed);
     }
 
-
-
     @ParameterizedTest
     @EnumSource
     void aFifthAboveTheCapacity(Bottleneck bottleneck) {
         OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(bottleneck, 16_032);
     }
-
-
 
     @ParameterizedTest
     @EnumSource

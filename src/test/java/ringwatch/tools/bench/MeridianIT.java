@@ -17,7 +17,6 @@ import ringwatch.base.config.Blueprint;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.tools.audit.Reasons;

@@ -1,6 +1,5 @@
 package ringwatch.tools.cli;
 
-import ringwatch.base.loop.Deadline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
+import ringwatch.base.loop.Deadline;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.NodeReport;
 import tools.jackson.databind.JsonNode;
@@ -49,7 +49,14 @@ class HardCasesIT {
         var hosts = Collections.nCopies(ZONES.size(), "127.0.0.1");
         cluster.folder()
                 .create(new Blueprint(
-                        hosts, cluster.basePort(), false, false, YEN, ZoneOffset.UTC, Blueprint.DEFAULT_REBUILD_AFTER).withDeadline(Deadline.of(Deadline.LONGEST)));
+                                hosts,
+                                cluster.basePort(),
+                                false,
+                                false,
+                                YEN,
+                                ZoneOffset.UTC,
+                                Blueprint.DEFAULT_REBUILD_AFTER)
+                        .withDeadline(Deadline.of(Deadline.LONGEST)));
         startEachInItsZone(0);
     }
 
