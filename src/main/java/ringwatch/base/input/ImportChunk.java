@@ -59,7 +59,8 @@ public record ImportChunk(List<Event> events) {
             case Event.Flagged row -> isNormal(row.subject(), row.remove() ? Names::anyAccount : Names::account);
             case Event.HighRisk row ->
                 isNormal(row.country(), row.remove() ? CountryCodes::twoLetters : Names::country);
-            default -> false;
+            case Event.Live _, Event.Numbered _, Event.Setting _, Event.Access _, Event.Handling _, Event.Upkeep _ ->
+                false;
         };
     }
 

@@ -38,7 +38,15 @@ public final class OldNames {
                         flag == Flag.EXEMPT_IDENTIFIER ? identifier(subject) : account(subject), flag, remove);
             case Event.Acted(var action)
             when action.target() == Action.Target.ACCOUNT -> new Event.Acted(action.on(account(action.subject())));
-            default -> event;
+            case Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Acted _,
+                    Event.OutcomeTold _,
+                    Event.Requested _,
+                    Event.Answered _,
+                    Event.Upkeep _ -> event;
         };
     }
 

@@ -40,7 +40,15 @@ public record Policy(
                         cutoff,
                         settlementsStand);
             }
-            default -> this;
+            case Event.Payment _,
+                    Event.Account _,
+                    Event.Identifier _,
+                    Event.Flagged _,
+                    Event.Numbered _,
+                    Event.RetentionChanged _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> this;
         };
     }
 }

@@ -95,7 +95,12 @@ final class Grants {
             case Event.SignedIn signIn -> open(signIn.session());
             case Event.SignedOut(var hash) -> remove(hash);
             case Event.ProviderChanged _ -> set(all().stream().filter(grant -> !grant.isSession()));
-            default -> {}
+            case Event.Payment _,
+                    Event.Reference _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> {}
         }
     }
 

@@ -22,7 +22,6 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Pr
                 : Optional.empty();
     }
 
-    /** It has no default, so that a new kind of event does not compile until it is judged here. */
     private Optional<Guarded> loosening(Event event, Signature sender) {
         return switch (event) {
             case Event.Flagged flagged -> when(flagged.loosens(), flagged);
@@ -79,7 +78,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Pr
             case Guarded.Data _ -> false;
             case Event.TokenGranted(var grant) -> grant.role() != Grant.Role.BANK;
             case Event.TokenEnabled enabled -> grantOf(enabled).anyMatch(grant -> grant.role() != Grant.Role.BANK);
-            default -> true;
+            case Event.Flagged _, Event.RulesChanged _, Event.Acted _, Event.ProviderChanged _ -> true;
         };
     }
 

@@ -94,7 +94,13 @@ final class ImportTrails {
                 case Event.Account _ -> ofAccounts.onRows(file, before + events.size());
                 case Event.Identifier _ -> ofIdentifiers.onRows(file, before + events.size());
                 case Event.Flagged _ -> ofFlags.onRows(file, before + events.size());
-                default -> {}
+                case Event.Payment _,
+                        Event.HighRisk _,
+                        Event.Numbered _,
+                        Event.Setting _,
+                        Event.Access _,
+                        Event.Handling _,
+                        Event.Upkeep _ -> {}
             }
         }
     }

@@ -414,7 +414,18 @@ public final class Ledger {
                     case Event.BackupBegan(var id) -> !hasBegunBackup(id);
                     case Event.Operated(Operation.ClockReset(long seenMicros)) -> stamps.reset(seenMicros);
                     case Event.Operated(var operation) -> !operations.has(operation);
-                    default -> false;
+                    case Event.Payment _,
+                            Event.Reference _,
+                            Event.Numbered _,
+                            Event.Setting _,
+                            Event.Access _,
+                            Event.Handling _,
+                            Event.Condition _,
+                            Event.Traced _,
+                            Event.ImportBegan _,
+                            Event.ImportEnded _,
+                            Event.FileImported _,
+                            Event.MemberChanged _ -> false;
                 };
         if (counts) {
             saveOwn(order.event(), grants.sign(order.tokenHash(), wallMicros), changes);
@@ -499,6 +510,7 @@ public final class Ledger {
     private void takeEffect(Saved saved, BatchId batch) {
         grants.note(saved);
         approvals.note(saved, format);
+        policy = policy.after(saved);
         switch (saved.event()) {
             case Event.Live(var transfer) -> owed.add(Block.of(new Subject(saved.position(), transfer, policy)), batch);
             case Event.BackupBegan(var id) -> {
@@ -515,7 +527,25 @@ public final class Ledger {
             case Event.ImportBegan(var digest, long position, var dialect) ->
                 repeats.begin(digest, Math.min(position, saved.position()), dialect);
             case Event.ImportEnded(var digest) -> repeats.trails().end(digest);
-            default -> policy = policy.after(saved);
+            case Event.History _,
+                    Event.Account _,
+                    Event.Identifier _,
+                    Event.Flagged _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.RulesChanged _,
+                    Event.Forgot _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.TokenEnabled _,
+                    Event.ProviderChanged _,
+                    Event.SignedIn _,
+                    Event.SignedOut _,
+                    Event.Handling _,
+                    Event.Condition _,
+                    Event.Traced _,
+                    Event.FileImported _,
+                    Event.MemberChanged _ -> {}
         }
     }
 

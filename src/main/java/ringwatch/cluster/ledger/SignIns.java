@@ -130,7 +130,16 @@ public final class SignIns {
                 }
                 setting = new Setting(provider, saved.position());
             }
-            default -> {}
+            case Event.Payment _,
+                    Event.Reference _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.TokenEnabled _,
+                    Event.SignedOut _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> {}
         }
     }
 

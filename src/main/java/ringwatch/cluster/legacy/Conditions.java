@@ -97,7 +97,18 @@ public final class Conditions {
             case Event.Acted(var action)
             when action.target() == Action.Target.CASE && action.verb() != Action.Verb.NOTE ->
                 Optional.of(action.subject());
-            default -> Optional.empty();
+            case Event.Payment _,
+                    Event.Account _,
+                    Event.Identifier _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Acted _,
+                    Event.OutcomeTold _,
+                    Event.Requested _,
+                    Event.Answered _,
+                    Event.Upkeep _ -> Optional.empty();
         };
     }
 }

@@ -95,7 +95,14 @@ final class MergedFlags {
         return switch (event) {
             case Event.Flagged flagged -> new Event.Flagged(flagged.subject(), flagged.flag(), false);
             case Event.Identifier given -> new Event.Identifier(given.customer(), given.identifier(), false);
-            default -> event;
+            case Event.Payment _,
+                    Event.Account _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> event;
         };
     }
 

@@ -190,7 +190,14 @@ public final class Respelling {
             case Event.Payment _ ->
                 isInGraph(saved) ? SelfPayers.factOf(keys, saved).stream().toList() : List.<Fact>of();
             case Event.Acted(var action) -> Indexes.factsOf(keys, saved.position(), action);
-            default -> ReferenceData.factsOf(keys, saved);
+            case Event.Reference _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.OutcomeTold _,
+                    Event.Requested _,
+                    Event.Answered _,
+                    Event.Upkeep _ -> ReferenceData.factsOf(keys, saved);
         };
         all.stream().filter(fact -> whole.get(fact.shard())).forEach(to);
     }

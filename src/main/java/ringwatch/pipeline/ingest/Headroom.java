@@ -147,7 +147,19 @@ public final class Headroom {
         return switch (event) {
             case Event.RetentionChanged _, Event.SignedIn _, Event.Answered _ -> true;
             case Event.RulesChanged change -> change.fields().contains(Rules.Field.SECOND_APPROVAL_FROM);
-            default -> false;
+            case Event.Payment _,
+                    Event.Reference _,
+                    Event.Numbered _,
+                    Event.Forgot _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.TokenEnabled _,
+                    Event.ProviderChanged _,
+                    Event.SignedOut _,
+                    Event.Acted _,
+                    Event.OutcomeTold _,
+                    Event.Requested _,
+                    Event.Upkeep _ -> false;
         };
     }
 

@@ -45,7 +45,17 @@ public final class ChangeSink {
             case Event.Payment _, Event.OutcomeTold _, Event.ImportBegan _, Event.ImportEnded _ -> false;
             case Event.Numbered numbered -> numbered.verb() != Event.Numbered.Verb.CLAIM;
             case Event.Requested(var request) -> !request.isResend();
-            default -> true;
+            case Event.Reference _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Acted _,
+                    Event.Answered _,
+                    Event.Condition _,
+                    Event.Traced _,
+                    Event.FileImported _,
+                    Event.BackupBegan _,
+                    Event.MemberChanged _,
+                    Event.Operated _ -> true;
         };
     }
 

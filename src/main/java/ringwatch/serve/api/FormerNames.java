@@ -183,7 +183,15 @@ final class FormerNames {
             case Event.History(var transfer) -> accountsOf(transfer);
             case Event.Account row -> Stream.of(row.account());
             case Event.Flagged row when row.flag() != Flag.EXEMPT_IDENTIFIER -> Stream.of(row.subject());
-            default -> Stream.of();
+            case Event.Live _,
+                    Event.Identifier _,
+                    Event.Flagged _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> Stream.of();
         };
     }
 
@@ -265,7 +273,14 @@ final class FormerNames {
                 case Event.Account row ->
                     new Event.Account(of(row.account()), row.customer(), row.bank(), row.country());
                 case Event.Flagged row -> new Event.Flagged(of(row.subject()), row.flag(), row.remove());
-                default -> event;
+                case Event.Live _,
+                        Event.Identifier _,
+                        Event.HighRisk _,
+                        Event.Numbered _,
+                        Event.Setting _,
+                        Event.Access _,
+                        Event.Handling _,
+                        Event.Upkeep _ -> event;
             };
         }
 

@@ -64,7 +64,8 @@ record WithdrawnEvidence(List<Change> changes, Precondition precondition) {
                 "Whether " + link.customer() + " holds " + link.identifier() + " has been changed since";
             case Event.Flagged exemption -> "The exemption of " + exemption.subject() + " has been changed since";
             case Event.HighRisk risk -> "The high-risk listing of " + risk.country() + " has been changed since";
-            default -> throw new IllegalArgumentException("No alert rests on " + row);
+            case Event.Payment _, Event.Numbered _, Event.Setting _, Event.Access _, Event.Handling _, Event.Upkeep _ ->
+                throw new IllegalArgumentException("No alert rests on " + row);
         };
     }
 }

@@ -31,7 +31,8 @@ public final class RowHistory {
             case Event.Identifier link -> keys.shard(link.customer());
             case Event.Flagged flagged -> keys.shard(flagged.subject());
             case Event.Numbered numbered -> keys.shard(numbered.numbering().account());
-            default -> Countries.SHARD;
+            case Event.Payment _, Event.HighRisk _, Event.Setting _, Event.Access _, Event.Handling _, Event.Upkeep _ ->
+                Countries.SHARD;
         };
     }
 

@@ -264,7 +264,8 @@ public final class ChunkLoader {
                         + HASH.hashBytesToLong(link.identifier().packed());
             case Event.Flagged flag -> HASH.hashBytesToLong(flag.subject().packed());
             case Event.HighRisk risk -> HASH.hashCharsToLong(risk.country());
-            default -> throw new IllegalArgumentException("Only history and reference data can be imported");
+            case Event.Live _, Event.Numbered _, Event.Setting _, Event.Access _, Event.Handling _, Event.Upkeep _ ->
+                throw new IllegalArgumentException("Only history and reference data can be imported");
         };
     }
 

@@ -63,7 +63,8 @@ final class StaleRows {
             case Event.Identifier link -> new Event.Identifier(link.customer(), link.identifier(), false);
             case Event.Flagged flag -> new Event.Flagged(flag.subject(), flag.flag(), false);
             case Event.HighRisk risk -> new Event.HighRisk(risk.country(), false);
-            default -> event;
+            case Event.Payment _, Event.Numbered _, Event.Setting _, Event.Access _, Event.Handling _, Event.Upkeep _ ->
+                event;
         };
     }
 

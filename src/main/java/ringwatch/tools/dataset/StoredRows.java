@@ -105,7 +105,15 @@ final class StoredRows {
             case Event.Flagged flag
             when flag.flag() != Flag.EXEMPT_IDENTIFIER ->
                 account(flag.subject()).thenApply(reply -> stateOf(flag, reply));
-            default -> CompletableFuture.completedFuture(State.UNKNOWN);
+            case Event.Live _,
+                    Event.Identifier _,
+                    Event.Flagged _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> CompletableFuture.completedFuture(State.UNKNOWN);
         };
     }
 

@@ -47,7 +47,8 @@ public final class Rows {
                 yield transfer.id() + "," + transfer.payer() + "," + transfer.payee() + ","
                         + Amounts.format(transfer.amountMinor(), currency) + "," + Times.format(transfer.timeMicros());
             }
-            default -> throw new IllegalArgumentException("No data set holds " + event);
+            case Event.Numbered _, Event.Setting _, Event.Access _, Event.Handling _, Event.Upkeep _ ->
+                throw new IllegalArgumentException("No data set holds " + event);
         };
     }
 

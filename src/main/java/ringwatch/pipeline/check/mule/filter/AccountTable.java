@@ -131,7 +131,15 @@ public final class AccountTable {
                 addRow(keys.key(row.account()), Objects.requireNonNull(row.country()));
             case Event.HighRisk change
             when !tracked.contains(change.country()) -> onEntry(log.add(TRACKED, 0, 0, Name.of(change.country())));
-            default -> {}
+            case Event.Payment _,
+                    Event.Account _,
+                    Event.Identifier _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> {}
         }
     }
 

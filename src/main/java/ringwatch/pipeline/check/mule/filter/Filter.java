@@ -184,7 +184,16 @@ public final class Filter {
                     && !remove
                     && graph.overflow.mayHave(Level.NEIGHBOUR, context.keys().key(account)) -> lastRemoval = position;
             case Event.Forgot _ -> lastRemoval = position;
-            default -> {
+            case Event.Account _,
+                    Event.Identifier _,
+                    Event.Flagged _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.RulesChanged _,
+                    Event.RetentionChanged _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> {
                 var _ = expectedLinks.remove(LinkGraph.Link.towardsNeighbours(saved.event()));
                 lastRemoval = graph.follow(saved) ? position : lastRemoval;
                 if (!wide.isEmpty()) {

@@ -340,7 +340,12 @@ public final class Filters {
                                 keys.key(payment.transfer().payer()),
                                 keys.key(payment.transfer().payee()));
             case Event.Account _, Event.Identifier _, Event.Flagged _, Event.HighRisk _, Event.Forgot _ -> true;
-            default -> false;
+            case Event.Numbered _,
+                    Event.RulesChanged _,
+                    Event.RetentionChanged _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> false;
         };
         if (matters && saved.position() > notices.through) {
             if (!(saved.event() instanceof Event.Payment)) {

@@ -72,7 +72,16 @@ public final class LinkGraph {
                 case Event.Flagged(Name identifier, Flag flag, boolean remove)
                 when flag == Flag.EXEMPT_IDENTIFIER && remove ->
                     new Link(Level.MULE_IDENTIFIER, identifier, identifier);
-                default -> null;
+                case Event.Payment _,
+                        Event.Account _,
+                        Event.Identifier _,
+                        Event.Flagged _,
+                        Event.HighRisk _,
+                        Event.Numbered _,
+                        Event.Setting _,
+                        Event.Access _,
+                        Event.Handling _,
+                        Event.Upkeep _ -> null;
             };
         }
     }
@@ -350,7 +359,14 @@ public final class LinkGraph {
                 }
                 yield !remove;
             }
-            default -> false;
+            case Event.Payment _,
+                    Event.Flagged _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> false;
         };
     }
 

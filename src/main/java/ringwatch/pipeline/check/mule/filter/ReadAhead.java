@@ -86,7 +86,14 @@ final class ReadAhead {
             case Event.Account row -> forget(row.account(), row.customer());
             case Event.Identifier given -> forget(given.customer(), given.identifier());
             case Event.Flagged flagged when flagged.flag() != Flag.MULE -> forget(flagged.subject(), null);
-            default -> {}
+            case Event.Payment _,
+                    Event.Flagged _,
+                    Event.HighRisk _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.Access _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> {}
         }
     }
 
