@@ -2,6 +2,7 @@ package ringwatch.cluster.log.ratis;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
@@ -14,6 +15,7 @@ import ringwatch.base.tls.MutualTls;
 /**
  * What the parts of one node's log share.
  *
+ * @param lost those that an operator has declared lost in this start, while the {@link Guard} may need that word
  * @param format the one in force
  * @param changed tells the listener, if more is committed or the state is another
  * @param handOver passes the lead to a member, if this one leads. On the loop
@@ -29,6 +31,7 @@ record Context(
         Witness witness,
         Incarnations incarnations,
         EntryReader reader,
+        Set<Integer> lost,
         IntSupplier format,
         Hazards hazards,
         Timers timers,
@@ -42,6 +45,12 @@ record Context(
         return Stream.concat(Seat.of(config.members()).stream(), witness.newest().nodes().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** A node that was lost and starts again asks before it takes part in anything. */
+    void onAsked(int asker, Message.Ask ask) {
+        lost.remove(asker);
+        incarnations.onAsked(asker, ask.incarnation());
     }
 
     RaftGroupId group() {

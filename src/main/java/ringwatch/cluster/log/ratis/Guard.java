@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -35,7 +34,7 @@ final class Guard {
     private final Context context;
     private final Gate gate;
     private final MemberLinks peers;
-    private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> lost;
     private final Stopwatch sinceRound = new Stopwatch();
     private final Stopwatch sinceLeader = new Stopwatch();
     private final Stopwatch sinceStart = new Stopwatch();
@@ -49,6 +48,7 @@ final class Guard {
         this.context = context;
         this.gate = gate;
         this.peers = peers;
+        lost = context.lost();
         seating = Seating.first(context.config());
     }
 
@@ -61,7 +61,7 @@ final class Guard {
         return unseated;
     }
 
-    /** Holds until this member counts. A later start must be told again, since no disk can show that the machine has not been back. */
+    /** Holds until that node is heard, or this one counts or is known to have no seat. A later start must be told again, since no disk can show that the machine has not been back. */
     void declareLost(int node) {
         lost.add(node);
     }
@@ -72,6 +72,7 @@ final class Guard {
 
     void onStart() {
         gate.shut();
+        waitingFor = List.of();
         sinceStart.reset();
         sinceLeader.reset();
     }
@@ -81,6 +82,9 @@ final class Guard {
      * anyone can name it. So it asks, until a leader has answered.
      */
     Optional<Seat> findOwnSeat() throws IOException, InterruptedException {
+        if (unseated) {
+            lost.clear();
+        }
         if (unseated || !context.witness().isTold() || !sinceRound.passed(LEADERLESS)) {
             return Optional.empty();
         }
@@ -89,10 +93,33 @@ final class Guard {
         return Seat.find(seating.everyone(), context.node());
     }
 
+    /** The members as far as this one knows, and all other nodes. */
+    List<Seat> everybody() {
+        return Stream.concat(context.knownNodes().stream(), seating.everyone().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** For a member that is mending its log, while the nodes in {@code lacking} cannot help it. */
+    boolean letsGiveUp(Set<Integer> lacking) throws IOException, InterruptedException {
+        if (!context.witness().isTold()) {
+            return false;
+        }
+        var awaited = survey(GuardReport.ofSpare(context), List.of(), GuardRule.NO_FENCE)
+                .mayYetMend(seating, lacking);
+        if (!awaited.isEmpty()) {
+            waitFor(
+                    awaited,
+                    new GuardRule.Unheard(awaited),
+                    "The log waits to hear from nodes {}, since they may have the entries that this one has lost. Start them, or declare them lost");
+        }
+        return awaited.isEmpty();
+    }
+
     /** Surveys the members while the gate is shut, and while there is no leader: the floor or the seats may be stale. */
     void step(Replica replica, List<Seat> named) throws IOException, InterruptedException {
         boolean isNamed = Seat.among(named, context.node());
-        if (gate.counts()) {
+        if (gate.counts() || (unseated && !isNamed)) {
             lost.clear();
         }
         if (gate.isOpen() && replica.leader() != ReplicatedLog.NOBODY && replica.isSeated()) {
@@ -223,6 +250,7 @@ final class Guard {
             if (answer != null) {
                 answered++;
                 answer.ifPresent(report -> reports.put(report.node(), report));
+                answer.ifPresent(report -> lost.remove(report.node()));
             }
         }
     }

@@ -1,5 +1,6 @@
 package ringwatch.cluster.log.ratis;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +122,38 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                         .allMatch(report -> report.seating().electorates().equals(List.of(seating.current())))
                 && starting.stream().allMatch(member -> allConfirm(heard, member));
         return isProven ? starting.stream().map(GuardReport::node).toList() : List.of();
+    }
+
+    /**
+     * Whom a member must hear before it gives up a log that the nodes in {@code lacking} cannot mend. With three of those counting,
+     * the log goes on without it. Otherwise its guard would wait for the same nodes anyway.
+     */
+    List<Integer> mayYetMend(Seating seating, Set<Integer> lacking) {
+        Predicate<Integer> vouches = node -> lacking.contains(node)
+                && others.containsKey(node)
+                && others.get(node).counts();
+        if (seating.electorates().stream()
+                .allMatch(seats -> nodes(seats, vouches).size() >= MAJORITY)) {
+            return List.of();
+        }
+        boolean areSeatsKnown = reports()
+                .anyMatch(report -> reports()
+                        .noneMatch(other -> report.last().isBelow(other.seen().place())));
+        var candidates = new ArrayList<Seat>(areSeatsKnown ? seating.everyone() : List.of());
+        if (!areSeatsKnown || !nodes(candidates, lost::contains).isEmpty()) {
+            candidates.addAll(everyNode());
+        }
+        Predicate<Integer> hasNoLog = node -> reports().anyMatch(report -> report.node() == node && report.isEmpty());
+        return nodes(
+                        candidates,
+                        node -> !lacking.contains(node)
+                                && !lost.contains(node)
+                                && !hasNoLog.test(node)
+                                && node != own.node())
+                .stream()
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Whether a member that was not heard may hold a vote which this one has forgotten. */

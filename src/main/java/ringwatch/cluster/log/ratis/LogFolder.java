@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.Volume;
 
-/** One member's files: Ratis's folder for the cluster, the files of {@link Witness} and {@link Incarnations}, a lock, and whatever was found damaged. */
+/** One member's files: Ratis's folder for the cluster, the files of {@link Witness}, {@link Incarnations} and {@link TermStarts}, a lock, and whatever was found damaged. */
 final class LogFolder implements AutoCloseable {
     private final Path root;
     private final Path group;
@@ -76,6 +76,10 @@ final class LogFolder implements AutoCloseable {
 
     Path landmark() {
         return group.resolveSibling(group.getFileName() + ".seen");
+    }
+
+    Path termStarts() {
+        return group.resolveSibling(group.getFileName() + ".terms");
     }
 
     Path farewell() {

@@ -4,27 +4,32 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.Unreadable;
 
 /**
  * Makes a member's files fit for Ratis to open. A rotten or missing segment is fetched from the others, since the rest of this log may hold the
- * last copy of some entries. Only if that fails is the log set aside. Owned by the keeper's thread.
+ * last copy of some entries. The log is set aside only once the {@link Guard} knows of nobody who could still mend it. Owned by the keeper's thread.
  */
 final class LogRepair {
     private final Context context;
     private final MemberLinks peers;
+    private final Guard guard;
+    private final TermStarts termStarts;
     private @Nullable SegmentFetch fetch;
 
-    LogRepair(Context context, MemberLinks peers) {
+    LogRepair(Context context, MemberLinks peers, Guard guard, TermStarts termStarts) {
+        this.guard = guard;
+        this.termStarts = termStarts;
         this.context = context;
         this.peers = peers;
     }
 
     /** Returns whether the files are fit. */
-    boolean step() throws IOException {
+    boolean step() throws IOException, InterruptedException {
         var begun = fetch;
-        if (begun != null && !begun.step(context.knownNodes())) {
+        if (begun != null && !hasEnded(begun)) {
             return false;
         }
         fetch = null;
@@ -50,12 +55,19 @@ final class LogRepair {
         return fetch == null;
     }
 
+    private boolean hasEnded(SegmentFetch begun) throws IOException, InterruptedException {
+        begun.step(guard.everybody());
+        return begun.isWhole() || (begun.isStuck() && guard.letsGiveUp(begun.lacking()));
+    }
+
     /**
      * Another member's entry is the lost one if its log agrees with this one at a later entry. It also is if it has the term of a later
      * entry here, or of one in the same segment, since one leader made both (Raft, section 5.3).
      *
      * <p>A gap may instead follow stale entries, from before a trim point that was lost. So there the logs must agree at both ends,
      * or both ends have that term.
+     *
+     * <p>If the {@link TermStarts} have the ends, they tell every entry between them, and no other log need agree.
      */
     private @Nullable SegmentFetch fetchOf(Segment.Rot rot) throws IOException {
         var segment = rot.segment;
@@ -73,8 +85,8 @@ final class LogRepair {
         if (!around.isEmpty() && around.getFirst().term() == around.getLast().term()) {
             terms.add(around.getFirst().term());
         }
-        return SegmentFetch.isPossible(context) && !(terms.isEmpty() && around.isEmpty())
-                ? new SegmentFetch(context, peers, rot, around, place -> terms.contains(place.term()))
-                : null;
+        boolean isTold = !around.isEmpty() && around.stream().allMatch(termStarts::has);
+        Predicate<Place> isOwn = place -> terms.contains(place.term()) || (isTold && termStarts.has(place));
+        return terms.isEmpty() && around.isEmpty() ? null : new SegmentFetch(context, peers, rot, around, isOwn);
     }
 }

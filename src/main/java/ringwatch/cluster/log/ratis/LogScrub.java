@@ -80,27 +80,23 @@ final class LogScrub {
         } catch (NoSuchFileException _) {
             // It was trimmed meanwhile.
         } catch (Segment.Rot rot) {
-            if (SegmentFetch.isPossible(context)) {
-                // Ratis has each entry's term in memory.
-                fetch = new SegmentFetch(
-                        context,
-                        peers,
-                        rot,
-                        List.of(),
-                        place -> place.equals(Place.of(running.log().getTermIndex(place.index()))));
-            } else {
-                context.logger()
-                        .error(
-                                "The log is damaged: {}. Restart this node while all other members run, or finish the upgrade",
-                                rot.getMessage());
-            }
+            // Ratis has each entry's term in memory.
+            fetch = new SegmentFetch(
+                    context,
+                    peers,
+                    rot,
+                    List.of(),
+                    place -> place.equals(Place.of(running.log().getTermIndex(place.index()))));
         }
     }
 
     private void mend(Replica running, SegmentFetch begun) throws IOException {
         if (begun.segment.last() <= running.log().getSnapshotIndex()) {
             fetch = null;
-        } else if (begun.step(running.seating().current())) {
+            return;
+        }
+        begun.step(running.seating().current());
+        if (begun.isWhole() || begun.isStuck()) {
             fetch = null;
             begun.store();
         }

@@ -39,14 +39,12 @@ final class MemberLinks {
         links.values().forEach(link -> link.tick(stall));
     }
 
-    /** On the loop. The guard of a release before format 5 allows for no longer election. */
+    /** On the loop. */
     void fitTimersTo(List<Seat> others) {
-        if (context.format().getAsInt() >= 5) {
-            context.timers()
-                    .onRoundTrips(others.stream()
-                            .flatMap(seat -> Stream.ofNullable(roundTrips.get(seat.node())))
-                            .flatMap(trip -> trip.lately().stream()));
-        }
+        context.timers()
+                .onRoundTrips(others.stream()
+                        .flatMap(seat -> Stream.ofNullable(roundTrips.get(seat.node())))
+                        .flatMap(trip -> trip.lately().stream()));
     }
 
     /** From any thread. The answer is a refusal if none comes in time. */
@@ -69,7 +67,7 @@ final class MemberLinks {
 
     /** On the loop, before a node's question is answered. */
     void onAsked(int node, Message.Ask ask) {
-        context.incarnations().onAsked(node, ask.incarnation());
+        context.onAsked(node, ask);
         Seat.find(context.knownNodes(), node).ifPresent(this::callTheRoll);
     }
 

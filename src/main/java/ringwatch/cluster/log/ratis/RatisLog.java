@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -77,6 +78,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 witness,
                 new Incarnations(folder.farewell()),
                 new EntryReader(),
+                ConcurrentHashMap.newKeySet(),
                 format,
                 hazards,
                 timers,
@@ -160,7 +162,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public State state() {
         var running = keeper.replica();
         if (running == null) {
-            return new State(0, NOBODY, hadFirstSeat && !guard.foundUnseated(), false, List.of());
+            return new State(0, NOBODY, hadFirstSeat && !guard.foundUnseated(), false, guard.waitingFor());
         }
         boolean seated = running.isSeated() && !guard.foundUnseated();
         long term = running.info().getCurrentTerm();

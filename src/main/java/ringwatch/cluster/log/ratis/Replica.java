@@ -129,6 +129,11 @@ final class Replica implements AutoCloseable {
     }
 
     /** On the keeper's thread. */
+    void noteTermsIn(TermStarts terms) throws IOException {
+        terms.note(trimPoint(division).index(), last(division), index -> placeOf(division, index));
+    }
+
+    /** On the keeper's thread. */
     void scrub() throws IOException {
         scrub.step(this);
     }

@@ -31,6 +31,7 @@ final class ReplicaKeeper {
     private final Gate gate;
     private final MemberLinks peers;
     private final Guard guard;
+    private final TermStarts terms;
     private final LogRepair repair;
     private final AtomicLong trimAsked = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
     private volatile @Nullable Replica replica;
@@ -39,12 +40,13 @@ final class ReplicaKeeper {
     private boolean founded;
     private boolean isWhole;
 
-    ReplicaKeeper(Context context, Gate gate, MemberLinks peers, Guard guard) {
+    ReplicaKeeper(Context context, Gate gate, MemberLinks peers, Guard guard) throws IOException {
         this.context = context;
         this.gate = gate;
         this.peers = peers;
         this.guard = guard;
-        repair = new LogRepair(context, peers);
+        terms = new TermStarts(context.folder().termStarts());
+        repair = new LogRepair(context, peers, guard, terms);
     }
 
     @Nullable
@@ -77,6 +79,7 @@ final class ReplicaKeeper {
     private void tend(Replica running, List<Seat> named) throws IOException, InterruptedException {
         try {
             running.beat();
+            running.noteTermsIn(terms);
             guard.step(running, named);
             endFounding(running);
             dropDamagedLogs(running);
@@ -139,7 +142,7 @@ final class ReplicaKeeper {
             if (isMending && frame.message() instanceof Message.Fetch wanted) {
                 return new SoundEntries(context.folder()).answer(wanted);
             } else if (!isMending && frame.message() instanceof Message.Ask ask) {
-                context.incarnations().onAsked(from, ask.incarnation());
+                context.onAsked(from, ask);
                 return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
             }
         }

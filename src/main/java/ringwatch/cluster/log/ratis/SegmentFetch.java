@@ -24,7 +24,7 @@ import ringwatch.base.memory.HeapBudget;
 final class SegmentFetch {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    /** The member that has the entries may be starting too. */
+    /** After a member's first answer, since it may be mending those very entries. */
     private static final Duration LEAST_SEARCH = Duration.ofSeconds(5);
 
     /** With fewer in reach the log stands still anyway, so nothing is gained by giving up. */
@@ -44,6 +44,7 @@ final class SegmentFetch {
     private @Nullable CompletableFuture<Message> answer;
     private long bytes;
     private boolean isFull;
+    private boolean hasAskedAll;
     private int asked;
     private int turn;
 
@@ -62,30 +63,35 @@ final class SegmentFetch {
         takeSalvaged();
     }
 
-    static boolean isPossible(Context context) {
-        return context.format().getAsInt() >= 5;
-    }
-
-    /** Returns whether it has ended: with all entries, or since no member gives the next. */
-    boolean step(List<Seat> members) throws IOException {
+    /** Takes an answer, if one has come, and asks for more. */
+    void step(List<Seat> members) throws IOException {
         if (answer != null && !answer.isDone()) {
-            return false;
+            return;
         } else if (answer != null) {
             onAnswer(answer.join());
         }
         var others =
                 members.stream().filter(seat -> seat.node() != context.node()).toList();
-        if (isWhole()
-                || (turn > others.size() && lacking.size() >= LEAST_LACKING && sinceProgress.passed(LEAST_SEARCH))) {
-            return true;
+        hasAskedAll = turn > others.size();
+        if (isWhole()) {
+            return;
         }
         var source = Seat.find(others, asked).filter(_ -> turn == 0).orElseGet(() -> others.get(turn % others.size()));
         asked = source.node();
         answer = peers.call(source, new Message.Fetch(next(), around), PATIENCE);
-        return false;
     }
 
-    /** Once it has ended. */
+    /** Whether no member in reach gives the next entry. */
+    boolean isStuck() {
+        return !isWhole() && hasAskedAll && lacking.size() >= LEAST_LACKING && sinceProgress.passed(LEAST_SEARCH);
+    }
+
+    /** Those that have answered without it. */
+    Set<Integer> lacking() {
+        return Set.copyOf(lacking);
+    }
+
+    /** Throws unless it is whole. */
     void store() throws IOException {
         if (!isWhole()) {
             throw new Inspection.Damage(segment.file(), "has lost entry " + next() + ", which no member in reach has");
@@ -98,7 +104,9 @@ final class SegmentFetch {
     private void onAnswer(Message message) throws IOException {
         int before = entries.size();
         if (message instanceof Message.Fetched(var fetched, boolean agrees)) {
-            lacking.add(asked);
+            if (lacking.add(asked)) {
+                sinceProgress.reset();
+            }
             for (var each : fetched) {
                 var entry = LogEntryProto.parseFrom(each);
                 if (!isWhole() && entry.getIndex() == next() && (agrees || isOwn.test(SoundEntries.placeOf(entry)))) {
@@ -133,7 +141,7 @@ final class SegmentFetch {
         }
     }
 
-    private boolean isWhole() {
+    boolean isWhole() {
         return isFull || next() > segment.last();
     }
 

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.cluster.log.ReplicatedLog;
 
 class BadDisksTest extends OnMembers {
@@ -137,10 +137,8 @@ class BadDisksTest extends OnMembers {
         assertThat(members.texts(c)).containsExactly("first");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void aMemberWithACorruptSegmentSetsItsLogAsideOrMendsIt(int format) throws IOException {
-        members.useFormat(format);
+    @Test
+    void aMemberWithACorruptSegmentMendsIt() throws IOException {
         members.fill(FIVE);
         members.commit("saved", FIVE);
         members.stop(c);
@@ -150,13 +148,8 @@ class BadDisksTest extends OnMembers {
         members.start(c);
 
         assertLogHolds(FIVE, "first", "saved");
-        if (format == 4) {
-            assertThat(members.folder(c).resolve("damaged/current").resolve(largest.getFileName()))
-                    .exists();
-        } else {
-            assertThat(Arrays.mismatch(Files.readAllBytes(largest), sound)).isEqualTo(-1);
-            assertThat(members.folder(c).resolve("damaged")).doesNotExist();
-        }
+        assertThat(Arrays.mismatch(Files.readAllBytes(largest), sound)).isEqualTo(-1);
+        assertThat(members.folder(c).resolve("damaged")).doesNotExist();
     }
 
     @Test
@@ -206,7 +199,7 @@ class BadDisksTest extends OnMembers {
         members.start(FIVE);
 
         assertLogHolds(FIVE, "first", "one rotten entry", "another rotten entry", "saved", "after saved");
-        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+        assertThat(FIVE).noneMatch(this::hasSetItsLogAside);
     }
 
     /** Each is the last of its term, so nothing in the member's own files tells that term. */
@@ -227,7 +220,7 @@ class BadDisksTest extends OnMembers {
         members.start(FIVE);
 
         assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved", "more", "after more");
-        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+        assertThat(FIVE).noneMatch(this::hasSetItsLogAside);
     }
 
     @Test
@@ -254,7 +247,7 @@ class BadDisksTest extends OnMembers {
                                         Files.exists(members.folder(node).resolve("damaged")))
                         || FIVE.stream()
                                 .allMatch(node -> members.log(node).state().counts()));
-        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
+        assertThat(FIVE).noneMatch(this::hasSetItsLogAside);
         members.commit("mended", FIVE);
         assertThat(FIVE).allSatisfy(node -> assertThat(members.texts(node)).containsSequence(texts));
     }
@@ -282,7 +275,6 @@ class BadDisksTest extends OnMembers {
     }
 
     @Test
-    @KnownBug("Where the leader changed, a gap is filled only by a member that also has the entries around it")
     void neighbouringGapsAreFilled() throws IOException {
         closeSegments("kept");
         var segments = List.of(closeSegments("saved"), closeSegments("more"));
@@ -300,10 +292,87 @@ class BadDisksTest extends OnMembers {
             }
         }
         members.start(FIVE);
-        Members.pause(Duration.ofSeconds(10));
 
-        assertThat(FIVE).noneMatch(node -> Files.exists(members.folder(node).resolve("damaged")));
         assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved", "more", "after more");
+        assertThat(FIVE).noneMatch(this::hasSetItsLogAside);
+    }
+
+    @Test
+    void threeMembersWithTheSameGapWaitForTheTwoThatAreLate() throws IOException {
+        var three = List.of(a, b, c);
+        startWithAGap(three);
+
+        members.await("they say for whom they wait", () -> three.stream().allMatch(node -> waitsForJust(node, d, e)));
+        assertThat(three).noneMatch(this::hasSetItsLogAside);
+        members.start(List.of(d, e));
+
+        assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved");
+        assertThat(FIVE).noneMatch(this::hasSetItsLogAside);
+    }
+
+    @Test
+    void aMemberGivesItsLogUpOnceTheLastThatCouldMendItIsDeclaredLost() throws IOException {
+        var segments = closeSegments("saved");
+        members.stop(List.of(c, e));
+        overwrite(segments.get(c), 5);
+        for (int node : List.of(a, b, d)) {
+            members.log(node).trim(members.tip(node) - 1);
+            members.await("it is trimmed", () -> Files.notExists(segments.get(node)));
+        }
+        members.stop(List.of(a, b, d));
+        var rest = List.of(a, b, c, d);
+        members.start(rest);
+        members.await("c says for whom it waits", () -> waitsForJust(c, e));
+        assertThat(hasSetItsLogAside(c)).isFalse();
+
+        rest.forEach(node -> members.log(node).declareLost(e));
+
+        members.awaitCounting(rest);
+        assertThat(hasSetItsLogAside(c)).isTrue();
+    }
+
+    /** The entries that d offers are those of a leader that fell, at the indexes of the lost ones. */
+    @Test
+    void aGapIsNotFilledWithEntriesThatWereNeverCommitted() throws IOException {
+        var stale = startWithAGap(List.of(a, b, c)).get(d);
+        var entries = new ArrayList<LogEntryProto>();
+        for (var bytes : SegmentContent.of(Files.readAllBytes(stale)).entries()) {
+            var entry = LogEntryProto.parseFrom(bytes);
+            entries.add(entry.toBuilder().setTerm(entry.getTerm() - 1).build());
+        }
+        Files.write(stale, SegmentContent.encode(entries));
+        var later = members.segments(d).stream()
+                .filter(file -> firstIndex(file) > firstIndex(stale))
+                .toList();
+        for (var file : later) {
+            Files.delete(file);
+        }
+        members.start(d);
+
+        members.await("they wait for the only sound copy", () -> waitsForJust(a, e));
+        assertThat(members.segments(a)).noneMatch(file -> firstIndex(file) == firstIndex(stale));
+        members.start(e);
+        assertLogHolds(FIVE, "first", "kept", "after kept", "saved", "after saved");
+    }
+
+    /** Gives each member's segment, which only those that stay down still have. */
+    private List<Path> startWithAGap(List<Integer> nodes) throws IOException {
+        closeSegments("kept");
+        var segments = closeSegments("saved");
+        members.stop(FIVE);
+        for (int node : nodes) {
+            Files.delete(segments.get(node));
+        }
+        members.start(nodes);
+        return segments;
+    }
+
+    private boolean waitsForJust(int node, Integer... others) {
+        return Set.copyOf(members.log(node).state().waitingFor()).equals(Set.of(others));
+    }
+
+    private boolean hasSetItsLogAside(int node) {
+        return Files.exists(members.folder(node).resolve("damaged"));
     }
 
     @Test

@@ -107,6 +107,38 @@ class GuardRuleTest {
                 .isEqualTo(new GuardRule.Floor(3, NEW));
     }
 
+    @Test
+    void aLogIsGivenUpOnceAllOthersOrThreeThatCountLackItsEntries() {
+        var starting = survey(GuardRule.NO_FENCE, started(1, NEW), started(2, NEW), started(3, NEW));
+        var running = survey(GuardRule.NO_FENCE, leader(1, 3), follower(2, 3), follower(3, 3));
+
+        assertThat(starting.mayYetMend(SEATING, Set.of(1, 2, 3))).containsExactly(4);
+        assertThat(starting.mayYetMend(SEATING, Set.of(1, 2, 3, 4))).isEmpty();
+        assertThat(running.mayYetMend(SEATING, Set.of(1, 2))).containsExactly(3, 4);
+        assertThat(running.mayYetMend(SEATING, Set.of(1, 2, 3))).isEmpty();
+    }
+
+    @Test
+    void anyNodeMayMendItIfTheSeatsMayHaveMoved() {
+        var seen = new Landmark(NEW, seats(0, 1, 2, 3, 4, 5, 6));
+        var spare = new GuardReport(
+                5,
+                0,
+                Place.NOWHERE,
+                new Seating(-1, List.of(), List.of()),
+                seen,
+                Acquaintance.UNKNOWN,
+                false,
+                false,
+                false);
+        var lacking = Set.of(1, 2, 3, 4);
+
+        assertThat(survey(GuardRule.NO_FENCE, started(1, OLD), spare).mayYetMend(SEATING, lacking))
+                .containsExactly(6);
+        assertThat(survey(GuardRule.NO_FENCE, started(1, NEW), spare).mayYetMend(SEATING, lacking))
+                .isEmpty();
+    }
+
     private static GuardRule.Ruling rule(long fence, GuardReport... others) {
         return survey(fence, others).rule(SEATING);
     }

@@ -165,19 +165,13 @@ class LogFilesTest extends OnMembers {
         assertLogHolds(FIVE, "first", "saved");
     }
 
-    /** From format 5 on, this member would wait for the others to mend a segment that is merely empty or missing. */
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole(int format) throws IOException {
-        members.useFormat(format);
+    /** This member would wait for the others to mend a segment that is merely empty or missing. */
+    @Test
+    void aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole() throws IOException {
         members.fill(FIVE);
         members.stop(FIVE);
         var spoilt = members.segments(c).getFirst();
-        if (format == 4) {
-            Files.write(spoilt, new byte[0]);
-        } else {
-            Files.copy(spoilt, spoilt.resolveSibling("log_inprogress_0"));
-        }
+        Files.copy(spoilt, spoilt.resolveSibling("log_inprogress_0"));
         members.start(c);
         members.await("c waits", () -> !members.log(c).state().waitingFor().isEmpty());
         members.stop(c);

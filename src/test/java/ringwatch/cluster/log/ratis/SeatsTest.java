@@ -14,14 +14,17 @@ import ringwatch.base.config.Sites;
 import ringwatch.cluster.log.ReplicatedLog;
 
 class SeatsTest extends OnMembers {
-    @Test
-    void aSpareTakesADeadMembersSeatAndTheOldHolderReturnsHarmlessly() throws IOException {
+    /** The first so many members have trimmed their logs, beginning with the leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aSpareTakesADeadMembersSeatAndTheOldHolderReturnsHarmlessly(int trimmed) throws IOException {
+        // No other member's request for a vote arrives, so only a can lead.
+        members.drop(List.of(b, c, d, e), FIVE);
         members.start(SPARE);
         members.stop(e);
         members.commit("saved", List.of(a, b, c, d));
         long point = members.entries(a).getFirst().index();
-        // Any of them may lead by the time that the spare joins.
-        for (int node : List.of(a, b, c, d)) {
+        for (int node : List.of(a, b, c, d).subList(0, trimmed)) {
             members.log(node).trim(point);
             members.await("it is trimmed", () -> !members.texts(node).contains("first"));
         }
@@ -30,7 +33,11 @@ class SeatsTest extends OnMembers {
         members.seat(seats);
         members.awaitCounting(seats);
         members.commit("moved", seats);
+        assertThat(seats)
+                .filteredOn(node -> members.texts(node).contains("first"))
+                .hasSize(4 - trimmed);
 
+        members.heal();
         members.start(e);
         members.seat(List.of(e), FIVE);
         members.await(
