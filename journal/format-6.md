@@ -1,0 +1,40 @@
+# Format 6: a register
+
+Release 0.4.0 brings one format for all that it adds. It is not pinned until the release, so its layouts may still change.
+Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, and each item below must be blank or unused.
+
+## What it holds
+
+| Addition | For | What keeps it out of format 5 |
+| --- | --- | --- |
+| `Policy.settlementsStand`, `Standing.Wanted.settlementsStand` | Checks take a settled transfer as paid, though it was rejected here | `Policy.inFormat`. It travels with each check's subject, so all nodes switch at one position |
+| `PaymentOutcome.paysMinor` | A second name for a settlement of a stopped transfer | `OutcomeRequest` |
+| `LogRule.OUTCOMES_END_REQUESTS` | An outcome ends the requests to release its transfer | The rule |
+| `Rules.texts` | Settings that are no number, such as `field_names` | `RuleRoutes`, `UpgradeRoutes` |
+| `Placement.lost` | Declared losses, known to every later leader | `PlacementController` |
+| `Numbering.Kind.BRANCH`, `Event.Numbered.witness`, `NameHolder.hearsay` and `isFlagged` | Whose word on an account's name counts | `Claims`, `Identification` |
+| `Fingerprint.origin` | Finding a payment by its message or instruction | `Identification` |
+| `Aging.State.historyEndMicros` | Sparing live transfers a look-up in the history | `HistoryEnd` |
+| `Archives.Note.Remounted`, `Archives.State.forks` | [The original of a clone](a-clone-of-an-archive.md) | `Archiver` |
+| A restore lists the sessions of a backup of format 4 | The feed of changes | `LedgerState.restoredInto`, by the format that the new cluster is made in |
+
+## What is planned for it
+
+| Work | Needs | Mind |
+| --- | --- | --- |
+| Three more reasons | Constants after `REPORT`, and perhaps a `CaseKind` | Rows list reasons in the enum's order, and `from_mule` is to follow `high_risk_flow` there, so listing needs an order of its own. A row's bits have room for 14 reasons. The checks must begin at one position: switch them on through `Policy` |
+| Actions for each reason and bank | A row stores its decision and its watched reasons. `Rules.texts` holds the settings | Blank must mean "derived from the reasons". Packed outcomes have no tag, so the entry's format says what they mean |
+| The flag `trusted` | A constant of `Flag` | `Flagged.loosens`, and the mule filter's stored files |
+| The role `switch`, and one for the archiver | Constants of `Grant.Role` | `Guard` compares roles |
+| Release of clean timeouts | Nothing, if it is an ordinary action | Only one release may run it, so it waits for the format |
+| Another number of seats, or another rule of the guard | Messages of the log's own port | That port knows only the data folder's format |
+| Faster questions | New message ids | `Mesh` trims components, but sends any kind, and does not look into packed bytes |
+| Sealed backups | A version of their own files | No format of the cluster. An old command must refuse them by name |
+
+## How an addition is checked
+
+- `PinnedFormatsTest`: the bytes of formats 3 to 5 are unchanged.
+- `RecordedLogsTest`: old entries have the effect that they had in 0.3.0.
+- `LastReleaseIT`: real nodes of both releases agree.
+
+None of them sees a new field inside packed bytes that no story sends, or a node that answers a question by a newer rule. Those were read for.
