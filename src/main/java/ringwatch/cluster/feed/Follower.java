@@ -259,7 +259,8 @@ public final class Follower {
     }
 
     private Damaged outrun() {
-        return new Damaged("This node's data ends at log index " + through + ", and the log is trimmed past that");
+        return new Damaged.Outrun(
+                "This node's data ends at log index " + through + ", and the log is trimmed past that");
     }
 
     private void askForLedger(int from) {

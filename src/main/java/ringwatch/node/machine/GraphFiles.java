@@ -1,7 +1,9 @@
 package ringwatch.node.machine;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.pipeline.write.Checkpoint;
@@ -12,12 +14,15 @@ import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
 import ringwatch.store.disk.SetAside;
 
-/** What becomes of a node's stores between its starts. The same cause may have struck every copy, so nothing is deleted here. */
+/** What becomes of a node's stores between its starts. The same cause may have struck every copy, so nothing that was stored is deleted here. */
 final class GraphFiles {
     private static final Logger LOG = LoggerFactory.getLogger(GraphFiles.class);
 
     final GraphFolder folder;
     final SetAside aside;
+
+    /** The last damage for which a salvage found no cause. If it shows again, it lies where no salvage looks. */
+    private @Nullable String unexplained;
 
     GraphFiles(Path graph) throws IOException {
         folder = new GraphFolder(graph);
@@ -48,6 +53,9 @@ final class GraphFiles {
                 aside.edges(latest),
                 aside.facts(latest));
         if (belongTogether(aside.edges(latest), aside.facts(latest))) {
+            var what = String.valueOf(damage.getMessage());
+            boolean isHopeless = damage instanceof Damaged.Outrun || what.equals(unexplained);
+            unexplained = !isHopeless && salvage(latest) ? what : null;
             return;
         }
         for (int earlier : aside.numbers().headSet(latest).reversed()) {
@@ -55,6 +63,24 @@ final class GraphFiles {
                 return;
             }
         }
+    }
+
+    /** Tells whether every shard proved sound. */
+    private boolean salvage(int number) throws IOException {
+        try {
+            var result = new Salvage(aside.edges(number), aside.facts(number), folder).run();
+            if (!result.kept().isEmpty()) {
+                LOG.warn(
+                        "{} of this node's shards are sound, and are put back. It fetches only {}",
+                        result.kept().cardinality(),
+                        result.lost());
+                return result.lost().isEmpty();
+            }
+        } catch (Damaged | IOException | UncheckedIOException e) {
+            LOG.warn("No shard can be put back: {}", e.getMessage());
+        }
+        aside.discardStores();
+        return false;
     }
 
     private boolean reunite(int edges, int facts) throws IOException {

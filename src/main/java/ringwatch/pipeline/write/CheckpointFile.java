@@ -49,7 +49,7 @@ public record CheckpointFile(Disk disk) {
         return names(label, Optional.empty());
     }
 
-    Optional<Checkpoint> read() {
+    public Optional<Checkpoint> read() {
         return disk.read(Checkpoint.FILE)
                 .map(bytes -> (UNLABELLED.isOf(bytes) ? UNLABELLED : LABELLED)
                         .open(bytes)

@@ -10,7 +10,7 @@ import ringwatch.store.Scrub;
 
 /**
  * Reads all stored files slowly, again and again, so that a rotten block is found while the other copies are sound. Damage
- * ends this start, and the next fetches its shards anew. Owned by the upkeep loop.
+ * ends this start, and the next fetches the damaged shard anew. Owned by the upkeep loop.
  */
 public final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);

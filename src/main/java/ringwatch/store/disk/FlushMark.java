@@ -1,6 +1,9 @@
 package ringwatch.store.disk;
 
+import java.nio.file.Path;
+import org.rocksdb.RocksDB;
 import ringwatch.base.wire.Codec;
+import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.edges.Checksummed;
 
@@ -25,6 +28,12 @@ final class FlushMark {
     /** RocksDB's number of the last write that is known to be on disk. */
     synchronized long sequence() {
         return sequence;
+    }
+
+    synchronized void requireReachedBy(RocksDB db, Path folder) {
+        if (db.getLatestSequenceNumber() < sequence) {
+            throw new Damaged("The facts in " + folder + " lack writes that were flushed");
+        }
     }
 
     synchronized void raise(long flushed) {

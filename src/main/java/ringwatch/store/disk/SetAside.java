@@ -65,6 +65,16 @@ public final class SetAside {
         moveFiles(edges(edges), graph.edges());
     }
 
+    /** Empties both stores of what was only copied or linked there from these folders. Without its checkpoint, the rest is never trusted. */
+    public void discardStores() throws IOException {
+        for (var store : List.of(graph.edges(), graph.facts())) {
+            for (var name : movable(store)) {
+                Files.delete(store.resolve(name));
+            }
+            Folders.force(store);
+        }
+    }
+
     public Path edges(int number) {
         return graph.edges().resolve(PREFIX + number);
     }
@@ -113,12 +123,17 @@ public final class SetAside {
 
     private static void moveFiles(Path from, Path to) throws IOException {
         Folders.create(to);
-        for (var name : new FolderDisk(from).list()) {
-            if (!name.startsWith(Disk.PARCEL_PREFIX)) {
-                Files.move(from.resolve(name), to.resolve(name));
-            }
+        for (var name : movable(from)) {
+            Files.move(from.resolve(name), to.resolve(name));
         }
         Folders.force(to);
         Folders.force(from);
+    }
+
+    private static List<String> movable(Path folder) {
+        return new FolderDisk(folder)
+                .list().stream()
+                        .filter(name -> !name.startsWith(Disk.PARCEL_PREFIX))
+                        .toList();
     }
 }

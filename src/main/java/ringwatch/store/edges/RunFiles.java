@@ -4,12 +4,11 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 
 /** Names, writes and deletes the files of runs. Owned by the slow thread. */
 final class RunFiles {
-    private static final String SUFFIX = ".run";
+    static final String SUFFIX = ".run";
 
     /** A run being written. */
     final class Draft {
@@ -58,9 +57,7 @@ final class RunFiles {
     List<Run> open(List<Manifest.Entry> entries) {
         var runs = residence.openAll(entries.stream().map(Manifest.Entry::file).toList());
         for (int i = 0; i < runs.size(); i++) {
-            if (runs.get(i).fingerprint() != entries.get(i).fingerprint()) {
-                throw new Damaged(entries.get(i).file() + " is not the run that the manifest names");
-            }
+            var _ = entries.get(i).require(runs.get(i));
         }
         return runs;
     }

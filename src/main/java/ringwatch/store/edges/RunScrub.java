@@ -10,7 +10,7 @@ import ringwatch.store.Scrub;
 
 /** Verifies the runs that were in use when it began, as long as they stay so. Owned by the slow thread. */
 final class RunScrub implements Scrub {
-    private static final int STEP_BYTES = 1 << 20;
+    static final int STEP_BYTES = 1 << 20;
 
     private final Disk disk;
     private final ShardStates shards;
@@ -47,12 +47,18 @@ final class RunScrub implements Scrub {
             offset = 0;
             return OptionalLong.of(0);
         }
+        int length = verifyStep(disk, run, offset);
+        offset += STEP_BYTES;
+        return OptionalLong.of(length);
+    }
+
+    /** Reads from the device, and gives how many bytes. */
+    static int verifyStep(Disk disk, Run run, long offset) {
         int length = (int) Math.min(STEP_BYTES + Long.BYTES, run.byteSize() - offset);
         run.verify(offset, STEP_BYTES, disk.readUncached(run.name(), offset, length));
-        offset += STEP_BYTES;
-        if (offset >= run.byteSize()) {
+        if (offset + STEP_BYTES >= run.byteSize()) {
             var _ = Run.footerOf(run.name(), new PastTheCache(disk, run.name(), run.fileBytes()));
         }
-        return OptionalLong.of(length);
+        return length;
     }
 }

@@ -188,7 +188,7 @@ class GraphFilesTest {
             spoil(Part.EDGES, Harm.OLDER);
             spoil(Part.FACTS, Harm.OLDER);
 
-            graph.onDamaged(new Damaged("The log is trimmed past this node"));
+            graph.onDamaged(new Damaged.Outrun("The log is trimmed past this node"));
 
             assertThat(start()).isZero();
         }
