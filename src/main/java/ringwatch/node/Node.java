@@ -59,7 +59,7 @@ public final class Node implements Service {
 
     /** Takes up what an earlier start in this process was told. */
     public void recallLost(Set<Integer> nodes) {
-        nodes.forEach(parts.placementController::declareLost);
+        nodes.forEach(parts.placementController::recallLost);
     }
 
     /** From any thread. Replaces the admin token that the cluster's settings named. */

@@ -136,7 +136,7 @@ final class NodeControls implements Controls {
             return false;
         }
         log.declareLost(node);
-        placementController.onDeclaredLost(node);
+        placementController.declareLost(node);
         return true;
     }
 
@@ -164,12 +164,8 @@ final class NodeControls implements Controls {
     @Override
     public CompletableFuture<Read<Clocks>> resetStamps(long lastStampMicros, String tokenHash) {
         return inquiries
-                .ofLedger(ledger -> {
-                    if (ledger.format() >= 5) {
-                        order(new Event.Operated(new Operation.ClockReset(lastStampMicros)), null, tokenHash);
-                    } else {
-                        proposer.propose(new Proposal.ResetStamps(lastStampMicros));
-                    }
+                .ofLedger(_ -> {
+                    order(new Event.Operated(new Operation.ClockReset(lastStampMicros)), null, tokenHash);
                     return lastStampMicros;
                 })
                 .thenCompose(_ -> clocks());

@@ -14,7 +14,7 @@ import ringwatch.cluster.uplink.Proposer;
 
 /**
  * A rotation and a declaration of loss must work while the log is down. This offers them to the feed of changes until the ledger
- * has them, which in format 4 means after the upgrade. Owned by the front loop.
+ * has them. Owned by the front loop.
  */
 final class OperationReporter {
     private static final long PAUSE_NANOS = Nanos.millis(500);
@@ -55,7 +55,7 @@ final class OperationReporter {
             knownRotatedMicros = secrets.rotatedMicros();
             report(new Operation.Rotation(Grant.idOf(secrets.adminTokenHash()), knownRotatedMicros), null);
         }
-        if (ledger.format() >= 5 && loop.nowNanos() - dueNanos >= 0) {
+        if (loop.nowNanos() - dueNanos >= 0) {
             dueNanos = loop.nowNanos() + PAUSE_NANOS;
             owed.removeIf(each -> ledger.operations().has(each.operation)
                     || (each.tokenHash != null && ledger.grant(each.tokenHash).isEmpty()));

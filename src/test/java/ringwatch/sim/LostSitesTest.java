@@ -126,9 +126,18 @@ class LostSitesTest {
     private Runnable leave(Host member, Absence absence) {
         return switch (absence) {
             case DOWN -> hub.faults.kill(member);
-            case FROZEN -> hub.faults.freeze(member);
-            case CUT_OFF -> hub.faults.cutOff(List.of(member), hub.hosts, Faults.Way.BOTH);
+            case FROZEN -> {
+                var thaw = hub.faults.freeze(member);
+                var mend = leave(member, Absence.CUT_OFF);
+                yield () -> List.of(mend, thaw).forEach(Runnable::run);
+            }
+            case CUT_OFF -> {
+                var mend = hub.faults.cutOff(List.of(member), hub.hosts, Faults.Way.BOTH);
+                yield () -> List.of(hub.network::dropHeldFrames, mend).forEach(Runnable::run);
+            }
             case OLD_DISK -> {
+                // A node that the log has left behind would start afresh.
+                hub.hosts.forEach(hub.faults::hoardLog);
                 var copy = hub.faults.backUp(member);
                 yield () -> hub.faults.rollBack(member, copy).run();
             }

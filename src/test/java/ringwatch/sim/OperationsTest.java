@@ -61,27 +61,6 @@ class OperationsTest {
                 .toList();
     }
 
-    @Test
-    void aRotationBeforeTheUpgradeIsFinishedStopsTheOldTokensRequestsAndIsListedAfterIt() {
-        var cluster = SimulatedCluster.inFormat(4, 1);
-        var staff = new Staff(cluster);
-        var ada = staff.hire("ada", Grant.Role.ADMIN);
-        staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
-        cluster.hosts.forEach(host -> host.rotateAdminToken("leaked"));
-        var folder = new Grant("leaked", Signature.FOLDER, Grant.Role.ADMIN);
-        var asked = staff.save(folder, new Event.TokenGranted(new Grant("1", "cy", Grant.Role.ANALYST)));
-        var request = ((Receipt.Requested) asked).requests().getFirst();
-        cluster.runFor(ofSeconds(1));
-
-        cluster.hosts.forEach(host -> host.rotateAdminToken("rotated"));
-
-        assertThat(staff.answer(ada, request, true)).isInstanceOf(Fate.Refused.class);
-        cluster.ask(node -> node.controls().raiseFormat());
-        cluster.runFor(ofSeconds(3));
-        assertThat(staff.waiting()).isEmpty();
-        assertThat(operationsIn(staff)).hasSize(2);
-    }
-
     /** The command of 0.2.0 writes no time. */
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 4_000_000_000_000_000L})

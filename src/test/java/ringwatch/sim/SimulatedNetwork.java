@@ -133,6 +133,11 @@ final class SimulatedNetwork {
         }
     }
 
+    /** As when the connections across a cut have timed out. */
+    void dropHeldFrames() {
+        Arrays.stream(links).flatMap(Arrays::stream).forEach(link -> link.held.clear());
+    }
+
     boolean joins(int one, int other) {
         return links[one][other].cuts == 0 && links[other][one].cuts == 0;
     }

@@ -98,12 +98,12 @@ public final class PlacementController {
     }
 
     /** From any thread: the node is not waited for, until it is heard from again. */
-    public void onDeclaredLost(int node) {
+    public void declareLost(int node) {
         declaredLost.add(node, loop.nowNanos());
     }
 
     /** From any thread: a declaration from an earlier start. */
-    public void declareLost(int node) {
+    public void recallLost(int node) {
         declaredLost.recall(node);
     }
 

@@ -121,7 +121,6 @@ public final class NodeProcess {
                     logFolder,
                     tls,
                     Founding.marker(folder.foundingMarker(self.id())),
-                    own::format,
                     NodeProcess::halt);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> onTerminated(ratis), "stop"));
             // An empty or old disk knows of no removal until it has caught up.

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.slf4j.Logger;
@@ -16,7 +15,6 @@ import ringwatch.base.tls.MutualTls;
  * What the parts of one node's log share.
  *
  * @param lost those that an operator has declared lost in this start, while the {@link Guard} may need that word
- * @param format the one in force
  * @param changed tells the listener, if more is committed or the state is another
  * @param handOver passes the lead to a member, if this one leads. On the loop
  * @param fatal stops the node
@@ -32,7 +30,6 @@ record Context(
         Incarnations incarnations,
         EntryReader reader,
         Set<Integer> lost,
-        IntSupplier format,
         Hazards hazards,
         Timers timers,
         FailureDetector detector,

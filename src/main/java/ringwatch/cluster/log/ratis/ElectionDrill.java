@@ -13,7 +13,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.helpers.NOPLogger;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
-import ringwatch.base.wire.Formats;
 
 /**
  * Runs a whole log of five in this process, passes its lead on, and then stops its leader. Otherwise a member would
@@ -62,7 +61,6 @@ public final class ElectionDrill {
                     folder.resolve("log-" + node),
                     tls,
                     founding,
-                    () -> Formats.NEWEST,
                     failed::completeExceptionally,
                     Hazards.NONE,
                     NOPLogger.NOP_LOGGER));

@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +59,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             LogFolder folder,
             Optional<Credentials> tls,
             Founding founding,
-            IntSupplier format,
             Consumer<Throwable> fatal,
             Hazards hazards,
             Logger logger)
@@ -79,7 +77,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new Incarnations(folder.farewell()),
                 new EntryReader(),
                 ConcurrentHashMap.newKeySet(),
-                format,
                 hazards,
                 timers,
                 new FailureDetector(timers, System.nanoTime()),
@@ -104,7 +101,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /**
      * Returns at once, and joins the other members in the background.
      *
-     * @param format gives the one in force, on any thread
      * @param fatal is told, once and on any thread, of a failed write or another fault that the node must stop for
      * @throws UncheckedIOException if the folder cannot be made, or another process is using it
      */
@@ -114,18 +110,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Path folder,
             Optional<Credentials> tls,
             Founding founding,
-            IntSupplier format,
             Consumer<Throwable> fatal) {
-        return open(
-                config,
-                node,
-                folder,
-                tls,
-                founding,
-                format,
-                fatal,
-                Hazards.NONE,
-                LoggerFactory.getLogger(RatisLog.class));
+        return open(config, node, folder, tls, founding, fatal, Hazards.NONE, LoggerFactory.getLogger(RatisLog.class));
     }
 
     static RatisLog open(
@@ -134,13 +120,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             Path folder,
             Optional<Credentials> tls,
             Founding founding,
-            IntSupplier format,
             Consumer<Throwable> fatal,
             Hazards hazards,
             Logger logger) {
         try {
             var log = new RatisLog(
-                    config, node, new LogFolder(folder, config.id()), tls, founding, format, fatal, hazards, logger);
+                    config, node, new LogFolder(folder, config.id()), tls, founding, fatal, hazards, logger);
             log.start();
             return log;
         } catch (IOException e) {

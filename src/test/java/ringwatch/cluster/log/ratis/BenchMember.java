@@ -12,7 +12,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Recorder;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.model.Member;
-import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /**
@@ -48,7 +47,6 @@ final class BenchMember {
                 root.resolve("log-" + node),
                 Optional.empty(),
                 Founding.marker(root.resolve("new-" + node)),
-                () -> Formats.NEWEST,
                 failure -> {
                     LoggerFactory.getLogger(BenchMember.class).error("Stopping", failure);
                     Runtime.getRuntime().halt(1);

@@ -36,7 +36,6 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
-import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 
 /** Nodes in one process, on real sockets and files: five with seats, and spares. */
@@ -54,7 +53,6 @@ final class Members implements AutoCloseable {
     private final Map<Integer, RatisLog> running = new ConcurrentHashMap<>();
     private final Map<Integer, Credentials> credentials = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
-    private volatile int format = Formats.NEWEST;
     private final Map<Integer, Hazards> disks = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> diverted = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -154,10 +152,6 @@ final class Members implements AutoCloseable {
                 .toList();
     }
 
-    void useFormat(int inForce) {
-        format = inForce;
-    }
-
     void start(List<Integer> nodes) {
         nodes.forEach(this::start);
     }
@@ -188,7 +182,6 @@ final class Members implements AutoCloseable {
                         folder(node),
                         tls,
                         Founding.marker(marker(node)),
-                        () -> format,
                         failures::add,
                         hazards,
                         LoggerFactory.getLogger(RatisLog.class)));

@@ -11,9 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
-import ringwatch.base.wire.Formats;
 
 /** In most of these an entry is committed on a, b and c alone, and then some of those forget it. */
 class OldDisksTest extends OnMembers {
@@ -191,10 +189,8 @@ class OldDisksTest extends OnMembers {
         members.commit("saved", rest);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, Formats.NEWEST})
-    void aLaterStartSaysThatItMustBeToldAgain(int format) {
-        members.useFormat(format);
+    @Test
+    void aLaterStartSaysThatItMustBeToldAgain() {
         var rest = List.of(b, c, d, e);
         members.stop(a);
         rest.forEach(node -> members.log(node).declareLost(a));
