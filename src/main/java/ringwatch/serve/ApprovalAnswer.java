@@ -23,20 +23,20 @@ import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.casework.OutcomeRules;
 import ringwatch.serve.casework.ReadMark;
 import ringwatch.serve.casework.ResolutionRules;
+import ringwatch.serve.casework.Viewpoint;
+import ringwatch.serve.query.Conflicts;
 import ringwatch.serve.query.Read;
 
 /**
  * Approves or declines a request. An approved change is judged again, on the view that its request had, and offered on the
  * precondition that this still holds at its place in the log.
  *
- * @param seen what the second name has seen of a transfer that is to be released, or zeros
+ * @param view what the second name was shown
  */
 public record ApprovalAnswer(
-        Service service, Grant sender, Author author, boolean approves, ReadMark seen, Executor executor) {
+        Service service, Grant sender, Author author, boolean approves, Viewpoint view, Executor executor) {
     private static final int MAX_TRIES = 8;
     private static final Fate FORGOTTEN = new Fate.Refused("the transfer has outlived the retention");
-    private static final Fate MAYBE_ROTATED = new Fate.Refused(
-            "until `upgrade --finish`, no node can tell whether the admin.token that asked for it has been rotated. Ask with a token of another name");
 
     /** What came of it. */
     public sealed interface Fate {
@@ -77,11 +77,12 @@ public record ApprovalAnswer(
 
     private CompletableFuture<Fate> judge(Approvals.Entry entry, int triesLeft) {
         var request = entry.request();
-        var bar = request.barTo(sender.name(), sender.role());
+        var bar = request.barTo(sender.name(), sender.role(), approves, service.format());
         if (bar.isPresent()) {
             return completedFuture(new Fate.Forbidden(bar.get()));
         } else if (entry.status() != Approvals.Status.WAITING) {
-            boolean isResend = entry.status() == status() && entry.endedBy().equals(sender.name());
+            boolean isResend =
+                    entry.status() == statusOf(request) && entry.endedBy().equals(sender.name());
             return completedFuture(isResend ? new Fate.Counted(entry) : new Fate.Refused(endOf(entry)));
         } else if (!approves) {
             return offer(request, Precondition.NONE, triesLeft);
@@ -90,8 +91,9 @@ public record ApprovalAnswer(
     }
 
     private CompletableFuture<Fate> weigh(ApprovalRequest request, int triesLeft, IfSound then) {
-        if (service.format() < 5 && request.signature().mayBeOfAFolder()) {
-            return completedFuture(MAYBE_ROTATED);
+        // One that is about a transfer or an account is part of that standing.
+        if (request.subject().isEmpty() && view.statedPosition() < request.position()) {
+            return refused(request.signature().who() + " has asked for it anew since");
         }
         return switch (request.change()) {
             case Event.Acted(var action) ->
@@ -99,9 +101,9 @@ public record ApprovalAnswer(
                         .map(flag -> judgeFlag(request, flag, then))
                         .orElseGet(() -> judgeRelease(request, action, triesLeft, then));
             case Event.Flagged flag -> judgeFlag(request, flag, then);
-            case Guarded.Data(Event.OutcomeTold(var outcome)) -> judgeOutcome(outcome, then);
+            case Guarded.Data(Event.OutcomeTold(var outcome)) -> judgeOutcome(request, outcome, then);
             case Event.RulesChanged _, Event.ProviderChanged _, Guarded.Data _ ->
-                judgeChange(request, List.of(request.change().event()), List.of(), then);
+                judgeChange(request, List.of(request.change().event()), then);
             case Event.TokenGranted(var grant)
             when grant.hasExpiredAt(service.nowMicros()) ->
                 completedFuture(new Fate.Refused("the token that it asks for has expired"));
@@ -119,58 +121,77 @@ public record ApprovalAnswer(
                     && standing.file().position() == release.transferPosition()) {
                 return again(request, new Receipt.Outdated(), triesLeft);
             }
-            return ResolutionRules.barToApproval(request, release, sender.name(), seen, standing)
-                    .map(cause -> CompletableFuture.<Fate>completedFuture(new Fate.Refused(cause)))
+            return ResolutionRules.barToApproval(request, release, viewOn(request), standing)
+                    .map(ApprovalAnswer::refused)
                     .orElseGet(() -> then.on(standing.precondition(release.verb())));
         });
     }
 
-    private CompletableFuture<Fate> judgeOutcome(PaymentOutcome outcome, IfSound then) {
-        long position = outcome.transferPosition();
-        return after(service.casework().filesWithAliases(List.of(outcome.transfer())), files -> {
-            var file = files.items().stream()
-                    .filter(each -> each.position() == position)
-                    .findFirst();
-            if (file.isEmpty()) {
+    private CompletableFuture<Fate> judgeOutcome(ApprovalRequest request, PaymentOutcome outcome, IfSound then) {
+        var verb = outcome.undoes() ? Action.Verb.REJECT : Action.Verb.RELEASE;
+        return after(service.casework().standings(List.of(outcome.transfer())), found -> {
+            if (found.isEmpty() || found.getFirst().file().position() != outcome.transferPosition()) {
                 return completedFuture(FORGOTTEN);
             }
-            return OutcomeRules.barToApproval(outcome, file.get())
-                    .map(cause -> CompletableFuture.<Fate>completedFuture(new Fate.Refused(cause)))
-                    .orElseGet(() -> then.on(Precondition.at(
-                            files.readAt(),
-                            new Precondition.Thing.TransferRecord(position),
-                            new Precondition.Thing.Outcomes(position))));
+            var standing = found.getFirst();
+            return OutcomeRules.barToApproval(outcome, standing.file())
+                    .or(() -> viewOn(request).missed(standing.bearings(), verb))
+                    .map(ApprovalAnswer::refused)
+                    .orElseGet(() -> then.on(standing.precondition(verb)));
         });
     }
 
     /** An account that has been flagged as a mule since is not exempted either. */
     private CompletableFuture<Fate> judgeFlag(ApprovalRequest request, Event.Flagged flag, IfSound then) {
-        var wanted = flag.flag() == Flag.EXEMPT_ACCOUNT
+        if (flag.flag() == Flag.EXEMPT_IDENTIFIER) {
+            return judgeChange(request, List.of(flag), then);
+        }
+        boolean exempts = flag.flag() == Flag.EXEMPT_ACCOUNT;
+        var wanted = exempts
                 ? List.<Event>of(flag, new Event.Flagged(flag.subject(), Flag.MULE, true))
                 : List.<Event>of(flag);
-        return judgeChange(request, wanted, List.of(new Precondition.Thing.Flags(flag.subject())), then);
+        return after(
+                service.casework().accountStanding(flag.subject()),
+                standing -> judgeChange(
+                        request,
+                        wanted,
+                        unchanged -> viewOn(request)
+                                .missed(standing.bearings(), exempts ? Action.Verb.EXEMPT : Action.Verb.UNFLAG_MULE)
+                                .map(ApprovalAnswer::refused)
+                                .orElseGet(() ->
+                                        then.on(Precondition.allOf(List.of(unchanged, standing.precondition()))))));
     }
 
-    private CompletableFuture<Fate> judgeChange(
-            ApprovalRequest request, List<Event> wanted, List<Precondition.Thing> reads, IfSound then) {
+    private CompletableFuture<Fate> judgeChange(ApprovalRequest request, List<Event> wanted, IfSound then) {
         return after(
                 service.results().conflicts(wanted, SenderView.at(request.position())),
                 conflicts -> wanted.stream()
                         .flatMap(event -> conflicts.of(event).stream())
                         .findFirst()
                         .map(conflict -> CompletableFuture.<Fate>completedFuture(new Fate.InConflict(conflict)))
-                        .orElseGet(() -> then.on(new Precondition(conflicts.readAt(), reads))));
+                        .orElseGet(() -> then.on(Conflicts.unchangedSince(conflicts.readAt(), wanted))));
+    }
+
+    /** With no view of her own she relies on that of whoever asked. Only an analyst's action was asked for on a standing. */
+    private Viewpoint viewOn(ApprovalRequest request) {
+        return view.isBlind() && request.change() instanceof Event.Acted
+                ? new Viewpoint(sender.name(), new ReadMark(request.position(), request.alertsThrough()), true)
+                : view;
+    }
+
+    private static CompletableFuture<Fate> refused(String cause) {
+        return completedFuture(new Fate.Refused(cause));
     }
 
     private CompletableFuture<Fate> offer(ApprovalRequest request, Precondition precondition, int triesLeft) {
-        var events = request.answeredBy(sender.name(), approves, service.nowMicros());
+        var events = request.answeredBy(sender.name(), approves, service.nowMicros(), service.format());
         return service.intake()
                 .save(new Amendment(events, author, precondition))
                 .thenComposeAsync(
                         receipt -> switch (receipt) {
                             case Receipt.Stored(long first) ->
                                 completedFuture(new Fate.Counted(new Approvals.Entry(
-                                        request, status(), sender.name(), first + events.size() - 1)));
+                                        request, statusOf(request), sender.name(), first + events.size() - 1)));
                             case Receipt.Outdated _ -> again(request, receipt, triesLeft);
                             // Most likely another answer came first, and one more look tells whose.
                             case Receipt.Objected _ -> again(request, receipt, Math.min(triesLeft, 2));
@@ -183,15 +204,16 @@ public record ApprovalAnswer(
         return triesLeft > 1 ? give(request.id(), triesLeft - 1) : completedFuture(new Fate.Failed(cause));
     }
 
-    private Approvals.Status status() {
-        return approves ? Approvals.Status.APPROVED : Approvals.Status.DECLINED;
+    private Approvals.Status statusOf(ApprovalRequest request) {
+        return Approvals.Status.after(request, sender.name(), approves);
     }
 
     private static String endOf(Approvals.Entry entry) {
         return switch (entry.status()) {
             case APPROVED -> entry.endedBy() + " has approved it already";
             case DECLINED -> entry.endedBy() + " has declined it";
-            case OVERTAKEN -> entry.endedBy() + " has released or rejected the transfer since";
+            case WITHDRAWN -> entry.endedBy() + " has withdrawn it";
+            case OVERTAKEN -> entry.endedBy() + " has released or rejected the transfer, or told its outcome, since";
             case REVOKED, WAITING -> "the token that asked for it is no longer in force";
         };
     }

@@ -175,7 +175,9 @@ public final class ChangeRequest {
 
     /** Without a view, even a removal conflicts with an earlier removal. */
     private Precondition preconditionAt(long readAt) {
-        return view.isStated() ? Precondition.at(readAt) : Precondition.at(readAt, new Precondition.Thing.Removed());
+        return view.isStated()
+                ? Conflicts.unchangedSince(readAt, events)
+                : Precondition.at(readAt, new Precondition.Thing.Removed());
     }
 
     private CompletableFuture<Result> onSaved(

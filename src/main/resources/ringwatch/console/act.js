@@ -1,67 +1,38 @@
-// Doing things, and showing what was done.
+// Doing things, and asking why.
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, card, el, facts, toast } from "./dom.js";
-import {
-  alertHref,
-  chip,
-  endLink,
-  hrefOf,
-  isWaiting,
-  label,
-  link,
-  money,
-  short,
-  stateChips,
-  time,
-  timeLeft,
-} from "./show.js";
-
-const CLOSING =
-  "Closes the case, and releases or rejects nothing. It is listed as Unresolved while any of its transfers waits.";
+import { alertLinks, briefOn, DONE } from "./remarks.js";
+import { endLink, hasMovedUnreleased, isWaiting, label, link, money, stateChips, time, timeLeft } from "./show.js";
 
 /**
  * An action with no question is done at once.
- * @type {Record<string, [button: string, done: string, asks?: string]>}
+ * @type {Record<string, [button: string, asks?: string]>}
  */
 const VERBS = {
-  note: ["Add note", "added a note", "Notes cannot be changed or deleted."],
-  take: ["Take case", "took the case"],
-  put_back: ["Put back", "put the case back"],
-  confirm: ["Confirm fraud", "confirmed fraud", CLOSING],
-  false_alarm: ["False alarm", "closed it as a false alarm", CLOSING],
-  reopen: ["Reopen", "reopened the case", "Puts the case back in the queue."],
-  open_case: ["Open a case", "opened a case from a weak alert"],
-  report: [
-    "Report fraud",
-    "reported it as fraud",
-    "Opens a case with the trace of its money, and tells the banks of its two accounts.",
-  ],
-  release: ["Release", "released the transfer", "Tells the payment switch to pay. This cannot be undone."],
-  ask_release: ["Release", "asked to release the transfer"],
-  decline_release: ["Decline", "declined the release"],
-  reject: ["Reject", "rejected the transfer", "Tells the payment switch not to pay. This cannot be undone."],
+  note: ["Add note", "Notes cannot be changed or deleted."],
+  take: ["Take case"],
+  put_back: ["Put back"],
+  reopen: ["Reopen", "Puts the case back in the queue."],
+  report: ["Report fraud", "Opens a case with the trace of its money, and tells the banks of its two accounts."],
+  release: ["Release", "Tells the payment switch to pay. This cannot be undone."],
+  reject: ["Reject", "Tells the payment switch not to pay. This cannot be undone."],
   flag_mule: [
     "Flag as mule",
-    "flagged it as a mule",
     "From now on, payments to this account are held, and those to accounts near it are reviewed.",
   ],
-  unflag_mule: [
-    "Remove mule flag",
-    "removed the mule flag",
-    "Payments to this account are no longer held for going to a mule.",
-  ],
-  exempt: ["Exempt", "exempted it", "The account no longer counts as near a mule, and no longer links others to one."],
-  unexempt: ["End exemption", "ended the exemption", "The account counts in the mule check again."],
+  unflag_mule: ["Remove mule flag", "Payments to this account are no longer held for going to a mule."],
+  exempt: ["Exempt", "The account no longer counts as near a mule, and no longer links others to one."],
+  unexempt: ["End exemption", "The account counts in the mule check again."],
 };
 
 /**
- * What an action is about, and how much of it the page showed. The node refuses an action on a view that is out of date.
- * @typedef {{ kind: Thing["kind"], id: string, name?: string, details?: () => Child[] } & View} Subject
- * @typedef {{ seen?: number, read_at?: number, alerts_through?: number, position?: number }} View
+ * What an action is about. Its details are the standing that `seen` names. The node refuses the action if that has changed.
+ * @typedef {{ kind: Thing["kind"], id: string, name?: string, details?: () => Child[], seen?: Seen }} Subject
  */
 
 /** @typedef {{ title: string, subject: string, about: string, maxLength: number, details?: Child[] }} Question */
 
+export const STAYS_OPEN = " The case stays open, because new alerts came meanwhile.";
 export const WAITS = "Not done yet: it waits for a second approval.";
 
 /**
@@ -86,7 +57,7 @@ export function askWhy({ title, subject, about, maxLength, details = [] }, work,
   };
   /** @param {number} [despite] */
   async function send(despite) {
-    if (submit.disabled || !why.reportValidity()) return;
+    if (submit.disabled || !form.reportValidity()) return;
     controls.replaceChildren(cancel, submit);
     setSending(true);
     try {
@@ -133,18 +104,12 @@ export function closeDialogs() {
 /**
  * @param {Subject} subject
  * @param {string} action
- * @param {number} [despite]
+ * @param {object} [more] further fields
  */
-export async function act({ kind, id, name, details, ...seen }, action, why = "", despite = undefined) {
+export async function act({ kind, id, seen }, action, more = {}) {
   /** @type {{ open_alert_count?: number, approval?: string }} */
-  const done = await json(pathOf(kind, id, "actions"), {
-    action,
-    why,
-    despite,
-    ...seen,
-  });
-  const rest = done.open_alert_count ? " The case stays open, because new alerts came meanwhile." : "";
-  toast(done.approval ? WAITS : `You ${VERBS[action]?.[1]}.${rest}`);
+  const done = await json(pathOf(kind, id, "actions"), { action, seen, ...more });
+  toast(done.approval ? WAITS : `You ${DONE[action]}.${done.open_alert_count ? STAYS_OPEN : ""}`);
 }
 
 /**
@@ -154,7 +119,7 @@ export async function act({ kind, id, name, details, ...seen }, action, why = ""
  * @param {string} [warning] makes it ask first, whatever the action
  */
 export function actionButton(subject, action, refresh, className = "", warning = undefined) {
-  const [title = action, , usual] = VERBS[action] ?? [];
+  const [title = action, usual] = VERBS[action] ?? [];
   const about = warning ?? usual;
   const run = () =>
     about
@@ -164,9 +129,9 @@ export function actionButton(subject, action, refresh, className = "", warning =
             subject: subject.name ?? `${subject.kind} ${subject.id}`,
             about,
             maxLength: 2000,
-            details: subject.details?.() ?? [],
+            details: action === "note" ? [] : (subject.details?.() ?? []),
           },
-          (why, despite) => act(subject, action, why, despite),
+          (why, despite) => act(subject, action, { why, despite }),
           refresh,
         )
       : act(subject, action)
@@ -181,7 +146,8 @@ export function actionButton(subject, action, refresh, className = "", warning =
  * @param {Visit} visit
  */
 export function reportButton(id, visit) {
-  const [title = "", done, about = ""] = VERBS.report ?? [];
+  const [title = "", about = ""] = VERBS.report ?? [];
+  const done = DONE.report;
   /** @param {string} why */
   async function report(why) {
     await json(pathOf("transfer", id, "report"), { why });
@@ -199,128 +165,16 @@ export function reportButton(id, visit) {
 }
 
 /**
- * Newest first. One that is not about the page's own subject names its case or transfer.
- * @param {Action[]} actions
- * @param {...Child} controls
- */
-export function activity(actions, ...controls) {
-  const entries = actions
-    .toSorted((one, other) => other.position - one.position)
-    .map((entry) =>
-      el(
-        "li",
-        entry.counts ? "" : "soft",
-        el("b", "said", entry.by),
-        entry.counts ? ` ${VERBS[entry.action]?.[1]}` : ` chose “${VERBS[entry.action]?.[0]}” too late`,
-        entry.approved_by && el("span", "said", `, approved by ${entry.approved_by}`),
-        el("div", "said", entry.why),
-        el(
-          "small",
-          "soft",
-          entry.at && `${time(entry.at)} UTC `,
-          entry.case && link("case", entry.case, short(entry.case, 21)),
-          entry.transfer && link("transfer", entry.transfer, short(entry.transfer, 21)),
-        ),
-      ),
-    );
-  return card(
-    "Activity",
-    entries.length ? el("ol", "activity", ...entries) : el("p", "soft", "Nobody has acted yet."),
-    ...controls,
-  );
-}
-
-/**
- * An action or a note in full, with the case or transfer that it is on, if it names one.
- * @param {Action} entry
- */
-export function remark({ by, action, why, ...on }) {
-  const kind = on.case ? "case" : "transfer";
-  const subject = on[kind];
-  const deed = action === "note" ? `noted “${why}”` : `${VERBS[action]?.[1]}${why && ` (“${why}”)`}`;
-  return el("div", "said", `${by} ${deed}`, subject && ": ", subject && link(kind, subject, short(subject, 21)));
-}
-
-/**
- * An answer vouches for all of these, so none is left out or cut. Newest first.
- * @param {Action[]} actions
- */
-export const remarks = (actions) =>
-  actions.length > 0 &&
-  el(
-    "div",
-    "notice",
-    ...actions
-      .filter(({ counts }) => counts)
-      .toSorted((one, other) => other.position - one.position)
-      .map(remark),
-  );
-
-/**
- * A request that was not approved left no action, and is told as one here.
- * @param {Transfer | Standing} transfer
- * @returns {Action[]}
- */
-export const deedsOn = (transfer) => [
-  ...transfer.actions,
-  ...requestsFor(transfer)
-    .filter(({ approval }) => approval !== "approved")
-    .flatMap(({ position, at, who, what, approval, ended_by = "", ended_position = 0 }) => [
-      { position, at, by: who, action: "ask_release", why: `${what.why}`, counts: true },
-      ...(approval === "declined"
-        ? [{ position: ended_position, by: ended_by, action: "decline_release", why: "", counts: true }]
-        : []),
-    ]),
-];
-
-/** @param {Transfer | Standing} transfer */
-const requestsFor = (transfer) => ("requests" in transfer ? transfer.requests : []);
-
-/** @param {Standing} transfer */
-export const objectionsTo = ({ objections }) =>
-  objections.map(({ text }) => el("p", "notice", `Objection to a release: ${text}.`));
-
-/**
- * @param {ChangedSince[]} reads
- * @param {string} transfer in words
- */
-export const changesSince = (reads, transfer) =>
-  [...new Set(reads.flatMap((read) => [...read.flag_changes, ...read.evidence_changes]))].map((text) =>
-    el("p", "notice said", `${text} ${transfer} was made.`),
-  );
-
-/**
- * What every question must show whose answer resolves the transfer.
- * @param {Standing} transfer
- */
-export const briefOn = (transfer) => [
-  ...objectionsTo(transfer),
-  ...changesSince([transfer], "the transfer"),
-  alertLinks(transfer),
-  remarks([...deedsOn(transfer), ...transfer.case_actions]),
-];
-
-/**
  * Release and reject, while the transfer waits for one.
  * @param {Transfer | Standing} transfer
  * @param {() => void} refresh
- * @param {ReadMark} read of the page, and no later than the transfer's
  */
-export function resolveButtons(transfer, refresh, read, styled = true) {
+export function resolveButtons(transfer, refresh, styled = true) {
   if (!isWaiting(transfer) || !("objections" in transfer)) return false;
-  const { id, position, payer, payee } = transfer;
+  const { id, seen, payer, payee } = transfer;
   const name = `transfer ${id}: ${money(transfer.amount)} ${transfer.currency} from ${payer} to ${payee}`;
-  const details = () => briefOn(transfer);
   /** @type {Subject} */
-  const subject = {
-    kind: "transfer",
-    id,
-    name,
-    details,
-    position,
-    alerts_through: read.alerts_through,
-    seen: read.read_at,
-  };
+  const subject = { kind: "transfer", id, name, seen, details: () => briefOn(transfer) };
   return el(
     "div",
     styled ? "row" : "row end",
@@ -330,30 +184,11 @@ export function resolveButtons(transfer, refresh, read, styled = true) {
 }
 
 /**
- * A link for each of a transfer's alerts: to its case, or else to the transfer's page, which shows it.
- * @param {Transfer} transfer
- */
-export const alertLinks = (transfer) =>
-  transfer.alerts.length > 0 &&
-  el(
-    "span",
-    "row",
-    ...transfer.alerts.map((alert) =>
-      el(
-        "a",
-        { href: alert.case ? alertHref(alert.case, alert.number) : hrefOf("transfer", transfer.id) },
-        alert.strength === "weak" ? chip(`${label(alert.kind)}, weak`) : chip(alert.kind),
-      ),
-    ),
-  );
-
-/**
  * @param {string} title
  * @param {Transfer | Standing} transfer
  * @param {() => void} refresh
- * @param {ReadMark} read
  */
-export const transferCard = (title, transfer, refresh, read) =>
+export const transferCard = (title, transfer, refresh) =>
   card(
     title,
     el(
@@ -386,9 +221,12 @@ export const transferCard = (title, transfer, refresh, read) =>
       Alerts: alertLinks(transfer),
       Id: link("transfer", transfer.id),
     }),
-    requestsFor(transfer).some(({ approval }) => approval === "waiting") &&
+    hasMovedUnreleased(transfer) &&
+      el("p", "notice", "The money has moved: its bank paid it although nobody released it here."),
+    "requests" in transfer &&
+      transfer.requests.some(({ approval }) => approval === "waiting") &&
       el("p", "notice", "Its release waits for a ", el("a", { href: "#/approvals" }, "second approval"), "."),
-    resolveButtons(transfer, refresh, read),
+    resolveButtons(transfer, refresh),
   );
 
 /**
@@ -397,10 +235,12 @@ export const transferCard = (title, transfer, refresh, read) =>
  */
 export const causeOf = (failure) =>
   messageOf(failure).replace(
-    / chose (\w+) at (\S+) \(position \d+\)/,
-    (_, action, at) => ` ${VERBS[action]?.[1] ?? action} at ${time(at)} UTC`,
+    / chose (\w+) on (\w+ .+?) at (\d{4}-[\d:.T-]+Z)/g,
+    (_, action, subject, at) => ` ${DONE[action] ?? action} at ${time(at)} UTC (${subject})`,
   );
 
 /** @param {unknown} failure */
 export const explain = (failure) =>
-  failure instanceof Problem && failure.status === 409 ? `Not done: ${causeOf(failure)}.` : messageOf(failure);
+  failure instanceof Problem && [409, 412].includes(failure.status)
+    ? `Not done: ${causeOf(failure)}.`
+    : messageOf(failure);

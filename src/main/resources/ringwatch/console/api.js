@@ -2,19 +2,7 @@
 import { token } from "./token.js";
 import { plainly } from "./words.js";
 
-export const POSITION_HEADER = "ringwatch-position";
 const PATIENCE_MILLIS = 20_000;
-
-/** @type {string | undefined} */
-let cluster;
-
-/**
- * Names the cluster that the pages are read from, so that none acts on the one that a restore puts in its place.
- * @param {string} id
- */
-export function setCluster(id) {
-  cluster = id;
-}
 
 /** A failure whose message is in an analyst's words. Its status is 0 unless a node gave one. */
 export class Problem extends Error {
@@ -37,19 +25,19 @@ export class Problem extends Error {
  * @param {string} [how.method]
  * @param {string} [how.bearer] in place of the tab's token
  * @param {number} [how.patienceMillis]
- * @param {string} [how.position] the header of the answer that a change rests on. It names the cluster too
  * @param {Record<string, string>} [how.fields] what the page calls the body's fields
  */
-export async function call(path, body, { method, bearer, patienceMillis = PATIENCE_MILLIS, position, fields } = {}) {
+export async function call(path, body, { method, bearer, patienceMillis = PATIENCE_MILLIS, fields } = {}) {
   const response = await fetch(`v1/${path}`, {
     method: method ?? (body ? "POST" : "GET"),
     headers: {
       authorization: `Bearer ${bearer ?? token()}`,
       "content-type": "application/json",
-      ...(position && { [POSITION_HEADER]: position }),
     },
-    body: body ? JSON.stringify(position ? body : { ...body, cluster }) : null,
+    body: body ? JSON.stringify(body) : null,
     cache: "no-store",
+    // A sign-out must not be called off by going on to the provider's page.
+    keepalive: method === "DELETE",
     signal: AbortSignal.timeout(patienceMillis),
   }).catch(() => undefined);
   if (response?.ok) return response;

@@ -1,9 +1,11 @@
 // Releasing or rejecting many transfers: what is at stake beforehand, and what came of it however it ended.
-import { askWhy, causeOf, changesSince, explain, remarks } from "./act.js";
+import { askWhy, causeOf, explain, STAYS_OPEN } from "./act.js";
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, el, toast } from "./dom.js";
+import { changesSince, remarks, saidIn } from "./remarks.js";
 import { count, counting, label, link, money, short, sumOf } from "./show.js";
 
+export const MAX_WHY_OF_MANY = 200;
 const MAX_TIMEOUTS_LISTED = 200;
 const RESOLUTIONS_PER_CALL = 2000;
 
@@ -17,7 +19,8 @@ const SPARED = {
   payee_flagged: "as their payee has been flagged since",
   payer_flagged: "as their payer is flagged",
   still_checking: "as their checks have not ended",
-  undone: "as their bank has rejected or returned them",
+  undone: "as their rejection or return waits for approval",
+  declined: "as their release has been declined",
   in_other_cases: "in other cases",
   awaiting_approval: "for a second approval",
 };
@@ -25,7 +28,7 @@ const SPARED = {
 /**
  * `run` goes through all the transfers, and reports how many each call resolved. Its result tells what is left undone, given how many all tries resolved.
  * @typedef {(why: string, report: (resolved: number) => void) => Promise<(resolved: number) => string>} Run
- * @typedef {{ subject: string, details?: Child[], readAt: number, run: Run }} Plan
+ * @typedef {{ stake: string, isEmpty: boolean, details: Child[], readAt: number, run: Run }} Plan
  */
 
 /**
@@ -37,37 +40,56 @@ export function resolveAllButton(visit, file, action) {
   const spares = action === "release" ? ", but for those with an objection and those in another case too" : "";
   const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also earlier legs and those on other pages${spares}. This cannot be undone.`;
   return bulkButton(visit, action, action === "release" ? "Release all" : "Reject all", about, async () => {
-    const { pages, waiting, actions, readAt } = await preview(file, action);
-    const others = [...new Set(pages.flatMap((page) => page.other_cases))].map((id) => link("case", id, short(id, 21)));
-    return {
-      subject: `case ${file.id}: ${stake(waiting, "waiting transfer", visit)}`,
-      details: [
-        ...Object.entries(SPARED).map(([name, cause]) => {
-          const spared = waiting.filter((transfer) => transfer.spared === name);
-          return (
-            spared.length > 0 && el("p", "notice", `Will go on waiting ${cause}: ${stake(spared, "transfer", visit)}.`)
-          );
-        }),
-        ...changesSince(pages, "one of these transfers"),
-        others.length > 0 && el("p", "notice", "Some are in other cases too:", ...others.flatMap((it) => [" ", it])),
-        remarks(actions),
-      ],
-      readAt,
-      async run(why, report) {
-        const body = { action, why, alerts_through: file.alerts_through, seen: file.read_at };
-        /** @type {Record<string, number>} */
-        const sums = {};
-        for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
-          /** @type {Record<string, number> & { next: string | null }} */
-          const page = await json(pathOf("case", file.id, "transfers", { after }), body);
-          for (const name of Object.keys(SPARED)) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
-          report(page.resolved ?? 0);
-          after = page.next;
-        }
-        return () => stillWaiting(sums);
-      },
-    };
+    const plan = await planAll(visit, file, action);
+    return { ...plan, stake: `case ${file.id}: ${plan.stake}` };
   });
+}
+
+/**
+ * @param {Visit} visit
+ * @param {CaseFile} file
+ * @param {"release" | "reject"} action
+ * @param {() => object} [closing] the fields of a closing that the first call makes
+ * @returns {Promise<Plan>}
+ */
+export async function planAll(visit, file, action, closing) {
+  const pages = await preview(file, action);
+  const waiting = [...new Map(pages.flatMap((page) => page.items).map((item) => [item.position, item])).values()];
+  const others = [...new Set(pages.flatMap((page) => page.other_cases))].map((id) => link("case", id, short(id, 21)));
+  // A closing's question shows the case's own standing already.
+  const shown = new Set(closing && saidIn(file).map(({ position }) => position));
+  return {
+    stake: stake(waiting, "waiting transfer", visit),
+    isEmpty: waiting.length === 0 && pages.length === 1,
+    details: [
+      ...Object.entries(SPARED).map(([name, cause]) => {
+        const spared = waiting.filter((transfer) => transfer.spared === name);
+        return (
+          spared.length > 0 && el("p", "notice", `Will go on waiting ${cause}: ${stake(spared, "transfer", visit)}.`)
+        );
+      }),
+      ...changesSince(pages, "one of these transfers"),
+      others.length > 0 && el("p", "notice", "Some are in other cases too:", ...others.flatMap((it) => [" ", it])),
+      remarks(saidIn(...pages).filter(({ position }) => !shown.has(position))),
+    ],
+    readAt: pages.at(-1)?.read_at ?? file.read_at,
+    async run(why, report) {
+      const body = { action, why, seen: file.seen };
+      /** @type {Record<string, number>} */
+      const sums = {};
+      for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
+        /** @type {Record<string, number> & { next: string | null }} */
+        const page = await (closing && after === "0"
+          ? json(pathOf("case", file.id, "actions"), { ...body, ...closing(), resolve: true })
+          : json(pathOf("case", file.id, "transfers", { after }), body));
+        for (const name of [...Object.keys(SPARED), "open_alert_count"])
+          sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
+        report(page.resolved ?? 0);
+        after = page.next;
+      }
+      return () => stillWaiting(sums) + (closing ? (sums.open_alert_count ? STAYS_OPEN : " The case is closed.") : "");
+    },
+  };
 }
 
 /** @param {Record<string, number>} sums */
@@ -89,25 +111,20 @@ function passedOver(left, isAll) {
 /** @param {Visit} visit */
 export function releaseCleanButton(visit) {
   const about =
-    "Releases every timeout whose late check has ended and found nothing strong, also those beyond this page, unless it has an objection or a note. This cannot be undone.";
+    "Releases every timeout whose late check has ended and found nothing strong, also those beyond this page, unless there is an objection, a request, or a note on it, its cases, its fellow legs or its accounts. This cannot be undone.";
   const control = bulkButton(visit, "release", "Release all clean", about, async () => {
     /** @type {Timeouts} */
     const clean = await json(`timeouts?late_check=clean&limit=${MAX_TIMEOUTS_LISTED}`);
     const isAll = clean.complete && clean.items.length < MAX_TIMEOUTS_LISTED;
-    // No transfer is at 0, which keeps an empty list from passing for none.
-    const only = isAll ? [0, ...clean.items.map((transfer) => transfer.position)].join() : undefined;
     return {
-      subject: `${isAll ? "" : "At least "}${stake(clean.items, "clean timeout", visit, isAll ? "" : "at least ")}`,
+      isEmpty: isAll && clean.items.length === 0,
+      details: [],
+      stake: `${isAll ? "" : "At least "}${stake(clean.items, "clean timeout", visit, isAll ? "" : "at least ")}`,
       readAt: clean.read_at,
       async run(why, report) {
         for (;;) {
           /** @type {{ released: number, awaiting_approval?: number, more: boolean }} */
-          const batch = await json("timeouts/release", {
-            why,
-            checked_through: clean.checked_through,
-            seen: clean.read_at,
-            only,
-          });
+          const batch = await json("timeouts/release", { why, seen: clean.seen });
           report(batch.released);
           if (!batch.more) {
             const { awaiting_approval = 0 } = batch;
@@ -137,28 +154,17 @@ const stake = (transfers, noun, visit, hedge = "") =>
  * @param {CaseFile} file
  * @param {"release" | "reject"} action
  */
-async function preview({ id, alerts_through, read_at }, action) {
+async function preview({ id, seen }, action) {
   /** @type {Preview[]} */
   const pages = [];
   for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
     /** @type {Preview} */
-    const page = await json(pathOf("case", id, "transfers", { action, alerts_through, after }));
+    const page = await json(pathOf("case", id, "transfers", { action, seen, after }));
     pages.push(page);
     after = page.next;
   }
-  return {
-    pages,
-    waiting: distinct(pages.flatMap((page) => page.items)),
-    actions: distinct(pages.flatMap((page) => page.actions)),
-    readAt: pages.at(-1)?.read_at ?? read_at,
-  };
+  return pages;
 }
-
-/**
- * @template {{ position: number }} T
- * @param {T[]} events
- */
-const distinct = (events) => [...new Map(events.map((event) => [event.position, event])).values()];
 
 /**
  * @param {Visit} visit
@@ -174,9 +180,11 @@ function bulkButton(visit, action, title, about, makePlan) {
     control.textContent = "Counting…";
     try {
       const plan = await makePlan();
-      if (!visit.signal.aborted && location.hash === address && !document.querySelector("dialog")) {
+      if (plan.isEmpty) {
+        toast(`There is nothing to ${action}.`);
+      } else if (!visit.signal.aborted && location.hash === address && !document.querySelector("dialog")) {
         askWhy(
-          { title, subject: plan.subject, about, maxLength: 200, details: plan.details ?? [] },
+          { title, subject: plan.stake, about, maxLength: MAX_WHY_OF_MANY, details: plan.details },
           workOf(plan, action, visit.me),
           visit.reload,
         );
@@ -197,7 +205,7 @@ function bulkButton(visit, action, title, about, makePlan) {
  * @param {Me} me
  * @returns {(why: string) => Promise<void>}
  */
-function workOf(plan, action, me) {
+export function workOf(plan, action, me) {
   /** @type {Set<string>} */
   const reasons = new Set();
   let resolved = 0;

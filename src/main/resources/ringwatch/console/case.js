@@ -1,10 +1,12 @@
 // A case: what happened, the evidence, and what to do about it.
-import { actionButton, activity, deedsOn, objectionsTo, reportButton, transferCard } from "./act.js";
+import { actionButton, reportButton, transferCard } from "./act.js";
 import { alertCards } from "./alerts.js";
 import { call, json, messageOf, Problem, pathOf } from "./api.js";
 import { resolveAllButton } from "./bulk.js";
+import { closeButton } from "./closing.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
 import { evidence } from "./evidence.js";
+import { activity, objectionsTo, remarks, saidIn } from "./remarks.js";
 import {
   age,
   alertCount,
@@ -14,9 +16,9 @@ import {
   endLink,
   hrefOf,
   isWaiting,
-  lastPosition,
   money,
   stateChips,
+  wasStopped,
 } from "./show.js";
 
 const ALERTS_PER_PAGE = 10;
@@ -34,8 +36,7 @@ export async function casePage(visit) {
     kind: "case",
     id: file.id,
     seen: file.seen,
-    read_at: file.read_at,
-    alerts_through: file.alerts_through,
+    details: () => [remarks(saidIn(file))],
   };
   /**
    * @param {string} action
@@ -50,7 +51,10 @@ export async function casePage(visit) {
     : file.owner
       ? control("take", "", `${file.owner} is working on this case. Taking it leaves them without it.`)
       : control("take", "primary");
-  const controls = file.status === "open" ? [take, control("confirm"), control("false_alarm")] : [control("reopen")];
+  const controls =
+    file.status === "open"
+      ? [take, closeButton(visit, file, alert, "confirm"), closeButton(visit, file, alert, "false_alarm")]
+      : [control("reopen")];
   const countries = alert.countries.length ? ` · high-risk country: ${alert.countries.join(", ")}` : "";
   const about = `${file.owner ? `Taken by ${file.owner}` : "Not taken"} · alert age ${age(alert.made_at)}`;
   const otherLegs = alert.legs.filter((leg) => leg.position !== alert.subject.position);
@@ -58,9 +62,10 @@ export async function casePage(visit) {
     withStanding(alert.subject),
     ...otherLegs.filter(isWaiting).map(withStanding),
   ]);
-  const onLegs = [...waitingLegs, ...otherLegs.filter((leg) => !isWaiting(leg))].flatMap((leg) =>
-    deedsOn(leg).map((entry) => ({ ...entry, transfer: leg.id })),
-  );
+  // The case's file has the actions on the transfers of its first open alerts, and this may be another.
+  const onShown = [alert.subject, ...otherLegs].map(({ id, actions }) => ({
+    actions: actions.map((entry) => ({ ...entry, transfer: id })),
+  }));
   return [
     el(
       "div",
@@ -97,13 +102,12 @@ export async function casePage(visit) {
         "div",
         "stack",
         transferCard(
-          `The transfer that ${["hold", "review"].includes(alert.subject.decision ?? "") ? "was stopped" : "raised the alert"}`,
+          `The transfer that ${wasStopped(alert.subject) ? "was stopped" : "raised the alert"}`,
           own,
           visit.reload,
-          file,
         ),
-        ...waitingLegs.map((leg) => transferCard("A cited transfer that waits too", leg, visit.reload, file)),
-        activity([...file.actions, ...deedsOn(own), ...onLegs], control("note")),
+        ...waitingLegs.map((leg) => transferCard("A cited transfer that waits too", leg, visit.reload)),
+        activity(saidIn(...onShown, file), control("note")),
       ),
     ),
   ];
@@ -162,11 +166,7 @@ export async function transferPage(visit) {
   const transfer = await json(pathOf("transfer", visit.id, "file"));
   /** @type {Exhibit[]} */
   const alerts = transfer.alerts.length ? (await json(pathOf("transfer", visit.id, "alerts"))).items : [];
-  const note = actionButton(
-    { kind: "transfer", id: transfer.id, seen: lastPosition(transfer.actions) },
-    "note",
-    visit.reload,
-  );
+  const note = actionButton({ kind: "transfer", id: transfer.id, seen: transfer.seen }, "note", visit.reload);
   return [
     heading(
       transfer.id,
@@ -181,11 +181,11 @@ export async function transferPage(visit) {
       el(
         "div",
         "stack",
-        transferCard("", transfer, visit.reload, transfer),
+        transferCard("", transfer, visit.reload),
         citingCases(transfer),
         ...alerts.flatMap((alert) => alertCards(alert, visit)),
       ),
-      activity([...deedsOn(transfer), ...transfer.case_actions], note),
+      activity(saidIn(transfer), note),
     ),
   ];
 }

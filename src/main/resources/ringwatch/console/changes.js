@@ -1,7 +1,7 @@
 // A change in words, with what its ids stand for.
-import { json } from "./api.js";
+import { json, Problem, pathOf } from "./api.js";
 import { el } from "./dom.js";
-import { ruleInWords } from "./rules.js";
+import { durationInWords, ruleInWords } from "./rules.js";
 import { chip, link, money, short, time } from "./show.js";
 
 export const ROWS = 100;
@@ -19,6 +19,8 @@ const DEEDS = {
   report: "Report as fraud",
   release: "Release",
   reject: "Reject",
+  decline: "Decline the release of",
+  withdraw: "Withdraw the request to release",
   flag_mule: "Flag as a mule",
   unflag_mule: "Remove the mule flag of",
   exempt: "Exempt",
@@ -43,17 +45,20 @@ export function describe({ kind, what }, context) {
       link(target, `${what[target]}`, short(`${what[target]}`, 41)),
       typeof what.amount === "string" && el("b", {}, ` · ${money(what.amount)} ${context.me.currency}`),
       el("div", "soft said", `${what.why}`),
+      typeof what.overrules === "string" && el("div", "said", `Would be released although ${what.overrules}.`),
     );
   }
+  if (kind === "outcome") return outcomeInWords(what, context);
   const { action, remove, ...fields } = what;
   const verb = action ?? (remove ? "remove" : ["import", "backup"].includes(kind) ? "" : "set");
   const title = `${verb} ${kind.replace("_", "-").replace("approval", "request")}`
     .trim()
     .replace(/^./, (first) => first.toUpperCase());
+  const before = kind === "rules" ? context.rules : context.present?.get(keyOf({ kind, what }));
   const values = Object.entries(fields).map(([name, value]) =>
     kind === "rules"
       ? ruleInWords(name, /** @type {RuleValue} */ (value), context.rules?.[name], context.me)
-      : `${name}: ${Array.isArray(value) ? JSON.stringify(value) : (value ?? "none")}`,
+      : fieldInWords(kind, name, value, before),
   );
   const origin = hasOnlyId({ kind, what }) && context.origins.get(`${what.id}`);
   return el(
@@ -61,9 +66,73 @@ export function describe({ kind, what }, context) {
     {},
     el("b", {}, title),
     origin && (origin.kind ? describe({ kind, what: origin }, context) : el("div", "said", tokenInWords(origin))),
-    el("div", "soft said", values.join(" · ")),
+    el("div", "soft said", values.filter(Boolean).join(before ? "\n" : " · ")),
   );
 }
+
+/** @type {Record<string, [title: string, ifAbsent: string]>} */
+const KEPT = {
+  edges: ["Transfers stay in the graph", "for ever"],
+  records: ["Records are kept", "for ever"],
+  shortest_edges: ["When nearly full, the graph keeps at least", "all of that"],
+  history_by_time: ["Imported transfers age by their own times", ""],
+};
+
+/**
+ * @param {string} kind
+ * @param {string} name
+ * @param {unknown} value
+ * @param {Change["what"]} [before]
+ */
+function fieldInWords(kind, name, value, before) {
+  const [title, ifAbsent] = (kind === "retention" && KEPT[name]) || [name.replaceAll("_", " "), "none"];
+  /** @param {unknown} each */
+  const inWords = (each) => {
+    if (typeof each === "boolean") return each ? "yes" : "no";
+    if (each === null || each === undefined) return ifAbsent;
+    return (
+      (kind === "retention" && durationInWords(`${each}`)) || (Array.isArray(each) ? JSON.stringify(each) : `${each}`)
+    );
+  };
+  const isChanged = before && inWords(before[name]) !== inWords(value);
+  if (before && !isChanged && name !== "account") return "";
+  return `${title}: ${isChanged ? `from ${inWords(before[name])} to ` : ""}${inWords(value)}`;
+}
+
+/**
+ * @param {Change["what"]} outcome
+ * @param {ChangeContext} context
+ */
+function outcomeInWords(outcome, context) {
+  const id = `${outcome.transfer}`;
+  const transfer = context.present?.get(keyOf({ kind: "outcome", what: outcome }));
+  const amount = outcome.amount ?? transfer?.amount;
+  const was = transfer && `${transfer.outcome ?? (transfer.money === "undone" ? "rejected" : transfer.money)}`;
+  return el(
+    "div",
+    {},
+    el("b", {}, `Record as ${outcome.outcome} `),
+    link("transfer", id, short(id, 41)),
+    typeof amount === "string" && el("b", {}, ` · ${money(amount)} ${context.me.currency}`),
+    el(
+      "div",
+      "soft said",
+      transfer && `The payment of ${transfer.payer} to ${transfer.payee} goes from ${was} to ${outcome.outcome}`,
+      typeof outcome.reason === "string" && ` (${outcome.reason})`,
+    ),
+  );
+}
+
+/**
+ * Where the present value of a change's thing is read, if a request for it does not say enough by itself.
+ * @param {Pick<Change, "kind" | "what">} change
+ */
+const keyOf = ({ kind, what }) =>
+  ({
+    account: `accounts/-?${new URLSearchParams({ id: `${what.account}` })}`,
+    outcome: pathOf("transfer", `${what.transfer}`, "file"),
+    retention: "retention",
+  })[kind] ?? "";
 
 /** @param {Change["what"]} token */
 const tokenInWords = ({ name, role, expires_at }) =>
@@ -73,7 +142,7 @@ const tokenInWords = ({ name, role, expires_at }) =>
 const hasOnlyId = ({ kind, what }) => ["token", "session", "approval"].includes(kind) && !what.name && !what.kind;
 
 /**
- * The rules and tokens that some requests would change.
+ * The rules, rows, transfers and tokens that some requests would change.
  * @param {Change[]} requests
  * @param {Me} me
  * @returns {Promise<ChangeContext>}
@@ -81,7 +150,18 @@ const hasOnlyId = ({ kind, what }) => ["token", "session", "approval"].includes(
 export async function presentOf(requests, me) {
   /** @type {Change["what"][]} */
   const tokens = me.role === "admin" && requests.some(hasOnlyId) ? (await json("tokens")).items : [];
-  return { me, rules: await json("rules"), origins: new Map(tokens.map((token) => [`${token.id}`, token])) };
+  /** @type {NonNullable<ChangeContext["present"]>} */
+  const present = new Map();
+  const reads = [...new Set(requests.map(keyOf))].filter(Boolean).map((path) =>
+    json(path).then(
+      (value) => present.set(path, value),
+      (failure) => {
+        if (!(failure instanceof Problem && failure.status === 404)) throw failure;
+      },
+    ),
+  );
+  await Promise.all(reads);
+  return { me, present, rules: await json("rules"), origins: new Map(tokens.map((token) => [`${token.id}`, token])) };
 }
 
 /**

@@ -7,7 +7,7 @@ const MAX_FIT_ZOOM = 1.1;
 const PADDING = 18;
 
 /** Labels are then 11 pixels high. */
-const MIN_READABLE_ZOOM = 0.92;
+export const MIN_READABLE_ZOOM = 0.92;
 
 /** @type {import("cytoscape").StylesheetJson} */
 const STYLE = [

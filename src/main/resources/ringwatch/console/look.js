@@ -1,9 +1,10 @@
 // Finding things, and walking from one to its neighbours.
-import { actionButton, activity, alertLinks } from "./act.js";
+import { actionButton } from "./act.js";
 import { accountAlerts } from "./alerts.js";
 import { json, messageOf, Problem } from "./api.js";
 import { byId, card, el, facts, heading, table, toast } from "./dom.js";
 import { drawGraph } from "./graph.js";
+import { activity, alertLinks, remarks, saidIn } from "./remarks.js";
 import { accountHref, chip, chips, count, hrefOf, link, money, stateChips, time } from "./show.js";
 import { counted, expand, TIES } from "./web.js";
 
@@ -167,7 +168,11 @@ function details(around, refresh) {
   if (!account) return [card(around.kind, name, facts(totals))];
   /** @param {string} action */
   const control = (action) =>
-    actionButton({ kind: "account", id: around.id, seen: around.seen, read_at: around.seen }, action, refresh);
+    actionButton(
+      { kind: "account", id: around.id, seen: around.seen, details: () => [remarks(saidIn(around))] },
+      action,
+      refresh,
+    );
   const customer = account.customer && link("customer", account.customer);
   return [
     card(
@@ -187,7 +192,7 @@ function details(around, refresh) {
         control(account.flags.includes("exempt") ? "unexempt" : "exempt"),
       ),
     ),
-    activity(around.actions, control("note")),
+    activity(saidIn(around), control("note")),
   ];
 }
 

@@ -1,6 +1,6 @@
 // Signing in, the menu, and drawing the page that the address names.
 import { closeDialogs } from "./act.js";
-import { json, messageOf, Problem, setCluster } from "./api.js";
+import { json, messageOf, Problem } from "./api.js";
 import { casePage, transferPage } from "./case.js";
 import { button, byId, card, el } from "./dom.js";
 import { lookPage, searchPage } from "./look.js";
@@ -122,7 +122,6 @@ async function signIn() {
     throw new Problem(403, "This is a bank's token. The console needs an analyst's or an admin's.");
   session = me;
   whySignedOut = "";
-  setCluster(me.cluster);
   const text = el("input", {
     type: "search",
     required: true,

@@ -1,9 +1,12 @@
 // Who changed what, and the changes that wait for a second name.
-import { askWhy, briefOn } from "./act.js";
-import { json, messageOf, pathOf } from "./api.js";
+import { askWhy } from "./act.js";
+import { call, json, messageOf } from "./api.js";
 import { changesBefore, describe, originsOf, presentOf, ROWS } from "./changes.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
+import { briefOn, remarks, saidIn } from "./remarks.js";
+import { RULE_TITLES } from "./rules.js";
 import { age, count, time } from "./show.js";
+import { renamed } from "./words.js";
 
 /** @param {Visit} visit */
 export async function approvalsPage(visit) {
@@ -14,7 +17,7 @@ export async function approvalsPage(visit) {
     Change: (request) => describe(request, context),
     "Asked by": ({ who }) => el("span", "said", who),
     "Waiting#": ({ at }) => age(at),
-    "": (request) => answers(request, context, visit),
+    "": (request) => answers(request, visit),
   });
   return [
     heading("Approvals", "These count only once a second name has approved them.", button("Refresh", visit.reload)),
@@ -31,48 +34,59 @@ const personOf = (name) => name.toLowerCase().replace(/:.*/, "");
 
 /**
  * @param {Approval} request
- * @param {ChangeContext} context
  * @param {Visit} visit
  */
-function answers(request, context, visit) {
+function answers(request, visit) {
+  /** @param {"Approve" | "Decline" | "Withdraw"} title */
+  const answer = (title, className = "") =>
+    button(title, () => ask(request.id, title, visit).catch((failure) => toast(messageOf(failure))), className);
+  if (request.who.toLowerCase() === visit.me.name.toLowerCase()) {
+    return el("div", "row end", el("span", "soft", "Needs a colleague"), answer("Withdraw"));
+  }
   if (personOf(request.who) === personOf(visit.me.name)) return el("span", "soft", "Needs a colleague");
   if (request.role === "admin" && visit.me.role !== "admin") return el("span", "soft", "Needs an admin");
-  /** @param {boolean} approve */
-  const answer = (approve) => () => ask(request, approve, context, visit).catch((failure) => toast(messageOf(failure)));
-  const approve = button("Approve", answer(true), "good");
+  const approve = answer("Approve", "good");
   // If this read fails, the approval itself meets the obstacle.
   json(`approvals/${request.id}`).then(
     (/** @type {Approval} */ { obstacle }) =>
-      obstacle && approve.replaceWith(el("span", "error said", `Cannot be approved, because ${obstacle}.`)),
+      obstacle &&
+      approve.replaceWith(el("span", "error said", `Cannot be approved, because ${renamed(obstacle, RULE_TITLES)}.`)),
     () => {},
   );
-  return el("div", "row end", approve, button("Decline", answer(false), "bad"));
+  return el("div", "row end", approve, answer("Decline", "bad"));
 }
 
+const EFFECTS = {
+  Approve: { about: "It counts at once.", done: "You approved it." },
+  Decline: {
+    about: "The request ends. A release that is declined counts against its transfer.",
+    done: "You declined it.",
+  },
+  Withdraw: { about: "The request ends, and nothing changes.", done: "You withdrew it." },
+};
+
 /**
- * Before a release it shows all that colleagues did, and the answer vouches for just that much.
- * @param {Approval} request
- * @param {boolean} approve
- * @param {ChangeContext} context
+ * It shows the request and its standing as they are now, and the answer vouches for just that much.
+ * @param {string} id
+ * @param {keyof typeof EFFECTS} title
  * @param {Visit} visit
  */
-async function ask(request, approve, context, visit) {
-  /** @type {Standing | undefined} */
-  const transfer =
-    approve && request.what.transfer ? await json(pathOf("transfer", `${request.what.transfer}`, "file")) : undefined;
-  if (visit.signal.aborted || document.querySelector("dialog")) return;
+async function ask(id, title, visit) {
+  /** @type {Approval} */
+  const request = await json(`approvals/${id}`);
+  const { standing, seen } = request;
   const details = [
-    describe(request, context),
-    transfer && el("p", "id", `From ${transfer.payer} to ${transfer.payee}`),
-    ...(transfer ? briefOn(transfer) : []),
+    describe(request, await presentOf([request], visit.me)),
+    ...(standing && "objections" in standing
+      ? [el("p", "id", `From ${standing.payer} to ${standing.payee}`), ...briefOn(standing)]
+      : [standing && remarks(saidIn(standing))]),
   ];
-  const about = approve ? "It counts at once." : "The request ends, and nothing changes.";
+  if (visit.signal.aborted || document.querySelector("dialog")) return;
   askWhy(
-    { title: approve ? "Approve" : "Decline", subject: `Asked by ${request.who}`, about, maxLength: 0, details },
+    { title, subject: `Asked by ${request.who}`, about: EFFECTS[title].about, maxLength: 0, details },
     async () => {
-      const view = { seen: transfer?.read_at, alerts_through: transfer?.alerts_through };
-      await json(`approvals/${request.id}`, { approve, ...view });
-      toast(approve ? "You approved it." : "You declined it.");
+      await call(`approvals/${id}`, { approve: title === "Approve", seen }, { fields: RULE_TITLES });
+      toast(EFFECTS[title].done);
     },
     visit.reload,
   );

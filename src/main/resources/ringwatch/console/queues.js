@@ -1,9 +1,10 @@
 // The queue of cases, and that of timeouts.
-import { act, alertLinks, deedsOn, explain, remark, resolveButtons } from "./act.js";
+import { act, explain, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
 import { REASONS } from "./reasons.js";
+import { alertLinks, remark, saidIn } from "./remarks.js";
 import { pauseNotice } from "./rules.js";
 import {
   age,
@@ -100,7 +101,9 @@ export async function timeoutsPage(visit) {
         {},
         alertLinks(transfer),
         transfer.late_check === "clean" && chip("clean"),
-        transfer.late_check === "flagged" && !transfer.objections.length && chip("noted"),
+        transfer.late_check === "flagged" &&
+          !transfer.objections.length &&
+          chip(transfer.requests.some(({ approval }) => approval === "waiting") ? "awaits" : "noted"),
         chips([...new Set(transfer.objections.map(({ ground }) => ground))]),
         ...transfer.cited_by
           .filter(({ status }) => status !== "false_alarm")
@@ -114,7 +117,7 @@ export async function timeoutsPage(visit) {
           ),
         lastRemarks(transfer),
       ),
-    "": (transfer) => resolveButtons(transfer, visit.reload, transfer, false),
+    "": (transfer) => resolveButtons(transfer, visit.reload, false),
   });
   return [
     heading(
@@ -144,9 +147,7 @@ export async function timeoutsPage(visit) {
  * @param {Standing} transfer
  */
 function lastRemarks(transfer) {
-  const all = [...deedsOn(transfer), ...transfer.case_actions]
-    .filter(({ counts }) => counts)
-    .toSorted((one, other) => other.position - one.position);
+  const all = saidIn(transfer).filter(({ counts }) => counts);
   return el(
     "div",
     "soft",

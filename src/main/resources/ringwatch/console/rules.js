@@ -1,6 +1,6 @@
 // The rules in force. Analysts read them, and admins change them.
-import { WAITS } from "./act.js";
-import { call, messageOf, POSITION_HEADER, Problem } from "./api.js";
+import { explain, WAITS } from "./act.js";
+import { call, json } from "./api.js";
 import { button, card, el, heading, toast } from "./dom.js";
 import { money } from "./show.js";
 
@@ -8,7 +8,7 @@ import { money } from "./show.js";
 /** @typedef {{ fields: (HTMLInputElement | HTMLSelectElement)[], unit?: string, read: () => Value }} Control */
 /** @typedef {(value: Value, me: Me) => Control} Editor */
 
-const OUTDATED = "Not saved: someone has changed one of these settings since. Reload to see it.";
+const MAX_REQUESTS = 10_000;
 
 /** In seconds, longest first. */
 const UNITS = { days: 86_400, hours: 3600, minutes: 60, seconds: 1 };
@@ -128,6 +128,20 @@ const SETTINGS = {
   },
 };
 
+/** @type {Record<string, string>} */
+export const RULE_TITLES = Object.fromEntries(
+  Object.values(SETTINGS).flatMap((group) => Object.entries(group).map(([name, [title]]) => [name, title])),
+);
+
+/**
+ * Undefined unless it is a duration.
+ * @param {Value} value
+ */
+export function durationInWords(value) {
+  const { seconds, unit, size } = durationOf(value);
+  return seconds ? `${seconds / size} ${seconds === size ? unit.slice(0, -1) : unit}` : undefined;
+}
+
 /**
  * A change of a rule, in this page's words.
  * @param {string} name
@@ -139,11 +153,10 @@ export function ruleInWords(name, value, before, me) {
   const [title = name, , editor] = Object.values(SETTINGS).find((group) => name in group)?.[name] ?? [];
   /** @param {Value} each */
   const inWords = (each) => {
-    const { seconds, unit, size } = durationOf(each);
-    if (seconds) return `${seconds / size} ${seconds === size ? unit.slice(0, -1) : unit}`;
+    if (typeof each === "object" && each) return JSON.stringify(each);
     if (editor === amount && each) return `${money(`${each}`)} ${me.currency}`;
     const [field] = editor?.(each, me).fields ?? [];
-    return field?.value || field?.getAttribute("placeholder") || `${each}`;
+    return durationInWords(each) || field?.value || field?.getAttribute("placeholder") || `${each}`;
   };
   return `${title}: ${before === undefined ? "" : `from ${inWords(before)} to `}${inWords(value)}`;
 }
@@ -163,9 +176,8 @@ export const pauseNotice = (rules, ...more) =>
 
 /** @param {Visit} visit */
 export async function rulesPage(visit) {
-  const answer = await call("rules");
-  /** @type {Record<string, Value> & { high_risk_countries: string[] }} */
-  const rules = await answer.json();
+  /** @type {[Record<string, Value> & { high_risk_countries: string[], seen: string }, Page<Approval>]} */
+  const [rules, requests] = await Promise.all([json("rules"), json(`approvals?limit=${MAX_REQUESTS}`)]);
   const mayChange = visit.me.role === "admin";
   const groups = Object.entries(SETTINGS).map(([title, group]) => ({
     title,
@@ -180,14 +192,14 @@ export async function rulesPage(visit) {
     card("High-risk countries", rules.high_risk_countries.join(", ") || "None."),
   );
   const settings = groups.flatMap((group) => group.settings);
-  const position = answer.headers.get(POSITION_HEADER) ?? "";
-  if (mayChange) addSaving(form, settings, position, visit.reload);
+  if (mayChange) addSaving(form, settings, rules.seen, visit.reload);
   return [
     heading(
       "Rules",
       mayChange ? "A change applies to the transfers that come after it." : "Only an admin can change them.",
     ),
-    pauseNotice(rules, mayChange && resumeButton(rules.on_expiry, position, visit.reload)),
+    pauseNotice(rules, mayChange && resumeButton(rules.on_expiry, rules.seen, visit.reload)),
+    ...requests.items.filter(({ kind }) => kind === "rules").map((request) => waitingNotice(request, rules, visit.me)),
     rules.policy === "strict" &&
       el(
         "p",
@@ -199,24 +211,38 @@ export async function rulesPage(visit) {
 }
 
 /**
+ * @param {Approval} request
+ * @param {Record<string, Value>} rules
+ * @param {Me} me
+ */
+const waitingNotice = ({ who, what }, rules, me) =>
+  el(
+    "div",
+    "notice said",
+    `${who} has asked for a change, which waits for a `,
+    el("a", { href: "#/approvals" }, "second approval"),
+    ":",
+    ...Object.entries(what).map(([name, value]) =>
+      el("div", {}, ruleInWords(name, /** @type {Value} */ (value), rules[name], me)),
+    ),
+  );
+
+/**
  * Setting the rule again ends the pause. Saving the form never does so in passing, as it sends only what was edited.
  * @param {Value | undefined} on_expiry
- * @param {string} position
+ * @param {string} seen
  * @param {() => void} reload
  */
-const resumeButton = (on_expiry, position, reload) =>
+const resumeButton = (on_expiry, seen, reload) =>
   button(`Resume, and ${on_expiry} what is overdue`, () =>
-    call("rules", { on_expiry }, { position }).then(
+    call("rules", { on_expiry, seen }).then(
       (answer) => {
         toast(answer.status === 202 ? WAITS : "Expiry is resumed.");
         reload();
       },
-      (failure) => toast(whyNotSaved(failure)),
+      (failure) => toast(explain(failure)),
     ),
   );
-
-/** @param {unknown} failure */
-const whyNotSaved = (failure) => (failure instanceof Problem && failure.status === 412 ? OUTDATED : messageOf(failure));
 
 /**
  * @param {string} name
@@ -232,17 +258,17 @@ function setting(name, title, about, { fields, unit, read }, mayChange) {
   }
   const words = el("div", {}, el("label", { htmlFor: name }, el("b", {}, title)), el("div", "soft", about));
   const row = el("div", "setting", words, el("div", "row", ...fields, unit));
-  return { name, title, read, isChanged: () => read() !== before, row };
+  return { name, read, isChanged: () => read() !== before, row };
 }
 
 /**
- * Sends only what was changed, with the position of the page's view, so that it undoes no colleague's change.
+ * Sends only what was changed, and is refused if any rule has changed since the page was read: they work together.
  * @param {HTMLFormElement} form
  * @param {ReturnType<typeof setting>[]} settings
- * @param {string} position
+ * @param {string} seen
  * @param {() => void} reload
  */
-function addSaving(form, settings, position, reload) {
+function addSaving(form, settings, seen, reload) {
   const changed = () => settings.filter((each) => each.isChanged());
   const error = el("span", { className: "error", role: "alert" });
   const save = el("button", { className: "primary", disabled: true }, "Save changes");
@@ -255,15 +281,14 @@ function addSaving(form, settings, position, reload) {
     event.preventDefault();
     save.disabled = true;
     const change = Object.fromEntries(changed().map(({ name, read }) => [name, read()]));
-    const fields = Object.fromEntries(settings.map(({ name, title }) => [name, title]));
-    call("rules", change, { position, fields }).then(
+    call("rules", { ...change, seen }, { fields: RULE_TITLES }).then(
       (answer) => {
         toast(answer.status === 202 ? WAITS : "The rules are changed.");
         if (form.isConnected) reload();
       },
       (failure) => {
         save.disabled = false;
-        error.textContent = whyNotSaved(failure);
+        error.textContent = explain(failure);
         if (!form.isConnected) toast(error.textContent);
       },
     );

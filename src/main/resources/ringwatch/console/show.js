@@ -26,6 +26,8 @@ const WORDS = {
   payee_flagged: ["Payee flagged since", "red"],
   payer_flagged: ["Payer flagged", "red"],
   undone: ["Undone by its bank", "red"],
+  declined: ["Release declined", "red"],
+  awaits: ["Awaits approval", "blue"],
   noted: ["Has a note", "amber"],
   leg_waits: ["A leg waits", "amber"],
   still_checking: ["Still checking", ""],
@@ -37,6 +39,7 @@ const WORDS = {
   rejected: ["Rejected by a bank", "red"],
   partly_returned: ["Partly returned", "amber"],
   none_waits: ["None waits", ""],
+  return_rejected: ["Return rejected", "green"],
   returned: ["Returned", "amber"],
 };
 
@@ -78,7 +81,14 @@ export function stateChips(transfer) {
 }
 
 /** @param {Transfer} transfer */
-export const isWaiting = (transfer) => ["hold", "review"].includes(stateOf(transfer));
+export const isWaiting = (transfer) => wasStopped(transfer) && transfer.money === "waiting";
+
+/** @param {Transfer} transfer */
+export const wasStopped = ({ decision }) => decision === "hold" || decision === "review";
+
+/** @param {Transfer} transfer */
+export const hasMovedUnreleased = (transfer) =>
+  wasStopped(transfer) && transfer.money === "paid" && transfer.resolution !== "release";
 
 /**
  * The API gives all amounts with the same number of decimals.
@@ -193,6 +203,3 @@ export const accountHref = (account, transfer) =>
  */
 export const endLink = (transfer, end, text = transfer[end]) =>
   el("a", { href: accountHref(transfer[end], transfer), title: transfer[end], className: "id" }, text);
-
-/** @param {Action[]} actions */
-export const lastPosition = (actions) => Math.max(0, ...actions.map((action) => action.position));

@@ -2,7 +2,7 @@
 import { json, messageOf, pathOf } from "./api.js";
 import { routeArrows } from "./arrows.js";
 import { card, el, heading, table, tabs } from "./dom.js";
-import { drawGraph } from "./graph.js";
+import { drawGraph, MIN_READABLE_ZOOM } from "./graph.js";
 import { chip, count, hrefOf, link, money, short, time } from "./show.js";
 
 const MAX_DRAWN = 24;
@@ -75,6 +75,8 @@ function cardsOf(trace, within, signal) {
   const { columns, legs } = partToDraw(trace);
   const picture = el("div", { className: "graph", role: "img", ariaLabel: "The flow of the money" });
   picture.style.minHeight = `${(Math.max(...columns.map((column) => column.length)) + 0.5) * ROW}px`;
+  // A long trace scrolls, since to fit it would shrink its labels.
+  picture.style.minWidth = `${(columns.length - 0.3) * COLUMN * MIN_READABLE_ZOOM}px`;
   drawGraph(picture, signal, (graph) => {
     graph.add(elementsOf(trace, columns, legs));
     routeArrows(graph, COLUMN);
@@ -95,7 +97,7 @@ function cardsOf(trace, within, signal) {
   return [
     card(
       "Where the money went",
-      picture,
+      el("div", "scrolls", picture),
       el("small", "soft", `Arrows show the traced part of each payment. Red accounts are left with some.${drawn}`),
     ),
     card(

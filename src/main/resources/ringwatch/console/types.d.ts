@@ -3,8 +3,11 @@ type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "report";
 type Strength = "strong" | "weak";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };
-type Ground = "confirmed_fraud" | "open_case" | "payee_flagged" | "payer_flagged" | "still_checking" | "undone";
-type Me = { name: string; role: string; currency: string; cluster: string };
+type Ground =
+  "confirmed_fraud" | "open_case" | "payee_flagged" | "payer_flagged" | "still_checking" | "undone" | "declined";
+/** Names the standing that a page showed. */
+type Seen = string | number;
+type Me = { name: string; role: string; currency: string };
 type Action = {
   position: number;
   action: string;
@@ -14,6 +17,7 @@ type Action = {
   counts: boolean;
   case?: string;
   transfer?: string;
+  account?: string;
   approved_by?: string;
 };
 type Page<T> = { items: T[]; next: string };
@@ -30,8 +34,13 @@ interface Change {
 
 type RuleValue = string | number | boolean | null;
 
-/** The rules that a request would replace, and the tokens and requests that changes name by id. */
-type ChangeContext = { me: Me; rules?: Record<string, RuleValue>; origins: Map<string, Change["what"]> };
+/** What requests would replace, and the tokens and requests that changes name by id. */
+type ChangeContext = {
+  me: Me;
+  rules?: Record<string, RuleValue>;
+  present?: Map<string, Change["what"]>;
+  origins: Map<string, Change["what"]>;
+};
 
 type Payment = Pick<Transfer, "id" | "payer" | "payee" | "amount" | "time">;
 
@@ -49,6 +58,8 @@ type Approval = Change & {
   ended_by?: string;
   ended_position?: number;
   obstacle?: string;
+  seen?: Seen;
+  standing?: Standing | Said;
 };
 
 interface Transfer extends Deadline {
@@ -68,21 +79,28 @@ interface Transfer extends Deadline {
   rules_version?: number;
   alerts: { kind: Kind; strength: Strength; case?: string; number: number }[];
   resolution: string | null;
+  money: "paid" | "undone" | "waiting";
   outcome?: string;
   returned?: string;
   outcomes?: { outcome: string; at: string; by: string; id?: string; amount?: string; reason?: string }[];
   actions: Action[];
 }
 
-/** How far the log and the alerts had come when a page was read. */
-type ReadMark = { read_at: number; alerts_through: number };
+/** What people have done, said and asked, on a file's subject and around it. */
+interface Said {
+  actions: Action[];
+  case_actions?: Action[];
+  related_actions?: Action[];
+  requests?: Approval[];
+  related_requests?: Approval[];
+}
 
 /** A transfer with all that bears on releasing it. */
-interface Standing extends Transfer, ReadMark, ChangedSince {
+interface Standing extends Transfer, Said, ChangedSince {
+  seen: Seen;
   cited_by: { case: string; status: string; number: number }[];
   objections: { ground: Ground; text: string }[];
   requests: Approval[];
-  case_actions: Action[];
 }
 
 interface ChangedSince {
@@ -90,15 +108,14 @@ interface ChangedSince {
   evidence_changes: string[];
 }
 
-interface Preview extends ChangedSince {
+interface Preview extends Said, ChangedSince {
   other_cases: string[];
   items: { position: number; amount: string; spared: string | null }[];
-  actions: Action[];
   read_at: number;
   next: string | null;
 }
 
-type Timeouts = Listing<Standing & { late_check: string }> & { read_at: number; checked_through: number };
+type Timeouts = Listing<Standing & { late_check: string }> & { read_at: number; seen: Seen };
 
 interface Alert {
   kind: Kind;
@@ -123,17 +140,15 @@ interface CaseState {
   id: string;
   status: string;
   owner: string | null;
-  seen: number;
+  seen: Seen;
   alert_count: number;
   open_alert_count: number;
 }
 
-interface CaseFile extends CaseState {
-  alerts_through: number;
+interface CaseFile extends CaseState, Said {
   closed_through: number;
   confirmed_through: number;
   read_at: number;
-  actions: Action[];
   alerts: Exhibit[];
   next: string | null;
 }
@@ -147,7 +162,7 @@ type Account = {
 };
 type Neighbour = Thing & { transfers: number; exact: boolean; mule: boolean; transfer?: Transfer };
 type Group = { tie: string; count: number; exact: boolean; items: Neighbour[] };
-type Neighbours = Thing & { account?: Account; seen: number; actions: Action[]; groups: Group[] };
+type Neighbours = Thing & Said & { account?: Account; seen: Seen; groups: Group[] };
 
 type Second = Record<"epoch_second" | "approve" | "review" | "hold" | "timeouts" | "p50_micros" | "p99_micros", number>;
 

@@ -21,8 +21,22 @@ export const sentence = (text) => text.replace(/^./, (first) => first.toUpperCas
  * @param {Record<string, string>} [fields] what the page calls the fields that it sent
  */
 export function plainly(detail, fields = FIELDS) {
-  const [, field = "", rest = detail] = /^([a-z_]+|Authorization): (.*)/s.exec(detail) ?? [];
+  const [, field = "", rest = detail] = /^([a-z_]+(?:, [a-z_]+)*|Authorization): (.*)/s.exec(detail) ?? [];
   const [, accepted] = /^(?:got .*|missing), expected (.*)/s.exec(rest) ?? [];
+  const titles = field.split(", ").map((name) => fields[name]);
+  if (accepted && titles.length > 1)
+    return `Of “${titles.join("” and “")}”, ${accepted.replace(" to be ", " must be ")}.`;
   if (accepted) return fields[field] ? `${fields[field]} must be ${accepted}.` : "This address is not a valid one.";
-  return field === "action" || field === "approve" ? rest.replace(/^refused, because /, "") : sentence(rest);
+  const cause = renamed(rest, fields);
+  return ["action", "approve", "seen"].includes(field) ? cause.replace(/^refused, because /, "") : sentence(cause);
 }
+
+/**
+ * With the page's names for settings, and without positions. What people wrote is in quotes, and stays as it is.
+ * @param {string} cause
+ * @param {Record<string, string>} fields
+ */
+export const renamed = (cause, fields) =>
+  cause.replace(/“.*”| \(position \d+\)|\b[a-z]+(?:_[a-z]+)+\b/gs, (found) =>
+    found.startsWith(" (") ? "" : fields[found] ? `“${fields[found]}”` : found,
+  );

@@ -17,6 +17,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Retention;
@@ -247,7 +248,7 @@ class HardSearchesTest {
         cluster.runFor(ofSeconds(2));
         assertThat(cluster.alertsFor(after)).hasSize(1);
         assertThat(objectionsTo(after)).isEmpty();
-        assertThat(objectionsTo(toMule)).containsExactly(Standing.Ground.STILL_CHECKING);
+        assertThat(objectionsTo(toMule)).containsExactly(Ground.STILL_CHECKING);
 
         cluster.hosts.stream().map(cluster.faults::kill).toList().forEach(Runnable::run);
         cluster.runUntil("its ring is found", () -> cluster.alertsFor(toMule).size() > 1);
@@ -283,20 +284,20 @@ class HardSearchesTest {
                 Action.Target.CASE, Name.of(ring.caseId()), Action.Verb.CONFIRM, "ada", 1, "why", 0, ring.number());
         cluster.clients.save(cluster.leader(), null, List.of(new Event.Acted(confirm)));
         cluster.runFor(ofSeconds(1));
-        assertThat(objectionsTo(legs.get(0))).containsExactly(Standing.Ground.CONFIRMED_FRAUD);
+        assertThat(objectionsTo(legs.get(0))).containsExactly(Ground.CONFIRMED_FRAUD);
 
         cluster.retain(new Retention(1_000_000, 1_000_000));
         cluster.runUntil("the alert is forgotten", () -> cluster.witness.cutoff.alerts() >= ring.number());
         cluster.retain(Retention.KEEP_ALL);
         cluster.runFor(ofSeconds(1));
-        assertThat(objectionsTo(legs.get(0))).containsExactly(Standing.Ground.CONFIRMED_FRAUD);
+        assertThat(objectionsTo(legs.get(0))).containsExactly(Ground.CONFIRMED_FRAUD);
 
         // The first restart lets the check end and the nodes erase. The second empties their memories.
         for (int restart = 0; restart < 2; restart++) {
             cluster.hosts.stream().map(cluster.faults::kill).toList().forEach(Runnable::run);
             cluster.runFor(ofSeconds(50));
         }
-        assertThat(objectionsTo(legs.get(0))).containsExactly(Standing.Ground.CONFIRMED_FRAUD);
+        assertThat(objectionsTo(legs.get(0))).containsExactly(Ground.CONFIRMED_FRAUD);
     }
 
     private Transfer paymentToAMuleWithAHardRing() {
@@ -312,7 +313,7 @@ class HardSearchesTest {
         return toMule;
     }
 
-    private List<Standing.Ground> objectionsTo(Transfer transfer) {
+    private List<Ground> objectionsTo(Transfer transfer) {
         var read = cluster.ask(node -> node.casework().standings(List.of(transfer.id())));
         return read.getFirst().objections().stream()
                 .map(Standing.Objection::ground)

@@ -14,6 +14,7 @@ import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Formats;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
 
@@ -87,7 +88,11 @@ final class RefusedIsNotSaved implements Checker {
                         && witness.saved.stream()
                                 .anyMatch(earlier -> earlier.event() instanceof Event.Requested(var request)
                                         && request.id().equals(answer.requestId())
-                                        && request.answeredBy(answer.by(), answer.approves(), answer.atMicros())
+                                        && request.answeredBy(
+                                                        answer.by(),
+                                                        answer.approves(),
+                                                        answer.atMicros(),
+                                                        Formats.NEWEST)
                                                 .contains(saved.event())));
     }
 

@@ -16,12 +16,14 @@ import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Outcome;
@@ -111,7 +113,8 @@ class SecondApprovalsTest {
                 .extracting(request -> request.change().event())
                 .containsExactly(UNFLAG, exempt, phone, analyst, admin, bank, off);
         assertThat(staff.waiting())
-                .filteredOn(request -> request.barTo("ana", Grant.Role.ANALYST).isEmpty())
+                .filteredOn(request -> request.barTo("ana", Grant.Role.ANALYST, true, Formats.NEWEST)
+                        .isEmpty())
                 .hasSize(2);
         assertThat(staff.save(null, admin, bank)).isInstanceOf(Receipt.Stored.class);
         assertThat(staff.save(null, analyst)).isInstanceOf(Receipt.Requested.class);
@@ -265,7 +268,8 @@ class SecondApprovalsTest {
         assertThat(restored.waiting()).containsExactly(request);
         assertThat(restored.save(null, new Event.TokenEnabled(ada.tokenHash()))).isInstanceOf(Receipt.Stored.class);
         assertThat(restored.save(ada, new Event.TokenEnabled(ben.tokenHash()))).isInstanceOf(Receipt.Requested.class);
-        assertThat(restored.save(ada, request.answeredBy("ada", true, 1).toArray(Event[]::new)))
+        assertThat(restored.save(
+                        ada, request.answeredBy("ada", true, 1, Formats.NEWEST).toArray(Event[]::new)))
                 .isInstanceOf(Receipt.Objected.class);
         assertThat(restored.save(null, new Event.TokenEnabled(ana.tokenHash()))).isInstanceOf(Receipt.Stored.class);
         assertThat(restored.answer(ada, request, true)).isInstanceOf(Fate.Counted.class);
@@ -281,9 +285,11 @@ class SecondApprovalsTest {
         var restored = new Staff(SimulatedCluster.restoredFrom(backup, 2));
 
         assertThat(restored.save(null, new Event.TokenEnabled(ada.tokenHash()))).isInstanceOf(Receipt.Stored.class);
-        assertThat(restored.save(ada, request.answeredBy("ada", true, 1).toArray(Event[]::new)))
+        assertThat(restored.save(
+                        ada, request.answeredBy("ada", true, 1, Formats.NEWEST).toArray(Event[]::new)))
                 .isInstanceOf(Receipt.Objected.class);
-        assertThat(restored.save(ada, request.answeredBy("ada", false, 1).toArray(Event[]::new)))
+        assertThat(restored.save(
+                        ada, request.answeredBy("ada", false, 1, Formats.NEWEST).toArray(Event[]::new)))
                 .isInstanceOf(Receipt.Stored.class);
     }
 
@@ -308,7 +314,7 @@ class SecondApprovalsTest {
 
         assertThat(standingOf(small).objections())
                 .map(Standing.Objection::ground)
-                .containsExactly(Standing.Ground.UNDONE);
+                .containsExactly(Ground.UNDONE);
         assertThat(staff.<Receipt>await(then -> staff.keepTrying(
                         (host, node) -> node.intake()
                                 .save(new Amendment(
@@ -318,6 +324,49 @@ class SecondApprovalsTest {
                 .isInstanceOf(Receipt.Outdated.class);
         staff.answer(staff.hire("eve", Grant.Role.ADMIN), request, false);
         assertThat(standingOf(small).objections()).isEmpty();
+    }
+
+    @Test
+    void aDeclineOutlastsTheLedgersMemoryOfItsRequest() {
+        var large = hold("large", 1000);
+        staff.answer(ben, ask(ana, staff.resolution(ana, Action.Verb.RELEASE, large)), false);
+        var many = IntStream.range(0, Approvals.MAX_WAITING)
+                .mapToObj(i -> new Event.Flagged(Name.of("A" + i), Flag.EXEMPT_ACCOUNT, false));
+        staff.save(ana, many.toArray(Event[]::new));
+        staff.save(ada, new Event.TokenRevoked(ana.tokenHash()));
+
+        assertThat(standingOf(large).requests()).isEmpty();
+        assertThat(standingOf(large).objections())
+                .map(Standing.Objection::text)
+                .containsExactly("ben has declined its release");
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void inFormat5TheLogTakesNoWithdrawalAndADeclineAddsNothingToItYetBothCountAfterwards() {
+        var old = SimulatedCluster.inFormat(5, 1);
+        var people = new Staff(old);
+        var asker = people.hire("ada", Grant.Role.ADMIN);
+        var other = people.hire("eve", Grant.Role.ADMIN);
+        people.save(asker, FLAG, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+        var large = new Transfer(Name.of("large"), Name.of("P"), MULE, 1000, 1, false, null);
+        old.decide(old.leader(), large);
+        people.save(asker, people.resolution(asker, Action.Verb.RELEASE, large), UNFLAG);
+        var release = people.waiting().getFirst();
+        var unflag = people.waiting().getLast();
+
+        assertThat(people.answer(asker, unflag, false)).isInstanceOf(Fate.Forbidden.class);
+        assertThat(people.save(asker, new Event.Answered(unflag.id(), false, "ada", 1)))
+                .isInstanceOf(Receipt.Objected.class);
+        people.answer(other, release, false);
+        old.ask(node -> node.controls().raiseFormat());
+        old.runFor(Duration.ofSeconds(1));
+
+        var standing = people.read(node -> node.casework().standings(List.of(large.id())))
+                .getFirst();
+        assertThat(standing.file().history().entries()).isEmpty();
+        assertThat(standing.objections()).map(Standing.Objection::ground).containsExactly(Ground.DECLINED);
+        assertThat(people.answer(asker, unflag, false)).isInstanceOf(Fate.Counted.class);
     }
 
     private Standing standingOf(Transfer transfer) {

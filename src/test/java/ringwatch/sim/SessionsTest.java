@@ -14,6 +14,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Provider;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SignedChange;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ApprovalAnswer.Fate;
@@ -207,6 +208,7 @@ class SessionsTest {
     }
 
     private Receipt approve(Grant by, ApprovalRequest request) {
-        return staff.save(by, request.answeredBy(by.name(), true, 1).toArray(Event[]::new));
+        return staff.save(
+                by, request.answeredBy(by.name(), true, 1, Formats.NEWEST).toArray(Event[]::new));
     }
 }

@@ -27,7 +27,7 @@ import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ApprovalAnswer;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.Service;
-import ringwatch.serve.casework.ReadMark;
+import ringwatch.serve.casework.Viewpoint;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
 
@@ -76,7 +76,7 @@ final class Staff {
     void answerSoon(Grant by, ApprovalRequest request, boolean approves, Consumer<ApprovalAnswer.Fate> then) {
         keepTrying(
                 (host, node) -> new ApprovalAnswer(
-                                node, by, author(host, by), approves, new ReadMark(0, 0), Runnable::run)
+                                node, by, author(host, by), approves, Viewpoint.blind(by.name()), Runnable::run)
                         .give(request.id()),
                 fate -> !(fate instanceof ApprovalAnswer.Fate.Failed),
                 then);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param overruled the objections that a release was made against, as a clause. Empty if there were none
  * @param amountMinor that of the transfer which a release or rejection is for. 0 before format 4
  * @param approvedBy the second name, or empty if it needed none
+ * @param objections those that {@code overruled} tells of
  */
 public record Action(
         Target target,
@@ -32,9 +33,13 @@ public record Action(
         @Since(4) long transferPosition,
         @Since(4) String overruled,
         @Since(4) long amountMinor,
-        @Since(4) String approvedBy) {
+        @Since(4) String approvedBy,
+        @Since(6) List<Overruled> objections) {
 
     private static final String DESPITE = "\nReleased although ";
+
+    /** An objection, as it is told from all others. */
+    public record Overruled(Ground ground, String subject, long position) {}
 
     /** What a subject is. The order is part of the stored format. */
     public enum Target {
@@ -68,7 +73,17 @@ public record Action(
         @Since(4)
         OPEN_CASE,
         @Since(4)
-        REPORT;
+        REPORT,
+        /** A request to release the transfer. Only the answer to that request saves it, as it does a withdrawal. */
+        @Since(6)
+        DECLINE,
+        @Since(6)
+        WITHDRAW;
+
+        /** Whether it lets money go, or lifts a protection. */
+        public boolean loosens() {
+            return this == RELEASE || this == FALSE_ALARM || this == UNFLAG_MULE || this == EXEMPT;
+        }
 
         public boolean closesCase() {
             return this == CONFIRM || this == FALSE_ALARM;
@@ -105,7 +120,7 @@ public record Action(
             String why,
             long seen,
             long alertsThrough) {
-        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, 0, "", 0, "");
+        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, 0, "", 0, "", List.of());
     }
 
     public static Action opening(Alert weak, String by, long atMicros, String why) {
@@ -122,7 +137,8 @@ public record Action(
                 0,
                 "",
                 0,
-                "");
+                "",
+                List.of());
     }
 
     public static Action reporting(Transfer transfer, long position, String by, long atMicros, String why) {
@@ -139,7 +155,8 @@ public record Action(
                 position,
                 "",
                 transfer.amountMinor(),
-                "");
+                "",
+                List.of());
     }
 
     /** Actions outlive any retention, and an alert's evidence must not. */
@@ -152,8 +169,15 @@ public record Action(
         return overruled.isEmpty() ? why : why + DESPITE + overruled + ".";
     }
 
-    public Action despite(String objections) {
-        return with(draft -> draft.overruled = objections);
+    public Action despite(String inWords) {
+        return despite(inWords, List.of());
+    }
+
+    public Action despite(String inWords, List<Overruled> named) {
+        return with(draft -> {
+            draft.overruled = inWords;
+            draft.objections = named;
+        });
     }
 
     /** Whether one author asked for the same, with the same reason, in this and in a saved action on the same subject. */
@@ -215,7 +239,8 @@ public record Action(
                 draft.transferPosition,
                 draft.overruled,
                 draft.amountMinor,
-                draft.approvedBy);
+                draft.approvedBy,
+                draft.objections);
     }
 
     /** The fields that a copy may change. */
@@ -231,5 +256,6 @@ public record Action(
         String overruled = overruled();
         long amountMinor = amountMinor();
         String approvedBy = approvedBy();
+        List<Overruled> objections = objections();
     }
 }

@@ -36,6 +36,19 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
         };
     }
 
+    /** The transfer or account that it is about, if any. */
+    public Optional<Precondition.Thing.Actions> subject() {
+        var event = change.event();
+        if (event instanceof Event.Acted(var action)) {
+            return Optional.of(new Precondition.Thing.Actions(action.target(), action.subject()));
+        } else if (event instanceof Event.OutcomeTold(var outcome)) {
+            return Optional.of(new Precondition.Thing.Actions(Action.Target.TRANSFER, outcome.transfer()));
+        }
+        return event instanceof Event.Flagged flag && flag.flag() != Flag.EXEMPT_IDENTIFIER
+                ? Optional.of(new Precondition.Thing.Actions(Action.Target.ACCOUNT, flag.subject()))
+                : Optional.empty();
+    }
+
     /** The lowest that has the right to such a change. */
     public Grant.Role role() {
         return change instanceof Event.Acted
@@ -44,27 +57,39 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
                 : Grant.Role.ADMIN;
     }
 
-    /** Why someone may neither approve nor decline it. */
-    public Optional<String> barTo(String name, Grant.Role hers) {
-        if (signature.isBy(name)) {
+    /** Why someone may not give this answer. Whoever asked may only withdraw it, and that from format 6 on. */
+    public Optional<String> barTo(String name, Grant.Role hers, boolean approves, int format) {
+        if (signature.isBy(name) && approves) {
             return Optional.of("it needs another name than " + signature.who() + ", who asked for it");
+        } else if (signature.isBy(name) && !keepsRefusals(format)) {
+            return Optional.of("a request can be withdrawn only after `upgrade --finish`. Have a colleague decline it");
         }
         return hers == Grant.Role.ADMIN || hers == role()
                 ? Optional.empty()
                 : Optional.of("your role has no right to this change");
     }
 
-    /** What an answer saves, as one batch. */
-    public List<Event> answeredBy(String name, boolean approves, long atMicros) {
+    /** What an answer saves, as one batch. A no to a release stays on its transfer's record, since the ledger forgets requests. */
+    public List<Event> answeredBy(String name, boolean approves, long atMicros, int format) {
         var events = new ArrayList<Event>();
         if (approves && change instanceof Event.Acted(var action)) {
             events.add(new Event.Acted(action.withApproval(name, atMicros)));
             action.flag().ifPresent(events::add);
         } else if (approves) {
             events.add(change.event());
+        } else if (keepsRefusals(format)
+                && change instanceof Event.Acted(var action)
+                && action.verb() == Action.Verb.RELEASE) {
+            var verb = signature.isBy(name) ? Action.Verb.WITHDRAW : Action.Verb.DECLINE;
+            events.add(new Event.Acted(new Action(action.target(), action.subject(), verb, name, atMicros, "", 0, 0)
+                    .forTransferAt(action.transferPosition())));
         }
         events.add(new Event.Answered(id, approves, name, atMicros));
         return events;
+    }
+
+    private static boolean keepsRefusals(int format) {
+        return format >= 6;
     }
 
     /** Whether one name asks for the same in both, as in a resend. */

@@ -42,7 +42,14 @@ public final class Approvals {
         /** Its transfer was released or rejected in another way. */
         OVERTAKEN,
         /** The token that asked for it was revoked or rotated, or has expired. */
-        REVOKED
+        REVOKED,
+        @Since(6)
+        WITHDRAWN;
+
+        /** What an answer makes of a request. */
+        public static Status after(ApprovalRequest request, String answerer, boolean approves) {
+            return approves ? APPROVED : request.signature().isBy(answerer) ? WITHDRAWN : DECLINED;
+        }
     }
 
     /**
@@ -109,7 +116,7 @@ public final class Approvals {
         if (unsound.isPresent()) {
             return unsound;
         } else if (answer != null) {
-            return objectionTo(answer, events, grants.of(tokenHash));
+            return objectionTo(answer, events, grants.of(tokenHash), guard.format());
         }
         var signature = grants.sign(tokenHash, 0);
         var asked = events.stream()
@@ -157,7 +164,8 @@ public final class Approvals {
     /** An approved change is that of the name which asked for it, and a sign-in that of its session. */
     List<SignedChange> sign(List<Saved> batch, Signature sender) {
         var ofChanges = switch (batch.getLast().event()) {
-            case Event.Answered answer ->
+            case Event.Answered answer
+            when answer.approves() ->
                 approved(find(answer.requestId()).orElseThrow().request.signature(), sender);
             case Event.SignedIn signIn -> grants.sign(signIn.session().tokenHash(), sender.atMicros());
             default -> sender;
@@ -177,8 +185,10 @@ public final class Approvals {
                     && !(format >= 5 && isAskedAnew(request)) -> {}
             case Event.Requested(var request) ->
                 waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
-            case Event.Answered(var id, boolean approves, var by, long _) ->
-                end(find(id).orElseThrow().request, approves ? Status.APPROVED : Status.DECLINED, by, position);
+            case Event.Answered(var id, boolean approves, var by, long _) -> {
+                var request = find(id).orElseThrow().request;
+                end(request, Status.after(request, by, approves), by, position);
+            }
             case Event.Acted(var action)
             when action.verb().resolvesTransfer() ->
                 endAll(request -> isFor(request, action.transferPosition()), Status.OVERTAKEN, action.by(), position);
@@ -272,16 +282,16 @@ public final class Approvals {
         return after.hasHalfAnExpiry() ? Optional.of("hold_for and on_expiry are set together") : Optional.empty();
     }
 
-    private Optional<String> objectionTo(Event.Answered answer, List<Event> batch, Grant sender) {
+    private Optional<String> objectionTo(Event.Answered answer, List<Event> batch, Grant sender, int format) {
         var entry = waiting.get(answer.requestId());
         if (entry == null) {
             return Optional.of("it waits no longer");
         } else if (answer.approves() && grants.isDisabled(entry.request.signature())) {
             return Optional.of("the token that asked for it has not been enabled since the restore");
         }
-        return batch.equals(entry.request.answeredBy(sender.name(), answer.approves(), answer.atMicros()))
+        return batch.equals(entry.request.answeredBy(sender.name(), answer.approves(), answer.atMicros(), format))
                 ? entry.request
-                        .barTo(sender.name(), sender.role())
+                        .barTo(sender.name(), sender.role(), answer.approves(), format)
                         .or(() -> grants.signIns
                                 .barToPairing(entry.request.signature(), sender)
                                 .filter(_ -> answer.approves()))

@@ -140,7 +140,7 @@ public final class LedgerAmendments {
                                         ledger.lastPosition() + 1,
                                         ledger.owed().alerts()))
                         : events,
-                events -> WriteSet.of(events, precondition),
+                events -> WriteSet.of(events, precondition, ledger.format()),
                 changes);
         if (chunk == null && !saved.isEmpty()) {
             var signed = ledger.approvals().sign(saved, signature);

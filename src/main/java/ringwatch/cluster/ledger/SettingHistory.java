@@ -51,6 +51,17 @@ public final class SettingHistory {
                 .findFirst();
     }
 
+    /** If the event sets only when holds expire, or only how, the last setting of the other. Each decides what the other does. */
+    public Optional<Conflict> otherHalfOfExpiry(Event event) {
+        var unnamed = Stream.of(Rules.Field.HOLD_FOR, Rules.Field.ON_EXPIRY)
+                .filter(half -> event instanceof Event.RulesChanged change
+                        && !change.fields().contains(half))
+                .toList();
+        return Optional.ofNullable(
+                        unnamed.size() == 1 ? entries.get(unnamed.getFirst().label()) : null)
+                .map(other -> new Conflict(other.name, other.position));
+    }
+
     void note(Saved saved) {
         settingsOf(saved.event())
                 .forEach(setting -> entries.put(

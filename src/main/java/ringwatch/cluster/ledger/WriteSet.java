@@ -78,8 +78,8 @@ final class WriteSet {
         return writes;
     }
 
-    /** With the further things that actions write since format 4. */
-    static WriteSet of(Events events, Precondition precondition) {
+    /** With the further things that actions write since format 4, and requests since format 6. */
+    static WriteSet of(Events events, Precondition precondition, int format) {
         var writes = of(events);
         writes.columns = writes.unhashed;
         if (events instanceof Events.Plain(var plain)) {
@@ -88,6 +88,8 @@ final class WriteSet {
                 if (event instanceof Event.Acted(var action)) {
                     thingsOf(action).forEach(writes::put);
                     resolves |= action.verb().resolvesTransfer();
+                } else if (event instanceof Event.Requested(var request) && format >= 6) {
+                    request.subject().ifPresent(writes::put);
                 }
             }
             for (var read : precondition.reads()) {

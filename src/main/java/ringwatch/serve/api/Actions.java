@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
@@ -19,11 +20,13 @@ import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.Bearing;
 import ringwatch.serve.casework.Halving;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TransferFile;
+import ringwatch.serve.casework.Viewpoint;
 import ringwatch.serve.query.Read;
 
 /**
@@ -78,9 +81,10 @@ final class Actions {
             return CompletableFuture.completedFuture(Effect.of(original.get()));
         }
         refuse(before.clashOf(action));
-        // Notes run out first, so that they cannot keep a case from being closed.
+        // Notes run out first, so that they cannot keep a case from being closed. Nothing can keep a transfer from
+        // being rejected.
         int most = action.verb() == Action.Verb.NOTE ? MAX_NOTES : MAX_ACTIONS;
-        if (before.entries().size() >= most) {
+        if (before.entries().size() >= most && action.verb() != Action.Verb.REJECT) {
             throw new Problem(409, "action: there are " + most + " actions on this already, which is the limit");
         }
         return save(call, List.of(attempt)).thenApply(effect -> {
@@ -161,9 +165,7 @@ final class Actions {
         return WithdrawnEvidence.read(service, call, toReject).thenApply(withdrawn -> {
             for (var change : withdrawn.changes()) {
                 if (seen == Long.MAX_VALUE || change.position() > seen) {
-                    throw refusal(
-                            "a country, identifier or account in the transfer's alerts has been changed since (position %d)"
-                                    .formatted(change.position()));
+                    throw refusal("a country, identifier or account in the transfer's alerts has been changed since");
                 }
             }
             return withdrawn.precondition();
@@ -184,33 +186,29 @@ final class Actions {
         });
     }
 
-    Action parse(Call call, JsonRow row, Action.Target target, String subject) {
+    /** Refuses an action whose author has missed something of its subject's standing. */
+    static void refuseIfMissed(Viewpoint view, Stream<Bearing> standing, Action.Verb verb) {
+        view.missed(standing, verb).ifPresent(cause -> {
+            throw refusal(cause);
+        });
+    }
+
+    Action parse(Call call, JsonRow row, Seen seen, Action.Target target, Name subject) {
         var verb = Choices.one("action", row.get("action"), target.verbs());
-        long seen = target == Action.Target.TRANSFER ? seenIfGiven(row) : seenOrHeader(call, row);
+        return of(call, seen, target, subject, verb, why(row, verb, MAX_WHY_CHARS));
+    }
+
+    Action of(Call call, Seen seen, Action.Target target, Name subject, Action.Verb verb, String why) {
+        long position = target == Action.Target.TRANSFER ? seen.position() : seen.changesThrough(call);
         return new Action(
                 target,
-                Name.of(subject),
+                subject,
                 verb,
                 call.caller().name(),
                 service.nowMicros(),
-                why(row, verb, MAX_WHY_CHARS),
-                seen == Long.MAX_VALUE ? 0 : seen,
-                verb.closesCase() ? alertsThrough(row) : 0);
-    }
-
-    static long alertsThrough(JsonRow row) {
-        return CaseRoutes.number("alerts_through", row.get("alerts_through"), Long.MAX_VALUE);
-    }
-
-    /** For the calls on which {@code seen} is optional: without it, no view is claimed that could be stale. */
-    static long seenIfGiven(JsonRow row) {
-        return CaseRoutes.number("seen", row.get("seen"), Long.MAX_VALUE);
-    }
-
-    /** On a case or an account, the header stands in for {@code seen}. */
-    static long seenOrHeader(Call call, JsonRow row) {
-        long seen = seenIfGiven(row);
-        return seen == Long.MAX_VALUE && call.view().isStated() ? call.view().through() : seen;
+                why,
+                position == Seen.UNSTATED ? 0 : position,
+                verb.closesCase() ? seen.alerts() : 0);
     }
 
     static String why(JsonRow row, Action.Verb verb, int maxChars) {

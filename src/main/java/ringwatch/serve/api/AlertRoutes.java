@@ -31,7 +31,7 @@ final class AlertRoutes {
                 "POST",
                 "/v1/transfers/{id}/case",
                 Access.ANALYST,
-                sameHistory.guard((call, row) -> openCase(call, row, Actions.MAX_TRIES)));
+                sameHistory.guard((call, row, _) -> openCase(call, row, Actions.MAX_TRIES)));
     }
 
     private CompletionStage<Reply> ofTransfer(Call call) {

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
-import ringwatch.serve.casework.ReadMark;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
@@ -31,22 +31,27 @@ record BulkPreview(Service service, Currency currency) {
     private static final class Page {
         private final List<Json.Members> items = new ArrayList<>();
         private final Set<History.Entry> said = new LinkedHashSet<>();
+        private final Set<Approvals.Entry> requests = new LinkedHashSet<>();
         private final Set<String> flagChanges = new LinkedHashSet<>();
         private final Set<String> cases = new LinkedHashSet<>();
 
         void add(Standing standing, Json.Members item) {
             items.add(item);
             said.addAll(standing.file().history().entries());
+            said.addAll(standing.around().actions());
+            requests.addAll(standing.requests());
+            requests.addAll(standing.around().requests());
             said.addAll(standing.caseActions());
             flagChanges.addAll(standing.flagChanges());
             standing.cases().forEach(inCase -> cases.add(inCase.status().id()));
         }
 
-        Json.Members view(String ownCase) {
+        Json.Members view(String ownCase, ChangeViews changes) {
             var others = cases.stream().filter(id -> !id.equals(ownCase)).toList();
             return json -> {
                 Json.objects(json, "items", items, each -> each);
                 Json.objects(json, "actions", List.copyOf(said), CaseViews::actionWithSubject);
+                Json.objects(json, "requests", requests, changes::entry);
                 Json.strings(json, "flag_changes", List.copyOf(flagChanges), text -> text);
                 Json.strings(json, "other_cases", others, id -> id);
             };
@@ -56,7 +61,9 @@ record BulkPreview(Service service, Currency currency) {
     CompletionStage<Reply> ofCase(Call call) {
         var id = call.parameter("id");
         var verb = Choices.one("action", call.query("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
-        long through = CaseRoutes.number("alerts_through", call.query("alerts_through"), Long.MAX_VALUE);
+        var earlier = Seen.parse(call, call.query("seen"))
+                .upTo(CaseRoutes.number("alerts_through", call.query("alerts_through"), Seen.UNSTATED));
+        long through = earlier.alerts();
         call.reserve((long) ALERTS_PER_PAGE * CaseRoutes.BYTES_PER_ALERT);
         var page = service.casework().caseFile(id, Paging.after(call), ALERTS_PER_PAGE);
         return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
@@ -77,7 +84,12 @@ record BulkPreview(Service service, Currency currency) {
                             .thenCompose(_ -> WithdrawnEvidence.read(service, call, files))
                             .thenApply(withdrawn -> Reply.ok(json -> {
                                 var changes = files.stream().flatMap(each -> withdrawn.inWordsFor(each).stream());
-                                sum.view(id).write(json);
+                                sum.view(id, new ChangeViews(currency)).write(json);
+                                (earlier.isStated()
+                                                ? earlier
+                                                : Seen.of(file.read()).upTo(through))
+                                        .asMember(call)
+                                        .write(json);
                                 Json.strings(
                                         json,
                                         "evidence_changes",
@@ -113,12 +125,11 @@ record BulkPreview(Service service, Currency currency) {
         var by = call.caller().name();
         var wish = new Action(
                 Action.Target.TRANSFER, standing.file().transfer().id(), verb, by, service.nowMicros(), "", 0, 0);
-        return switch (ResolutionRules.forAllOfCase(
-                caseId, wish, new Viewpoint(by, new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE)), standing)) {
+        return switch (ResolutionRules.forAllOfCase(caseId, wish, Viewpoint.ofAll(by), standing)) {
             case Ruling.Allowed _ -> null;
             case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
-            case Ruling.Objected(var objections) ->
-                Choices.label(objections.getFirst().ground());
+            case Ruling.Objected(var needed) ->
+                Choices.label(needed.objections().getFirst().ground());
             case Ruling.Spared(var cause) -> Choices.label(cause);
         };
     }

@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,6 @@ import ringwatch.base.model.Precondition.Thing;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Halving;
 import ringwatch.serve.casework.History;
-import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TransferFile;
@@ -26,7 +26,7 @@ import ringwatch.serve.casework.TransferFile;
 final class BulkResolution {
     static final int MAX_PER_BATCH = 1000;
 
-    private static final int MAX_WHY_CHARS = 200;
+    static final int MAX_WHY_CHARS = 200;
 
     private record CaseView(Name id, long readAt) {}
 
@@ -35,7 +35,7 @@ final class BulkResolution {
     private final Call call;
     private final Action.Verb verb;
     private final String why;
-    private final long seen;
+    private final Seen seen;
     private final BiFunction<Action, Standing, Ruling> rule;
     private final Map<String, Integer> spared = new TreeMap<>();
 
@@ -46,13 +46,18 @@ final class BulkResolution {
     private int requested;
 
     BulkResolution(
-            Service service, Call call, Action.Verb verb, JsonRow row, BiFunction<Action, Standing, Ruling> rule) {
+            Service service,
+            Call call,
+            Action.Verb verb,
+            String why,
+            Seen seen,
+            BiFunction<Action, Standing, Ruling> rule) {
         this.service = service;
         this.actions = new Actions(service);
         this.call = call;
         this.verb = verb;
-        this.why = Actions.why(row, verb, MAX_WHY_CHARS);
-        this.seen = Actions.seenIfGiven(row);
+        this.why = why;
+        this.seen = seen;
         this.rule = rule;
     }
 
@@ -70,12 +75,15 @@ final class BulkResolution {
         return resolved == 0 && requested > 0;
     }
 
+    /** Those that were asked for before count as waiting too, and are not asked for again. */
     Reply reply(Json.Members counts) {
-        return requested == 0
+        int waiting =
+                requested + Objects.requireNonNullElse(spared.remove(Choices.label(Ruling.Cause.AWAITING_APPROVAL)), 0);
+        return waiting == 0
                 ? Reply.ok(counts)
                 : new Answer(202, json -> {
                             counts.write(json);
-                            json.writeNumberProperty("awaiting_approval", requested);
+                            json.writeNumberProperty("awaiting_approval", waiting);
                         })
                         .reply();
     }
@@ -117,7 +125,7 @@ final class BulkResolution {
                     .map(attempt -> attempt.action().transferPosition())
                     .collect(Collectors.toSet());
             var toReject = standings.stream().map(Standing::file).filter(file -> rejected.contains(file.position()));
-            return actions.refuseIfWithdrawn(call, toReject.toList(), seen)
+            return actions.refuseIfWithdrawn(call, toReject.toList(), seen.position())
                     .thenCompose(evidence -> save(restingOn(evidence, attempts), standings))
                     .thenApply(effect -> {
                         resolved += (int) effect.entries().stream()
@@ -142,26 +150,21 @@ final class BulkResolution {
     }
 
     private Stream<Actions.Attempt> attempt(Standing standing) {
-        var id = standing.file().transfer().id();
-        var wish = new Action(
-                Action.Target.TRANSFER,
-                id,
-                verb,
-                call.caller().name(),
-                service.nowMicros(),
-                why,
-                seen == Long.MAX_VALUE ? 0 : seen,
-                0);
+        var wish = actions.of(
+                call, seen, Action.Target.TRANSFER, standing.file().transfer().id(), verb, why);
         return switch (rule.apply(wish, standing)) {
             case Ruling.Allowed(var action) ->
-                Stream.of(new Actions.Attempt(
-                        ResolutionRules.asRequested(
-                                action, standing, service.casework().rules()),
-                        preconditionOf(standing)));
+                Stream.of(new Actions.Attempt(asRecorded(action), preconditionOf(standing)));
             case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
-            case Ruling.Objected(var objections) -> spare(objections.getFirst().ground());
+            case Ruling.Objected(var needed) ->
+                spare(needed.objections().getFirst().ground());
             case Ruling.Spared(var cause) -> cause == Ruling.Cause.NOT_WAITING ? Stream.of() : spare(cause);
         };
+    }
+
+    /** That its own case is open is no news to the record. Only a request names it, so that its approval can tell all others. */
+    private Action asRecorded(Action allowed) {
+        return service.casework().rules().needsApprovalToRelease(allowed.amountMinor()) ? allowed : allowed.despite("");
     }
 
     private Precondition preconditionOf(Standing standing) {

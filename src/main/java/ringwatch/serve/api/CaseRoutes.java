@@ -13,7 +13,6 @@ import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
-import ringwatch.cluster.ledger.Approvals;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
@@ -55,12 +54,12 @@ final class CaseRoutes {
                         views::decided));
         routes.add("GET", "/v1/queue", Access.ANALYST, this::queue);
         routes.add("GET", "/v1/timeouts", Access.ANALYST, this::timeouts);
+        routes.add("GET", "/v1/cases/{id}/file", Access.ANALYST, this::caseFileWithStanding);
         routes.add(
                 "GET",
-                "/v1/cases/{id}/file",
+                "/v1/cases/{id}/file.csv",
                 Access.ANALYST,
-                call -> caseFile(call, file -> Reply.ok(views.caseFile(file))));
-        routes.add("GET", "/v1/cases/{id}/file.csv", Access.ANALYST, call -> caseFile(call, file -> csv(call, file)));
+                call -> caseFile(call).thenApply(file -> csv(call, file)));
         routes.add("GET", "/v1/cases/{id}/transfers", Access.ANALYST, new BulkPreview(service, currency)::ofCase);
         routes.add("GET", "/v1/transfers/{id}/file", Access.ANALYST, this::transferFile);
     }
@@ -99,29 +98,39 @@ final class CaseRoutes {
     private CompletionStage<Reply> timeouts(Call call) {
         var checks = Choices.some(call, "late_check", List.of(TimeoutQueue.LateCheck.values()));
         int limit = limit(call, USUAL_ROWS, MAX_ROWS);
-        return releaseRequests(call)
-                .thenCompose(requests -> call.read(
-                                service.casework().timeouts(checks, Long.MAX_VALUE, limit), page -> page)
-                        .thenCompose(page -> timeouts(call, page, requests)));
+        return call.read(service.casework().timeouts(checks, Long.MAX_VALUE, limit), page -> page)
+                .thenCompose(page -> timeouts(call, page));
     }
 
-    private CompletionStage<Reply> timeouts(
-            Call call, TimeoutQueue.Page page, Map<Long, List<Approvals.Entry>> requests) {
+    private CompletionStage<Reply> timeouts(Call call, TimeoutQueue.Page page) {
         var files = page.rows().items().stream().map(row -> row.standing().file());
+        var seen = new Seen(page.read().position(), page.read().alerts(), page.checkedThrough(), 0);
         return WithdrawnEvidence.read(service, call, files.toList())
                 .thenApply(withdrawn -> Reply.ok(json -> {
-                    listing(page.rows(), row -> views.timeout(row, requests, withdrawn))
+                    listing(page.rows(), row -> views.timeout(call, row, withdrawn))
                             .write(json);
+                    seen.asMember(call).write(json);
                     json.writeNumberProperty("checked_through", page.checkedThrough());
-                    json.writeNumberProperty("read_at", page.readAt());
+                    json.writeNumberProperty("read_at", page.read().position());
                 }));
     }
 
-    private CompletionStage<Reply> caseFile(Call call, Function<CaseFile, Reply> reply) {
+    private CompletionStage<CaseFile> caseFile(Call call) {
         var id = call.parameter("id");
         int limit = limit(call, USUAL_ALERTS, MAX_ALERTS);
         call.reserve((long) limit * BYTES_PER_ALERT);
-        return call.read(service.casework().caseFile(id, Paging.after(call), limit), () -> missing("case", id), reply);
+        return call.read(
+                service.casework().caseFile(id, Paging.after(call), limit), () -> missing("case", id), file -> file);
+    }
+
+    /** The file is read first, so its view vouches for nothing that the standing lacks. */
+    private CompletionStage<Reply> caseFileWithStanding(Call call) {
+        var id = call.parameter("id");
+        return caseFile(call)
+                .thenCompose(file -> call.read(
+                        service.casework().caseStanding(id),
+                        () -> missing("case", id),
+                        standing -> Reply.ok(views.caseFile(call, file, standing.around()))));
     }
 
     private Reply csv(Call call, CaseFile file) {
@@ -134,19 +143,8 @@ final class CaseRoutes {
     }
 
     private CompletionStage<Reply> transferFile(Call call, Name id) {
-        return releaseRequests(call)
-                .thenCompose(requests -> call.read(service.casework().standings(List.of(id)), found -> {
-                            if (found.isEmpty()) {
-                                throw missing("transfer", id.toString());
-                            }
-                            return found.getFirst();
-                        })
-                        .thenCompose(standing -> WithdrawnEvidence.read(service, call, List.of(standing.file()))
-                                .thenApply(withdrawn -> Reply.ok(views.standing(standing, requests, withdrawn)))));
-    }
-
-    private CompletionStage<Map<Long, List<Approvals.Entry>>> releaseRequests(Call call) {
-        return call.read(service.casework().oversight().releaseRequests(), requests -> requests);
+        return views.standingOf(call, id)
+                .thenApply(found -> Reply.ok(found.orElseThrow(() -> missing("transfer", id.toString()))));
     }
 
     static <T> Json.Members listing(Listing<T> listing, Function<T, Json.Members> view) {

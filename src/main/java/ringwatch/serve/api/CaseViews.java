@@ -2,14 +2,15 @@ package ringwatch.serve.api;
 
 import java.util.Currency;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.Approvals;
@@ -23,6 +24,8 @@ import ringwatch.serve.casework.FirstWaiting;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.OutcomeHistory;
+import ringwatch.serve.casework.ReadMark;
+import ringwatch.serve.casework.Remarks;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.StrengthSentence;
@@ -68,7 +71,7 @@ record CaseViews(Service service, Currency currency) {
             json.writeNumberProperty("position", told.position());
             json.writeStringProperty("outcome", Choices.label(outcome.kind()));
             json.writeStringProperty("at", Times.format(outcome.atMicros()));
-            if (outcome.kind() == PaymentOutcome.Kind.RETURNED) {
+            if (!outcome.returnId().isEmpty()) {
                 json.writeStringProperty("id", outcome.returnId());
                 json.writeStringProperty("amount", Amounts.format(outcome.amountMinor(), currency));
             }
@@ -152,13 +155,31 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
+    /** A transfer's file, unless it does not exist. */
+    CompletionStage<Optional<Json.Members>> standingOf(Call call, Name id) {
+        return call.read(service.casework().standings(List.of(id)), found -> found)
+                .thenCompose(found -> WithdrawnEvidence.read(
+                                service,
+                                call,
+                                found.stream().map(Standing::file).toList())
+                        .thenApply(
+                                withdrawn -> found.stream().findFirst().map(each -> standing(call, each, withdrawn))));
+    }
+
+    /** All that someone should see before changing an account's flags. */
+    CompletionStage<Json.Members> standingOfAccount(Call call, Name account) {
+        return call.read(service.casework().accountStanding(account), standing -> json -> {
+            Seen.of(standing.read()).asMember(call).write(json);
+            Json.objects(json, "actions", standing.history().entries(), CaseViews::action);
+            related(standing.around().actions(), standing.requests()).write(json);
+        });
+    }
+
     /** A transfer, with all that someone should see before releasing or rejecting it. */
-    Json.Members standing(
-            Standing standing, Map<Long, List<Approvals.Entry>> releaseRequests, WithdrawnEvidence withdrawn) {
+    private Json.Members standing(Call call, Standing standing, WithdrawnEvidence withdrawn) {
         return json -> {
             transfer(standing.file()).write(json);
-            json.writeNumberProperty("read_at", standing.read().position());
-            json.writeNumberProperty("alerts_through", standing.read().alerts());
+            mark(call, standing.read()).write(json);
             var citing = standing.cases().stream().filter(inCase -> !inCase.isOwn());
             Json.objects(json, "cited_by", citing.toList(), inCase -> _ -> {
                 json.writeStringProperty("case", inCase.status().id());
@@ -168,23 +189,38 @@ record CaseViews(Service service, Currency currency) {
             Json.objects(json, "objections", standing.objections(), objection -> _ -> {
                 json.writeStringProperty("ground", Choices.label(objection.ground()));
                 json.writeStringProperty("text", objection.text());
-                json.writeStringProperty("case", objection.caseId());
+                json.writeStringProperty("case", objection.caseId().orElse(null));
             });
             Json.objects(json, "case_actions", standing.caseActions(), CaseViews::actionWithSubject);
             Json.strings(json, "flag_changes", standing.flagChanges(), text -> text);
             Json.strings(json, "evidence_changes", withdrawn.inWordsFor(standing.file()), text -> text);
-            Json.objects(
-                    json,
-                    "requests",
-                    releaseRequests.getOrDefault(standing.file().position(), List.of()),
-                    new ChangeViews(currency)::entry);
+            var releases = standing.requests().stream().filter(Standing::isForRelease);
+            var others = Stream.concat(
+                    standing.requests().stream().filter(entry -> !Standing.isForRelease(entry)),
+                    standing.around().requests().stream());
+            Json.objects(json, "requests", releases.toList(), new ChangeViews(currency)::entry);
+            related(standing.around().actions(), others.toList()).write(json);
         };
     }
 
-    Json.Members timeout(
-            TimeoutQueue.Row row, Map<Long, List<Approvals.Entry>> releaseRequests, WithdrawnEvidence withdrawn) {
+    private static Json.Members mark(Call call, ReadMark read) {
         return json -> {
-            standing(row.standing(), releaseRequests, withdrawn).write(json);
+            Seen.of(read).asMember(call).write(json);
+            json.writeNumberProperty("read_at", read.position());
+            json.writeNumberProperty("alerts_through", read.alerts());
+        };
+    }
+
+    private Json.Members related(List<History.Entry> actions, List<Approvals.Entry> requests) {
+        return json -> {
+            Json.objects(json, "related_actions", actions, CaseViews::actionWithSubject);
+            Json.objects(json, "related_requests", requests, new ChangeViews(currency)::entry);
+        };
+    }
+
+    Json.Members timeout(Call call, TimeoutQueue.Row row, WithdrawnEvidence withdrawn) {
+        return json -> {
+            standing(call, row.standing(), withdrawn).write(json);
             json.writeStringProperty("late_check", row.check().label());
         };
     }
@@ -210,6 +246,7 @@ record CaseViews(Service service, Currency currency) {
                 .findFirst();
         return json -> {
             state(row.state()).write(json);
+            json.writeNumberProperty("seen", row.state().history().lastPosition());
             object(json, "alert", alert(row.alert()));
             own.flatMap(FirstWaiting::transfer).ifPresent(file -> deadline(file).write(json));
             if (own.isEmpty() && waiting.complete()) {
@@ -218,11 +255,10 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    Json.Members caseFile(CaseFile file) {
+    Json.Members caseFile(Call call, CaseFile file, Remarks around) {
         return json -> {
             state(file.state()).write(json);
-            json.writeNumberProperty("alerts_through", file.alertsThrough());
-            json.writeNumberProperty("read_at", file.readAt());
+            mark(call, file.read()).write(json);
             json.writeNumberProperty(
                     "confirmed_through",
                     file.state()
@@ -232,6 +268,7 @@ record CaseViews(Service service, Currency currency) {
                             .orElse(0L));
             json.writeNumberProperty("closed_through", file.state().closedThrough());
             Json.objects(json, "actions", file.state().history().entries(), CaseViews::action);
+            related(around.actions(), around.requests()).write(json);
             Json.objects(json, "alerts", file.exhibits(), this::exhibit);
             json.writeStringProperty("next", file.next() == 0 ? null : Long.toString(file.next()));
         };
@@ -248,7 +285,6 @@ record CaseViews(Service service, Currency currency) {
             json.writeStringProperty("id", state.id());
             json.writeStringProperty("status", status(state.outcome()));
             json.writeStringProperty("owner", state.history().owner().orElse(null));
-            json.writeNumberProperty("seen", state.history().lastPosition());
             json.writeNumberProperty("alert_count", state.alerts());
             json.writeNumberProperty("open_alert_count", state.openAlerts());
         };

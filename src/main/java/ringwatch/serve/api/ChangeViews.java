@@ -52,7 +52,7 @@ record ChangeViews(Currency currency) {
             json.writeStringProperty("approval", Choices.label(entry.status()));
             writeSignature(json, request.position(), request.signature().who(), request.signature());
             json.writeStringProperty("role", Choices.label(request.role()));
-            what(request.change().event()).write(json);
+            asked(request).write(json);
             if (entry.status() != Approvals.Status.WAITING) {
                 json.writeStringProperty("ended_by", entry.endedBy().isEmpty() ? null : entry.endedBy());
                 json.writeNumberProperty("ended_position", entry.endedAt());
@@ -84,6 +84,14 @@ record ChangeViews(Currency currency) {
         json.writeStringProperty("at", Times.format(signature.atMicros()));
         json.writeStringProperty("who", who);
         json.writeStringProperty("token_id", signature.tokenId());
+    }
+
+    /** Nothing has been released yet, so the objections stand apart from the reason. */
+    private What asked(ApprovalRequest request) {
+        return request.change() instanceof Event.Acted(var wish)
+                        && !wish.overruled().isEmpty()
+                ? new What("action", both(action(wish.despite("")), texts("overrules", wish.overruled())))
+                : what(request.change().event());
     }
 
     private What what(Event event) {
@@ -140,11 +148,7 @@ record ChangeViews(Currency currency) {
             case Event.Operated(var operation) -> operated(operation);
             case Event.BackupBegan(var id) -> new What("backup", texts("id", id));
             case Event.Requested(var request) ->
-                new What(
-                        "approval",
-                        both(
-                                texts("action", "request", "id", request.id()),
-                                what(request.change().event())::write));
+                new What("approval", both(texts("action", "request", "id", request.id()), asked(request)::write));
             case Event.Answered answer ->
                 new What(
                         "approval",

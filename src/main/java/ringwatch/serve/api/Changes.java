@@ -18,8 +18,11 @@ import ringwatch.serve.query.Read;
 /** A {@link ChangeRequest} over HTTP: the header that it comes with, the header of its answer, and 412 and 428. */
 record Changes(Service service, Currency currency) {
     CompletionStage<List<Fate>> save(Call call, List<Event> events) {
-        return viewOf(call)
-                .thenCompose(view -> ChangeRequest.save(service, events, call.author(), view, call.executor()))
+        return save(call, viewOf(call), events);
+    }
+
+    private CompletionStage<List<Fate>> save(Call call, CompletionStage<SenderView> seen, List<Event> events) {
+        return seen.thenCompose(view -> ChangeRequest.save(service, events, call.author(), view, call.executor()))
                 .thenApply(result -> {
                     if (result.through() > 0) {
                         call.sender().tell(result.through());
@@ -34,6 +37,24 @@ record Changes(Service service, Currency currency) {
                 .thenCompose(fates -> fates.getFirst() instanceof Fate.Saved(long position)
                         ? onSaved.apply(position)
                         : whole(call, fates.getFirst()).now());
+    }
+
+    /** The same for a setting, whose page has a {@code seen} that may take the header's place. */
+    CompletionStage<Reply> save(Call call, Seen seen, Event event, LongFunction<CompletionStage<Reply>> onSaved) {
+        if (!seen.isStated()) {
+            return save(call, event, onSaved);
+        }
+        return save(call, CompletableFuture.completedFuture(SenderView.at(seen.position())), List.of(event))
+                .thenCompose(fates -> switch (fates.getFirst()) {
+                    case Fate.Saved(long position) -> onSaved.apply(position);
+                    case Fate.InConflict(var conflict) -> throw changedSince(conflict.thing());
+                    case Fate.Requested _, Fate.Failed _ ->
+                        whole(call, fates.getFirst()).now();
+                });
+    }
+
+    static Problem changedSince(String setting) {
+        return new Problem(409, "seen: refused, because someone has changed " + setting + " since. Reload to see how");
     }
 
     /**

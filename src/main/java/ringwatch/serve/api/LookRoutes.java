@@ -103,8 +103,13 @@ final class LookRoutes {
                         .toList()));
     }
 
+    /** An account's standing is read first, so its view vouches for no flag that the answer lacks. */
     private CompletionStage<Reply> around(Call call, Thing centre, String id, @Nullable String via) {
-        return call.read(
+        CompletionStage<Json.Members> standing = centre.kind() == Kind.ACCOUNT
+                ? views.standingOfAccount(call, centre.name())
+                : CompletableFuture.completedFuture(
+                        json -> Json.objects(json, "actions", List.of(), CaseViews::action));
+        return standing.thenCompose(said -> call.read(
                 service.casework().around(centre, via == null ? null : Name.of(via)),
                 () -> CaseRoutes.missing(Choices.label(centre.kind()), id),
                 around -> Reply.ok(json -> {
@@ -113,10 +118,9 @@ final class LookRoutes {
                     if (account != null) {
                         CaseViews.object(json, "account", Views.account(account));
                     }
-                    json.writeNumberProperty("seen", around.seen());
-                    Json.objects(json, "actions", around.history().entries(), CaseViews::action);
+                    said.write(json);
                     Json.objects(json, "groups", around.groups(), this::group);
-                }));
+                })));
     }
 
     private static String required(Call call, String parameter) {

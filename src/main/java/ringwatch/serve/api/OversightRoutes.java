@@ -6,13 +6,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Conflict;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.ApprovalAnswer;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Oversight;
-import ringwatch.serve.casework.ReadMark;
+import ringwatch.serve.casework.Viewpoint;
 
 /** The feeds of changes and of outcomes, and second approvals. */
 final class OversightRoutes {
@@ -61,21 +62,40 @@ final class OversightRoutes {
         return service.casework().oversight();
     }
 
+    /** The view is of the moment before the standing was read, and no earlier than the request as it is shown. */
     private CompletionStage<Reply> show(Call call) {
         var id = call.parameter("id");
-        return call.read(oversight().request(id), found -> found.orElseThrow(() -> missing(id)))
-                .thenCompose(entry -> obstacleTo(entry, call)
-                        .thenApply(obstacle -> Reply.ok(json -> {
-                            views.entry(entry).write(json);
-                            obstacle.ifPresent(cause -> json.writeStringProperty("obstacle", cause));
-                        })));
+        return call.read(oversight().requestAsOfNow(id), () -> missing(id), found -> found)
+                .thenCompose(found -> standingBehind(call, found.entry())
+                        .thenCombine(
+                                obstacleTo(found.entry(), call),
+                                (standing, obstacle) -> Reply.ok(json -> {
+                                    views.entry(found.entry()).write(json);
+                                    if (found.entry().status() == Approvals.Status.WAITING) {
+                                        Seen.of(found.read()).asMember(call).write(json);
+                                    }
+                                    standing.ifPresent(members -> Json.object(json, "standing", members));
+                                    obstacle.ifPresent(cause -> json.writeStringProperty("obstacle", cause));
+                                })));
+    }
+
+    /** That of the transfer or account which a waiting request is about. */
+    private CompletionStage<Optional<Json.Members>> standingBehind(Call call, Approvals.Entry entry) {
+        var files = new CaseViews(service, views.currency());
+        return entry.request()
+                .subject()
+                .filter(_ -> entry.status() == Approvals.Status.WAITING)
+                .map(on -> on.target() == Action.Target.TRANSFER
+                        ? files.standingOf(call, on.subject())
+                        : files.standingOfAccount(call, on.subject()).thenApply(Optional::of))
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
     }
 
     private CompletionStage<Optional<String>> obstacleTo(Approvals.Entry entry, Call call) {
         if (entry.status() != Approvals.Status.WAITING) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        var all = new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE);
+        var all = Viewpoint.ofAll(call.caller().name());
         return new ApprovalAnswer(service, call.caller(), call.author(), true, all, call.executor())
                 .rehearse(entry)
                 .thenApply(fate -> switch (fate) {
@@ -86,16 +106,13 @@ final class OversightRoutes {
                 });
     }
 
-    private CompletionStage<Reply> answer(Call call, JsonRow row) {
+    private CompletionStage<Reply> answer(Call call, JsonRow row, Seen seen) {
         var id = call.parameter("id");
         var approves = row.bool("approve");
         if (approves == null) {
             throw BadInput.missing("approve", "true or false");
         }
-        var seen = new ReadMark(
-                CaseRoutes.number("seen", row.get("seen"), 0),
-                CaseRoutes.number("alerts_through", row.get("alerts_through"), 0));
-        return new ApprovalAnswer(service, call.caller(), call.author(), approves, seen, call.executor())
+        return new ApprovalAnswer(service, call.caller(), call.author(), approves, seen.of(call), call.executor())
                 .give(id)
                 .thenApply(fate -> switch (fate) {
                     case ApprovalAnswer.Fate.Counted(var entry) -> Reply.ok(views.entry(entry));

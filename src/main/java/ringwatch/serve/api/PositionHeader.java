@@ -14,12 +14,7 @@ record PositionHeader(List<Lineage.Fork> forks) {
     private static final int MARKS = 90_000;
 
     long of(long position) {
-        return forks.reversed().stream()
-                        .filter(fork -> position > fork.positions())
-                        .mapToLong(fork -> markOf(fork) * POSITIONS)
-                        .findFirst()
-                        .orElse(0)
-                + position;
+        return historyOf(position, 0) * POSITIONS + position;
     }
 
     /** How far the history that a number stands for is this cluster's too. It is 0 for one from a cluster that did not lead to this one. */
@@ -32,6 +27,15 @@ record PositionHeader(List<Lineage.Fork> forks) {
             position = Math.min(position, fork.positions());
         }
         return number < POSITIONS ? position : 0;
+    }
+
+    /** Names the last restore after which the log came as far as a position or an alert, or is 0. */
+    long historyOf(long position, long alert) {
+        return forks.reversed().stream()
+                .filter(fork -> position > fork.positions() || alert > fork.alerts())
+                .mapToLong(PositionHeader::markOf)
+                .findFirst()
+                .orElse(0);
     }
 
     private static long markOf(Lineage.Fork fork) {

@@ -34,6 +34,10 @@ final class RequestSender {
                 : SenderView.at(positions.positionOf(CaseRoutes.number(POSITION_HEADER, header, 0)));
     }
 
+    long historyOf(long position, long alert) {
+        return positions.historyOf(position, alert);
+    }
+
     /** The answer is as of this position, and its header must vouch for no later change. */
     void tell(long position) {
         told = position;

@@ -1,13 +1,10 @@
 package ringwatch.serve.api;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Action;
@@ -15,13 +12,12 @@ import ringwatch.base.model.Precondition;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Listing;
-import ringwatch.serve.casework.ReadMark;
+import ringwatch.serve.casework.Overruling;
 import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.casework.TransferFile;
-import ringwatch.serve.casework.Viewpoint;
 
 /**
  * Releases and rejections. The {@link ResolutionRules} judge each on its transfer's {@link Standing}, and it is saved on
@@ -40,10 +36,10 @@ final class ResolutionRoutes {
         this.actions = actions;
     }
 
-    void addTo(Routes routes, SameHistory sameHistory) {
-        routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, sameHistory.guard(this::onTransfer));
-        routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, sameHistory.guard(this::resolveCase));
-        routes.add("POST", "/v1/timeouts/release", Access.ANALYST, sameHistory.guard(this::releaseClean));
+    void addTo(Routes routes) {
+        routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, Seen.reading(service, this::onTransfer));
+        routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, Seen.reading(service, this::resolveCase));
+        routes.add("POST", "/v1/timeouts/release", Access.ANALYST, Seen.reading(service, this::releaseClean));
         routes.add("GET", "/v1/resolutions", Access.ANY_TOKEN, this::resolutions);
     }
 
@@ -53,23 +49,18 @@ final class ResolutionRoutes {
      * @param position the transfer's, or 0 for whichever has the id
      * @param despite names the objections that she overrules
      */
-    private record Request(Action action, long position, Viewpoint view, long despite) {
+    private record Request(Action action, long position, Seen seen, long despite) {
         Request pinnedTo(long transferPosition) {
-            return new Request(action, transferPosition, view, despite);
+            return new Request(action, transferPosition, seen, despite);
         }
     }
 
-    private static Viewpoint viewOf(Call call, JsonRow row) {
-        return Viewpoint.asSent(
-                call.caller().name(), new ReadMark(Actions.seenIfGiven(row), Actions.alertsThrough(row)));
-    }
-
-    private CompletionStage<Reply> onTransfer(Call call, JsonRow row) {
+    private CompletionStage<Reply> onTransfer(Call call, JsonRow row, Seen seen) {
         return new TransferInPath(service, call).storedId().thenCompose(id -> {
             var request = new Request(
-                    actions.parse(call, row, Action.Target.TRANSFER, id.toString()),
+                    actions.parse(call, row, seen, Action.Target.TRANSFER, id),
                     CaseRoutes.number("position", row.get("position"), 0),
-                    viewOf(call, row),
+                    seen,
                     CaseRoutes.number("despite", row.get("despite"), 0));
             return onTransfer(call, request, Actions.MAX_TRIES);
         });
@@ -82,69 +73,64 @@ final class ResolutionRoutes {
                         throw CaseRoutes.missing("transfer", call.parameter("id"));
                     }
                     var standing = found.getFirst();
-                    long position = standing.file().position();
-                    if (request.position != 0 && request.position != position) {
-                        throw new Problem(409, "action: refused, because the id now belongs to another transfer");
+                    var file = standing.file();
+                    if (request.position != 0 && request.position != file.position()) {
+                        throw Actions.refusal("the id now belongs to another transfer");
                     }
-                    var history = standing.file().history();
-                    // A resend must equal what was stored, which names no transfer if an older release stored it.
-                    var attempt = new Actions.Attempt(
-                            history.resolution()
-                                    .filter(_ -> request.action.verb().resolvesTransfer())
-                                    .map(entry -> request.action.forTransferAt(
-                                            entry.action().transferPosition()))
-                                    .orElse(request.action),
-                            Precondition.NONE);
-                    if (request.action.verb().resolvesTransfer()
-                            && history.resolution().isEmpty()) {
-                        switch (ResolutionRules.forOne(request.action, request.view, request.despite, standing)) {
-                            case Ruling.Allowed(var action) ->
-                                attempt = new Actions.Attempt(action, standing.precondition(action.verb()));
-                            case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
-                            case Ruling.Objected objected -> {
-                                return reply(objected).now();
-                            }
-                            case Ruling.Spared _ ->
-                                throw new IllegalStateException("Only a call for many transfers spares one");
-                        }
+                    var wish = request.action;
+                    var resolution = file.history().resolution();
+                    if (!wish.verb().resolvesTransfer()) {
+                        return act(call, request, file, new Actions.Attempt(wish, Precondition.NONE), triesLeft);
+                    } else if (resolution.isPresent()) {
+                        // A resend must equal what was stored, which names no transfer if an older release stored it.
+                        var resend =
+                                wish.forTransferAt(resolution.get().action().transferPosition());
+                        return act(call, request, file, new Actions.Attempt(resend, Precondition.NONE), triesLeft);
                     }
-                    return act(call, request, standing.file(), attempt)
-                            .thenCompose(effect -> effect.isEmpty()
-                                    ? onTransfer(call, request.pinnedTo(position), triesLeft - 1)
-                                    : effect.reply(views, CaseViews::action).now());
+                    return switch (ResolutionRules.forOne(wish, request.seen.of(call), request.despite, standing)) {
+                        case Ruling.Allowed(var action) ->
+                            act(
+                                    call,
+                                    request,
+                                    file,
+                                    new Actions.Attempt(action, standing.precondition(action.verb())),
+                                    triesLeft);
+                        case Ruling.Refused(var cause) -> throw Actions.refusal(cause);
+                        case Ruling.Objected(var needed) -> reply(needed).now();
+                        case Ruling.Spared _ ->
+                            throw new IllegalStateException("Only a call for many transfers spares one");
+                    };
                 });
     }
 
-    private CompletionStage<Actions.Effect> act(
-            Call call, Request request, TransferFile file, Actions.Attempt attempt) {
+    private CompletionStage<Reply> act(
+            Call call, Request request, TransferFile file, Actions.Attempt attempt, int triesLeft) {
         boolean rejects = request.action.verb() == Action.Verb.REJECT && file.isWaiting();
-        return actions.refuseIfWithdrawn(
-                        call,
-                        rejects ? List.of(file) : List.of(),
-                        request.view.seen().position())
-                .thenCompose(evidence -> actions.act(call, attempt.and(evidence), file.history()));
+        return actions.refuseIfWithdrawn(call, rejects ? List.of(file) : List.of(), request.seen.position())
+                .thenCompose(evidence -> actions.act(call, attempt.and(evidence), file.history()))
+                .thenCompose(effect -> effect.isEmpty()
+                        ? onTransfer(call, request.pinnedTo(file.position()), triesLeft - 1)
+                        : effect.reply(views, CaseViews::action).now());
     }
 
-    private Reply reply(Ruling.Objected objected) {
-        long despite = service.casework().format() >= 5 ? objected.despite() : objected.despiteInFormat4();
-        var problem = Actions.refusal(objected.text()).answer();
+    private static Reply reply(Overruling needed) {
+        var problem = Actions.refusal(needed.text()).answer();
         return new Answer(409, json -> {
                     problem.members().write(json);
-                    json.writeNumberProperty("despite", despite);
+                    json.writeNumberProperty("despite", needed.despite());
                 })
                 .reply();
     }
 
-    private CompletionStage<Reply> releaseClean(Call call, JsonRow row) {
-        var isMeant = among(row.get("only"));
-        var view = viewOf(call, row);
+    private CompletionStage<Reply> releaseClean(Call call, JsonRow row, Seen seen) {
+        var view = seen.of(call);
         var bulk = new BulkResolution(
                 service,
                 call,
                 Action.Verb.RELEASE,
-                row,
+                Actions.why(row, Action.Verb.RELEASE, BulkResolution.MAX_WHY_CHARS),
+                seen,
                 (wish, standing) -> ResolutionRules.forCleanTimeout(wish, view, standing));
-        long through = CaseRoutes.number("checked_through", row.get("checked_through"), Long.MAX_VALUE);
         var rules = service.casework().rules();
         Predicate<TransferFile> mustAsk =
                 file -> rules.needsApprovalToRelease(file.transfer().amountMinor());
@@ -153,15 +139,14 @@ final class ResolutionRoutes {
                                 .timeouts(
                                         List.of(TimeoutQueue.LateCheck.CLEAN),
                                         among,
-                                        through,
+                                        seen.checkedThrough(),
                                         BulkResolution.MAX_PER_BATCH),
                         TimeoutQueue.Page::rows)
                 .thenCompose(listing -> bulk.resolve(listing.items().stream()
                                 .map(timeout -> timeout.standing().file())
-                                .filter(file -> isMeant.test(file.position()))
                                 .toList())
                         .thenApply(_ -> listing));
-        // Those that need a second name stay in the list while they wait for it, so they come last.
+        // Only so many requests of one name can wait, so those that need a second name come last.
         return release.apply(mustAsk.negate())
                 .thenCompose(paid -> isFull(paid) || !rules.hasSecondApprovals()
                         ? CompletableFuture.completedFuture(isFull(paid) || !paid.complete())
@@ -178,40 +163,40 @@ final class ResolutionRoutes {
         return listing.items().size() == BulkResolution.MAX_PER_BATCH;
     }
 
-    /** @param positions with commas between, or null for all */
-    private static Predicate<Long> among(@Nullable String positions) {
-        return positions == null
-                ? _ -> true
-                : Arrays.stream(positions.split(","))
-                        .map(text -> CaseRoutes.number("only", text, 0))
-                        .collect(Collectors.toSet())::contains;
+    private CompletionStage<Reply> resolveCase(Call call, JsonRow row, Seen seen) {
+        var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
+        return resolveCase(call, verb, Actions.why(row, verb, BulkResolution.MAX_WHY_CHARS), seen, _ -> {});
     }
 
-    /** Goes through the transfers that one page of a case's alerts cites. */
-    private CompletionStage<Reply> resolveCase(Call call, JsonRow row) {
+    /** Goes through the transfers that one page of a case's alerts cites. Its answer begins with {@code before}. */
+    CompletionStage<Reply> resolveCase(Call call, Action.Verb verb, String why, Seen seen, Json.Members before) {
         var id = call.parameter("id");
-        var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
-        var view = viewOf(call, row);
-        long through = view.seen().alerts();
-        long seen = view.seen().position();
+        var view = seen.of(call);
         var bulk = new BulkResolution(
-                service, call, verb, row, (wish, standing) -> ResolutionRules.forAllOfCase(id, wish, view, standing));
+                service,
+                call,
+                verb,
+                why,
+                seen,
+                (wish, standing) -> ResolutionRules.forAllOfCase(id, wish, view, standing));
         var page = service.casework().caseFile(id, Paging.after(call), CaseRoutes.MAX_ALERTS);
         return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
                     if (verb == Action.Verb.RELEASE) {
-                        Actions.refuse(ResolutionRules.confirmationOfAll(file.state(), through));
+                        Actions.refuse(ResolutionRules.confirmationOfAll(file.state(), seen.alerts()));
                     }
-                    var files = file.stoppedThrough(through);
-                    boolean more = file.goesOnBelow(through);
-                    if (seen != Long.MAX_VALUE) {
+                    if (seen.isStated()) {
+                        Actions.refuseIfMissed(view, file.state().bearings(), verb);
                         bulk.whileUntouched(id, file.readAt());
                     }
+                    boolean more = file.goesOnBelow(seen.alerts());
                     // Only the first page looks at the whole case, or each would read all that those before it
                     // resolved.
-                    return actions.refuseIfColleagueResolved(call, id, Paging.after(call) == 0 ? seen : Long.MAX_VALUE)
-                            .thenCompose(_ -> bulk.resolve(files))
+                    return actions.refuseIfColleagueResolved(
+                                    call, id, Paging.after(call) == 0 ? seen.position() : Seen.UNSTATED)
+                            .thenCompose(_ -> bulk.resolve(file.stoppedThrough(seen.alerts())))
                             .thenApply(_ -> bulk.reply(json -> {
+                                before.write(json);
                                 json.writeNumberProperty("resolved", bulk.resolved());
                                 bulk.spared(Ruling.Cause.IN_OTHER_CASES).write(json);
                                 json.writeStringProperty("next", more ? Long.toString(file.next()) : null);

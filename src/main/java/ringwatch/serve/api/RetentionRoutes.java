@@ -42,15 +42,20 @@ final class RetentionRoutes {
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/retention", Access.ANALYST, changes.showing(this::show));
-        routes.add("POST", "/v1/retention", Access.ADMIN, changes.showing(this::change));
+        routes.add("POST", "/v1/retention", Access.ADMIN, changes.showing(Seen.reading(service, this::change)));
     }
 
     private CompletionStage<Reply> show(Call call) {
-        return call.read(service.controls().retention(UnaryOperator.identity()), now -> Reply.ok(view(now)));
+        return call.read(service.results().endOfLog(), Seen::at)
+                .thenCompose(seen -> call.read(
+                        service.controls().retention(UnaryOperator.identity()),
+                        now -> Reply.ok(json -> {
+                            view(now).write(json);
+                            seen.asMember(call).write(json);
+                        })));
     }
 
-    private CompletionStage<Reply> change(Call call) {
-        var row = call.json();
+    private CompletionStage<Reply> change(Call call, JsonRow row, Seen seen) {
         var wish = new Wish(
                 micros(row, "edges"),
                 micros(row, "records"),
@@ -71,18 +76,13 @@ final class RetentionRoutes {
                 .thenCompose(planned -> {
                     if (wish.edges.orElse(0) > planned.retention().recordsMicros()) {
                         throw new BadInput("edges", String.valueOf(row.get("edges")), "no longer than records");
-                    } else if (planned.format() < 5 && planned.retention().needsFormat5()) {
-                        throw new Problem(
-                                409,
-                                "history_by_time: until `upgrade --finish`, this would take all imported transfers that are older than records"
-                                        + " out of the graph. Set edges too if you want that, or set history_by_time to false");
                     }
-                    return wish.dryRun ? Reply.ok(view(planned)).now() : save(call, planned, wish.confirmed);
+                    return wish.dryRun ? Reply.ok(view(planned)).now() : save(call, seen, planned, wish.confirmed);
                 });
     }
 
     /** Nothing brings back what is forgotten, and PT6M is easily written for six months. */
-    private CompletionStage<Reply> save(Call call, Forgetting planned, boolean confirmed) {
+    private CompletionStage<Reply> save(Call call, Seen seen, Forgetting planned, boolean confirmed) {
         if (!confirmed && planned.forgetsAtOnce()) {
             throw new Problem(
                     409,
@@ -93,12 +93,14 @@ final class RetentionRoutes {
                                     planned.after().rows() - planned.before().rows(),
                                     planned.after().alerts() - planned.before().alerts()));
         } else if (planned.retention().isShorterThan(planned.replaces())
-                && !call.view().isStated()) {
+                && !call.view().isStated()
+                && !seen.isStated()) {
             throw Changes.headerNeeded(
                     "a shorter retention always needs it, since nothing brings back what is forgotten");
         }
         return changes.save(
                 call,
+                seen,
                 new Event.RetentionChanged(planned.retention()),
                 position -> Reply.ok(json -> {
                             Views.position(position).write(json);

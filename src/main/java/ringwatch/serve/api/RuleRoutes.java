@@ -28,7 +28,7 @@ final class RuleRoutes {
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/rules", Access.ANALYST, changes.showing(this::show));
-        routes.add("POST", "/v1/rules", Access.ADMIN, this::change);
+        routes.add("POST", "/v1/rules", Access.ADMIN, Seen.reading(service, this::change));
     }
 
     private CompletionStage<Reply> show(Call call) {
@@ -39,6 +39,7 @@ final class RuleRoutes {
                             service.results().policy(),
                             policy -> Reply.ok(json -> {
                                 view(policy).write(json);
+                                Seen.at(policy.rules().version()).asMember(call).write(json);
                                 if (isPaused) {
                                     json.writeBooleanProperty("expiry_paused", true);
                                 }
@@ -51,27 +52,39 @@ final class RuleRoutes {
                         rules -> Reply.ok(view(rules))));
     }
 
-    private CompletionStage<Reply> change(Call call) {
-        var row = call.json();
+    private CompletionStage<Reply> change(Call call, JsonRow row, Seen seen) {
         var numbers = parse(row, currency);
         var texts = TextRules.givenIn(row);
         if (!texts.isEmpty() && service.format() < 6) {
             throw new Problem(409, texts.getFirst().name() + ": cannot be saved before `upgrade --finish`");
         }
         var change = new Event.RulesChanged(numbers.values().with(texts), numbers.fields());
-        if (change.fields().contains(Rules.Field.HOLD_FOR) == change.fields().contains(Rules.Field.ON_EXPIRY)) {
-            return save(call, change, Rules.DEFAULT);
+        if (!seen.isStated()
+                && change.fields().contains(Rules.Field.HOLD_FOR)
+                        == change.fields().contains(Rules.Field.ON_EXPIRY)) {
+            return save(call, seen, change, Rules.DEFAULT);
         }
-        return call.read(service.results().policy(), Policy::rules).thenCompose(inForce -> save(call, change, inForce));
+        return call.read(service.results().policy(), Policy::rules).thenCompose(inForce -> {
+            // A resend finds its own change.
+            boolean isInForce = texts.isEmpty()
+                    && change.fields().stream()
+                            .allMatch(field ->
+                                    inForce.get(field) == change.values().get(field));
+            if (inForce.version() > seen.position() && !isInForce) {
+                throw Changes.changedSince("the rules");
+            }
+            return save(call, seen, change, inForce);
+        });
     }
 
     /** The change is saved even if the rules cannot be read back, and then its position is the whole answer. */
-    private CompletionStage<Reply> save(Call call, Event.RulesChanged change, Rules others) {
+    private CompletionStage<Reply> save(Call call, Seen seen, Event.RulesChanged change, Rules others) {
         if (others.after(change, 0).hasHalfAnExpiry()) {
             throw new BadInput("hold_for, on_expiry: got one without the other, expected both or neither to be set");
         }
         return changes.save(
                 call,
+                seen,
                 change,
                 position -> call.after(
                         service.results().policy(),

@@ -16,6 +16,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -163,6 +164,14 @@ final class Archive {
 
     void askHistories(Reads reads, Action.Target target, List<Name> subjects, Consumer<List<History>> then) {
         reads.askAll(subjects, keys::shard, subject -> new HistoryOf(target, subject), then);
+    }
+
+    void askHistories(Reads reads, List<Precondition.Thing.Actions> subjects, Consumer<List<History>> then) {
+        reads.askAll(
+                subjects,
+                each -> keys.shard(each.subject()),
+                each -> new HistoryOf(each.target(), each.subject()),
+                then);
     }
 
     /** A transfer's id stands for the transfer that has it now, or if that is forgotten, for the one last resolved. */

@@ -63,20 +63,12 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
                 .toList();
     }
 
-    public boolean goesOnBelow(long alert) {
-        return next != 0 && next < alert;
+    public ReadMark read() {
+        return new ReadMark(readAt, alertsThrough);
     }
 
-    /** Whether a colleague resolved one of its transfers between a position and an action. True also if this first page is not all. */
-    public boolean mayHideResolution(History.Entry own, long after) {
-        return next != 0
-                || exhibits.stream()
-                        .flatMap(Exhibit::transfers)
-                        .flatMap(file -> file
-                                .history()
-                                .resolutionByColleague(own.action().by(), after)
-                                .stream())
-                        .anyMatch(resolution -> resolution.position() < own.position());
+    public boolean goesOnBelow(long alert) {
+        return next != 0 && next < alert;
     }
 
     static void serve(Archive archive, Answers answers) {

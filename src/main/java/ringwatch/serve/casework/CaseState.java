@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.Optional;
+import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
 
@@ -25,6 +26,11 @@ public record CaseState(String id, History history, long closedThrough, int aler
     static long closedThrough(Archive archive, int shard, String id, History history, long through) {
         return history.closedThrough(
                 after -> !archive.alertNumbers(shard, id, after, through, 1).isEmpty());
+    }
+
+    /** What was done to the case itself. */
+    public Stream<Bearing> bearings() {
+        return Bearing.allOf(history, Long.MAX_VALUE);
     }
 
     /** Nothing if it is open. */

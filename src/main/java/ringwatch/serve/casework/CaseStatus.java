@@ -23,11 +23,6 @@ public record CaseStatus(String id, History history, boolean isOpen, long openSi
         return !isOpen && history.closings().isEmpty();
     }
 
-    /** From a weak alert. That alert's number is old, so only the position tells a view that the case is new. */
-    boolean wasOpenedAfter(long position) {
-        return OpenedCases.isId(id) && openSince > Math.max(position, history.reopenedAt());
-    }
-
     /** Nothing if it is open. */
     public Optional<Action.Verb> outcome() {
         return history.outcome().filter(_ -> !isOpen);

@@ -196,9 +196,18 @@ public final class Casework {
                         items -> done.accept(new Read.Found<>(new Results.Page<>(items, page.next(), page.missed())))));
     }
 
-    public CompletableFuture<Read<AccountChanges>> changesOf(Name account) {
-        return inquiries.ofShards((moment, reads, done) ->
-                AccountChanges.read(readers.archive, reads, account, moment.lastPosition(), found(done)));
+    public CompletableFuture<Read<AccountStanding>> accountStanding(Name account) {
+        return inquiries.ofShards(
+                Requests::of,
+                asked -> (moment, reads, done) ->
+                        AccountStanding.read(readers.archive, reads, account, asked, ReadMark.of(moment), found(done)));
+    }
+
+    public CompletableFuture<Read<CaseStanding>> caseStanding(String id) {
+        return inquiries.ofShards(
+                Requests::of,
+                asked -> (moment, reads, done) -> CaseStanding.read(
+                        readers.archive, reads, id, asked, ReadMark.of(moment), found -> done.accept(Read.of(found))));
     }
 
     public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
@@ -349,8 +358,7 @@ public final class Casework {
 
     /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
     private <T> CompletableFuture<Read<T>> afterChecks(Function<Checked, Inquiries.OfShards<T>> query) {
-        return after(
-                inquiries.ofLedger(Checked::of), checked -> inquiries.ofShards(checked::withWaitingUndoings, query));
+        return after(inquiries.ofLedger(Checked::of), checked -> inquiries.ofShards(checked::withRequests, query));
     }
 
     private <A, T> CompletableFuture<Read<T>> next(

@@ -103,7 +103,7 @@ sealed interface Explanation {
 
         @Override
         public String strength(Exhibit exhibit, Rules rules, Currency currency) {
-            return "at most one of its accounts had more than %s%s between its two legs, and then those are within an hour"
+            return "no account was busy between its two legs, or only one, which passed the money on within an hour. Busy means more than %s%s"
                     .formatted(others(rules), OF_HALF_THAT_SIZE);
         }
 

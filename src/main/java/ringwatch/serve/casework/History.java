@@ -3,11 +3,13 @@ package ringwatch.serve.casework;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
 
 /** The actions on one subject in the order of their positions, and what they add up to. */
 public record History(List<Entry> entries) {
@@ -19,8 +21,14 @@ public record History(List<Entry> entries) {
     public record Entry(long position, Action action, boolean counts) {
         /** For telling someone that this stands in her way. */
         public String asCause() {
-            return "%s chose %s at %s (position %d)"
-                    .formatted(action.by(), action.verb().label(), Times.format(action.atMicros()), position);
+            return "%s chose %s on %s %s at %s%s"
+                    .formatted(
+                            action.by(),
+                            action.verb().label(),
+                            action.target().name().toLowerCase(Locale.ROOT),
+                            action.subject(),
+                            Times.format(action.atMicros()),
+                            action.why().isEmpty() ? "" : ": “" + action.why() + "”");
         }
     }
 
@@ -53,27 +61,22 @@ public record History(List<Entry> entries) {
 
     /** The last thing but a note that someone else did after a position. */
     public Optional<Entry> changeByColleague(String author, long seen) {
-        return changeByOthers(List.of(author), seen);
-    }
-
-    Optional<Entry> changeByOthers(List<String> authors, long seen) {
-        return last(action -> action.verb() != Action.Verb.NOTE && !authors.contains(action.by()))
+        return last(action -> action.verb() != Action.Verb.NOTE && !author.equals(action.by()))
                 .filter(entry -> entry.position > seen);
     }
 
-    /** Their last closing or reopening of a case, which no taking or putting back undoes. */
-    Optional<Entry> verdictByOthers(List<String> authors, long seen) {
-        return last(action -> isVerdict(action) && !authors.contains(action.by()))
-                .filter(entry -> entry.position > seen);
+    /** The position of the last thing but a note, or 0. */
+    long lastChangeAt() {
+        return positionOfLast(action -> action.verb() != Action.Verb.NOTE);
+    }
+
+    /** The position of a case's last closing or reopening, which no taking or putting back undoes, or 0. */
+    long lastVerdictAt() {
+        return positionOfLast(History::isVerdict);
     }
 
     private static boolean isVerdict(Action action) {
         return action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
-    }
-
-    public Optional<Entry> noteByOthers(List<String> authors, long seen) {
-        return last(action -> action.verb() == Action.Verb.NOTE && !authors.contains(action.by()))
-                .filter(entry -> entry.position > seen);
     }
 
     Optional<Entry> resolutionByColleague(String author, long seen) {
@@ -81,9 +84,12 @@ public record History(List<Entry> entries) {
                 .filter(entry -> entry.position > seen && !entry.action.by().equals(author));
     }
 
-    /** Whether there is a note that no closing has followed. */
-    boolean hasOpenNote() {
-        return noteByOthers(List.of(), closedAt()).isPresent();
+    /**
+     * Earlier notes stand no longer: whoever closed the case, or cleared the account, was shown them. Those on a transfer always stand.
+     */
+    long notesAnsweredAt() {
+        return positionOfLast(action -> action.verb().closesCase()
+                || action.flag().filter(Event.Flagged::loosens).isPresent());
     }
 
     /**
@@ -138,10 +144,12 @@ public record History(List<Entry> entries) {
         };
     }
 
-    /** Whether the flag at this position was set or cleared by one of these actions, which then lies just below it. */
-    public boolean explainsFlagAt(long position) {
+    /** The action that set or cleared the flag at a position, which lies just below it. */
+    Optional<Entry> setterOfFlagAt(long position) {
         return entries.stream()
-                .anyMatch(entry -> entry.position == position - 1 && entry.action.verb() != Action.Verb.NOTE);
+                .filter(entry ->
+                        entry.position == position - 1 && entry.action.flag().isPresent())
+                .findFirst();
     }
 
     /**
@@ -156,7 +164,9 @@ public record History(List<Entry> entries) {
                     .filter(entry ->
                             entry.position > next.seen() && next.atMicros() - entry.action.atMicros() < RESEND_MICROS);
         }
-        return last(action -> action.verb() != Action.Verb.NOTE && action.verb() != Action.Verb.REPORT)
+        return (next.target() == Action.Target.TRANSFER && next.verb().resolvesTransfer()
+                        ? resolution()
+                        : last(action -> action.verb() != Action.Verb.NOTE && action.verb() != Action.Verb.REPORT))
                 .filter(entry -> next.target() != Action.Target.ACCOUNT && isSame.test(entry.action))
                 .filter(entry -> next.target() != Action.Target.CASE || entry.position > next.seen());
     }
@@ -188,8 +198,11 @@ public record History(List<Entry> entries) {
 
     /** Whether a case was opened from a transfer's weak alert with this number. */
     boolean hasOpened(long alert) {
-        return last(action -> action.verb() == Action.Verb.OPEN_CASE && action.alertsThrough() == alert)
-                .isPresent();
+        return openingOf(alert).isPresent();
+    }
+
+    Optional<Entry> openingOf(long alert) {
+        return last(action -> action.verb() == Action.Verb.OPEN_CASE && action.alertsThrough() == alert);
     }
 
     /** Who has taken a case, and has neither closed it nor put it back. */
@@ -213,14 +226,12 @@ public record History(List<Entry> entries) {
 
     /** The position of a case's last reopening, or 0. */
     long reopenedAt() {
-        return last(action -> action.verb() == Action.Verb.REOPEN)
-                .map(Entry::position)
-                .orElse(0L);
+        return positionOfLast(action -> action.verb() == Action.Verb.REOPEN);
     }
 
     /** The position of a case's last closing, whether or not that stands, or 0. */
     long closedAt() {
-        return last(action -> action.verb().closesCase()).map(Entry::position).orElse(0L);
+        return positionOfLast(action -> action.verb().closesCase());
     }
 
     /** The closings that stand, oldest first. Each reopening undoes the last, however often that was repeated. */
@@ -259,6 +270,10 @@ public record History(List<Entry> entries) {
                         .filter(hasAlertAbove)
                         .findFirst()
                         .orElse(0));
+    }
+
+    private long positionOfLast(Predicate<Action> wanted) {
+        return last(wanted).map(Entry::position).orElse(0L);
     }
 
     private Optional<Entry> last(Predicate<Action> wanted) {

@@ -99,7 +99,7 @@ final class Neighbours {
 
     void around(Thing centre, @Nullable Name via, Inquiries.Moment moment, Reads reads, Consumer<Surroundings> done) {
         var look = new Look(centre.name(), moment, reads);
-        Consumer<List<Group>> plain = groups -> done.accept(new Surroundings(centre, null, History.EMPTY, 0, groups));
+        Consumer<List<Group>> plain = groups -> done.accept(new Surroundings(centre, null, groups));
         switch (centre.kind()) {
             case ACCOUNT ->
                 archive.askTransfers(
@@ -161,25 +161,18 @@ final class Neighbours {
                     centre,
                     moment.lastPosition(),
                     reads,
-                    view -> AccountChanges.read(
-                            archive,
-                            reads,
-                            centre,
-                            moment.lastPosition(),
-                            changes -> payments(
-                                    Direction.IN,
+                    view -> payments(
+                            Direction.IN,
+                            via,
+                            in -> payments(
+                                    Direction.OUT,
                                     via,
-                                    in -> payments(
-                                            Direction.OUT,
+                                    out -> toItself(
                                             via,
-                                            out -> toItself(
-                                                    via,
-                                                    itself -> done.accept(new Surroundings(
-                                                            new Thing(Kind.ACCOUNT, centre),
-                                                            view,
-                                                            changes.history(),
-                                                            changes.seen(),
-                                                            List.of(customerOf(view), in, out, itself))))))));
+                                            itself -> done.accept(new Surroundings(
+                                                    new Thing(Kind.ACCOUNT, centre),
+                                                    view,
+                                                    List.of(customerOf(view), in, out, itself)))))));
         }
 
         /** Only an account's own row tells whether it is still the customer's. */

@@ -2,9 +2,7 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -152,21 +150,6 @@ public final class Oversight {
         });
     }
 
-    /** The requests for releases that wait or have lately ended, by their transfers' positions. */
-    public CompletableFuture<Read<Map<Long, List<Approvals.Entry>>>> releaseRequests() {
-        return inquiries.ofLedger(ledger -> {
-            var found = new HashMap<Long, List<Approvals.Entry>>();
-            for (var entry : ledger.approvals().state()) {
-                if (entry.request().change() instanceof Event.Acted(var action)
-                        && action.verb().resolvesTransfer()) {
-                    found.computeIfAbsent(action.transferPosition(), _ -> new ArrayList<>())
-                            .add(entry);
-                }
-            }
-            return found;
-        });
-    }
-
     /** What tells the ledger which new holders of identifiers to hold back, as of a position. */
     public CompletableFuture<Read<List<Precondition.Thing>>> holdersAfter(List<Event> rows, long position) {
         return inquiries.ofShards((_, reads, done) ->
@@ -176,6 +159,16 @@ public final class Oversight {
     /** One that waits, or has lately ended. */
     public CompletableFuture<Read<Optional<Approvals.Entry>>> request(String id) {
         return inquiries.ofLedger(ledger -> ledger.approvals().find(id));
+    }
+
+    /** A request, and how far the log had come when it was read. */
+    public record AsOf(Approvals.Entry entry, ReadMark read) {}
+
+    public CompletableFuture<Read<AsOf>> requestAsOfNow(String id) {
+        return inquiries.ofShards(
+                ledger -> ledger.approvals().find(id),
+                found -> (moment, _, done) ->
+                        done.accept(Read.of(found.map(entry -> new AsOf(entry, ReadMark.of(moment))))));
     }
 
     /** Takes those in force, as just read. A first version that is not on record is that of a cluster from before format 4. */

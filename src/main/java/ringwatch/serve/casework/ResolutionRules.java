@@ -7,59 +7,55 @@ import java.util.Optional;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
 import ringwatch.serve.casework.Ruling.Cause;
 import ringwatch.serve.casework.Standing.Objection;
 
-/** The rules for releasing and rejecting money. Each is a function of a wish, what its author had seen, and a {@link Standing}. */
+/**
+ * The rules for releasing and rejecting money. A person must have seen the transfer's whole {@link Standing}, and to release it, must
+ * overrule each objection. Where nobody reads its file, it must be undisputed. The ways differ only in which transfers they pass over.
+ */
 public final class ResolutionRules {
     private ResolutionRules() {}
 
     /**
-     * For one transfer that is not resolved yet.
+     * The one rule, which every other way with a person in it ends in.
      *
-     * @param despite the {@link Ruling.Objected#despite} that its author was given, or 0
+     * @param despite the {@link Overruling#despite} that its author was given, or 0
      */
     public static Ruling forOne(Action wish, Viewpoint view, long despite, Standing standing) {
-        if (!standing.file().wasStopped()) {
-            return new Ruling.Refused("the transfer is neither held nor in review");
+        if (!standing.file().isWaiting()) {
+            return new Ruling.Refused(standing.file().whyNotWaiting());
         }
-        return view.missedChange(standing, wish.verb())
-                .or(() -> view.missedAlert(standing))
+        return view.missed(standing.bearings(), wish.verb())
                 .<Ruling>map(Ruling.Refused::new)
-                .orElseGet(() -> weigh(wish, standing, standing.objections(), despite));
+                .orElseGet(() -> wish.verb() == Action.Verb.RELEASE
+                                && !standing.objections().isEmpty()
+                                && despite
+                                        != overruling(standing.objections(), standing)
+                                                .despite()
+                        ? new Ruling.Objected(overruling(standing.objections(), standing))
+                        : allow(wish, standing));
     }
 
-    /**
-     * Why a release that was asked for may not be approved now. Only the objections that the request overruled by name may stand, and only
-     * if they have not arisen anew. The second name alone overrules none.
-     *
-     * @param seen what the approver has seen, if that is more than the request had
-     */
+    /** Why a release that was asked for may not be approved now. The second name overrules no objection that the first did not. */
     public static Optional<String> barToApproval(
-            ApprovalRequest request, Action release, String approver, ReadMark seen, Standing standing) {
-        if (standing.file().position() != release.transferPosition()
-                || !standing.file().isWaiting()) {
+            ApprovalRequest request, Action release, Viewpoint view, Standing standing) {
+        if (standing.file().position() != release.transferPosition()) {
             return Optional.of("the transfer waits no longer");
         }
         var since = standing.objections().stream()
-                .filter(objection -> objection.position() >= request.position()
-                        || !release.overruled().contains(objection.text()))
+                .filter(objection -> !Overruling.isOverruledBy(request, release, objection))
                 .toList();
-        var view = new Viewpoint(
-                List.of(approver, release.by()),
-                new ReadMark(
-                        Math.max(seen.position(), request.position()),
-                        Math.max(seen.alerts(), request.alertsThrough())),
-                false);
-        return since.isEmpty()
-                ? view.missedChange(standing, release.verb())
-                        .or(() -> view.missedAlert(standing))
-                        .map(
-                                missed -> missed
-                                        + ". Read the transfer's file, and answer with its read_at as seen and its alerts_through")
-                : Optional.of(new Ruling.Objected(since).text());
+        if (!since.isEmpty()) {
+            return Optional.of(overruling(since, standing).text());
+        }
+        long despite = overruling(standing.objections(), standing).despite();
+        return forOne(release, view, despite, standing) instanceof Ruling.Refused(var cause)
+                ? Optional.of(cause)
+                : Optional.empty();
     }
 
     /** For one of all the timeouts that were listed as clean. */
@@ -67,10 +63,9 @@ public final class ResolutionRules {
         if (!standing.file().isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
         }
-        if (!standing.isClean() || view.missedChange(standing, wish.verb()).isPresent()) {
-            return new Ruling.Spared(Cause.CHANGED_SINCE);
-        }
-        return allow(wish, standing);
+        return standing.isClean() && forOne(wish, view, 0, standing) instanceof Ruling.Allowed allowed
+                ? allowed
+                : new Ruling.Spared(Cause.CHANGED_SINCE);
     }
 
     /** For a transfer whose time is up. Nobody has looked at it, so it is paid only if nothing at all speaks against that. */
@@ -100,44 +95,32 @@ public final class ResolutionRules {
     }
 
     /**
-     * For one of all the transfers of a case. That the case is open is no objection here. No transfer is released that another
+     * For one of all the transfers of a case. That the case is open is overruled here. No transfer is released that another
      * case has a claim on, and none is rejected that is only evidence here and has its alert elsewhere.
      */
     public static Ruling forAllOfCase(String caseId, Action wish, Viewpoint view, Standing standing) {
         var file = standing.file();
-        var stale = standing.cases().stream()
-                .filter(inCase -> inCase.status().id().equals(caseId))
-                .flatMap(inCase -> view.missedIn(inCase.status().history()).stream())
-                .findFirst()
-                .or(() -> file.history()
-                        .resolutionByColleague(view.author(), view.seen().position())
-                        .map(ResolutionRules::resolvedSince));
-        if (stale.isPresent()) {
-            return new Ruling.Refused(stale.get());
+        boolean pays = wish.verb() == Action.Verb.RELEASE;
+        var resolved = file.history().resolutionByColleague(view.author(), view.statedPosition());
+        if (resolved.isPresent()) {
+            return new Ruling.Refused(resolvedSince(resolved.get()));
         } else if (!file.isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
         }
         boolean isElsewhere =
                 file.findings().stream().anyMatch(own -> !own.caseId().equals(caseId));
-        if (isElsewhere && (wish.verb() == Action.Verb.RELEASE || !file.hasAlertIn(caseId))) {
+        if (isElsewhere && (pays || !file.hasAlertIn(caseId))) {
             return new Ruling.Spared(Cause.IN_OTHER_CASES);
         }
-        var objections = standing.objections().stream()
-                .filter(each -> each.ground() != Standing.Ground.OPEN_CASE || !caseId.equals(each.caseId()))
+        var others = standing.objections().stream()
+                .filter(each -> each.ground() != Ground.OPEN_CASE || !caseId.equals(each.subject()))
                 .toList();
-        var ruling = weigh(wish, standing, objections, 0);
-        return view.missedChange(standing, wish.verb())
-                .or(() -> view.missedAlert(standing, other -> !other.equals(caseId)))
-                .filter(_ -> ruling instanceof Ruling.Allowed)
-                .<Ruling>map(Ruling.Refused::new)
-                .orElse(ruling);
-    }
-
-    /** A request names even the objection that needed no overruling, that its own case is open. So its approval can tell all others. */
-    public static Action asRequested(Action allowed, Standing standing, Rules rules) {
-        return allowed.verb() == Action.Verb.RELEASE && rules.needsApprovalToRelease(allowed.amountMinor())
-                ? allowed.despite(new Ruling.Objected(standing.objections()).text())
-                : allowed;
+        if (pays && !others.isEmpty()) {
+            return new Ruling.Objected(overruling(others, standing));
+        } else if (pays && standing.awaitsApproval()) {
+            return new Ruling.Spared(Cause.AWAITING_APPROVAL);
+        }
+        return forOne(wish, view, overruling(standing.objections(), standing).despite(), standing);
     }
 
     /** The confirmation that leaves nothing to release among a case's alerts through a number. */
@@ -157,16 +140,16 @@ public final class ResolutionRules {
         return "%s has since %s the case's transfer %s".formatted(action.by(), deed, action.subject());
     }
 
-    private static Ruling weigh(Action wish, Standing standing, List<Objection> objections, long despite) {
-        if (wish.verb() != Action.Verb.RELEASE || objections.isEmpty()) {
-            return allow(wish, standing);
-        }
-        var objected = new Ruling.Objected(objections);
-        return objected.isOverruledBy(despite) ? allow(wish.despite(objected.text()), standing) : objected;
+    private static Overruling overruling(List<Objection> objections, Standing standing) {
+        return new Overruling(objections, standing.format());
     }
 
     private static Ruling allow(Action wish, Standing standing) {
-        return new Ruling.Allowed(wish.forTransferAt(standing.file().position())
-                .ofAmount(standing.file().transfer().amountMinor()));
+        var action = wish.forTransferAt(standing.file().position())
+                .ofAmount(standing.file().transfer().amountMinor());
+        return new Ruling.Allowed(
+                wish.verb() == Action.Verb.RELEASE
+                        ? overruling(standing.objections(), standing).onRecordOf(action)
+                        : action);
     }
 }

@@ -2,42 +2,55 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
+import ringwatch.cluster.ledger.Approvals;
+import ringwatch.serve.casework.Bearing.Warning;
 import ringwatch.store.reference.FlagState;
 
 /**
  * A transfer with all that bears on releasing or rejecting it, which lies on other shards.
  *
  * @param cases those of its own alerts, and then those that only cite it
+ * @param requests for its release, or for an outcome
  * @param flags of its two ends, and of the accounts on the way to a mule or round a ring. None unless it is waiting
+ * @param around on those accounts, and on the other legs of the alerts that have it. None unless it is waiting
  * @param objections none unless it is waiting
+ * @param format the one in force
  */
 public record Standing(
-        TransferFile file, List<InCase> cases, List<Flags> flags, List<Objection> objections, ReadMark read) {
-    /** Why a transfer should not be paid. */
-    public enum Ground {
-        CONFIRMED_FRAUD,
-        OPEN_CASE,
-        PAYEE_FLAGGED,
-        PAYER_FLAGGED,
-        STILL_CHECKING,
-        UNDONE
-    }
-
+        TransferFile file,
+        List<InCase> cases,
+        List<Approvals.Entry> requests,
+        List<Flags> flags,
+        Remarks around,
+        List<Objection> objections,
+        ReadMark read,
+        int format) {
     /**
-     * One reason not to release it, and the case that it comes from.
+     * One reason not to release it. Its text is only for people.
      *
-     * @param position tells it from an earlier one with its text, which has ended. It does not order different objections: alerts have no positions
+     * @param subject the case or account that it comes from, or empty
+     * @param position tells it from an earlier one on the same ground, which has ended. It does not order objections: alerts have no positions
      */
-    public record Objection(
-            Ground ground,
-            long position,
-            String text,
-            @Nullable String caseId) {}
+    public record Objection(Ground ground, String subject, long position, String text) {
+        public Optional<String> caseId() {
+            return Optional.of(subject)
+                    .filter(_ ->
+                            !subject.isEmpty() && (ground == Ground.CONFIRMED_FRAUD || ground == Ground.OPEN_CASE));
+        }
+
+        Action.Overruled asOverruled() {
+            return new Action.Overruled(ground, subject, position);
+        }
+    }
 
     /**
      * A case that has the transfer.
@@ -47,15 +60,7 @@ public record Standing(
     public record InCase(CaseStatus status, long number, boolean isOwn) {}
 
     /** An account's two flags, and when the mule flag was last cleared. */
-    public record Flags(Name account, FlagState mule, FlagState exempt, long lastClearing) {
-        String muleChange() {
-            return account + (mule.set() ? " has been flagged as a mule since" : " has lost its mule flag since");
-        }
-
-        String exemptChange() {
-            return account + (exempt.set() ? " has been exempted since" : " has lost its exemption since");
-        }
-    }
+    public record Flags(Name account, FlagState mule, FlagState exempt, long lastClearing) {}
 
     /** Those of the distinct ids that a read did not get to. */
     public static List<Name> unread(List<Name> ids, List<Standing> read) {
@@ -64,24 +69,49 @@ public record Standing(
                 : ids.subList(ids.indexOf(read.getLast().file.transfer().id()) + 1, ids.size());
     }
 
+    /** All of it, piece by piece. A page that gives out a {@code seen} shows each. */
+    public Stream<Bearing> bearings() {
+        long since = file.position();
+        return Stream.of(
+                        Stream.of(new Bearing(since, 0, "", Warning.NONE, "the transfer " + id() + " has come since")),
+                        Bearing.allOf(file.history(), since),
+                        file.outcomes().entries().stream()
+                                .map(told -> new Bearing(
+                                        told.position(),
+                                        0,
+                                        "",
+                                        Warning.NONE,
+                                        told.outcome().by() + " has told an outcome of " + id())),
+                        requests.stream()
+                                .flatMap(entry -> Requests.bearingsOf(
+                                        entry, isForRelease(entry) ? Warning.LOOSENING : Warning.NONE)),
+                        cases.stream().flatMap(this::bearingsOf),
+                        around.bearings(since),
+                        flagBearings())
+                .flatMap(Function.identity());
+    }
+
     /**
      * With it, an action is saved only while this still stands. Any case may come to cite the
      * transfer, and while its check runs, any may yet become its own.
      */
     public Precondition precondition(Action.Verb verb) {
-        var reads = new ArrayList<Thing>(List.of(new Thing.TransferRecord(file.position())));
-        reads.add(new Thing.Actions(Action.Target.TRANSFER, file.transfer().id()));
+        var reads = new ArrayList<Thing>(List.of(
+                new Thing.TransferRecord(file.position()),
+                new Thing.Outcomes(file.position()),
+                new Thing.Actions(Action.Target.TRANSFER, id())));
         for (var inCase : cases) {
             var id = Name.of(inCase.status.id());
             reads.addAll(List.of(new Thing.CaseState(id), new Thing.Actions(Action.Target.CASE, id)));
         }
-        reads.add(new Thing.Alerts(read.alerts(), file.transfer().id(), caseIds(true), caseIds(false)));
-        if (has(Ground.STILL_CHECKING)) {
+        reads.add(new Thing.Alerts(read.alerts(), id(), caseIds(true), caseIds(false)));
+        if (objections.stream().anyMatch(objection -> objection.ground == Ground.STILL_CHECKING)) {
             reads.add(new Thing.AnyCase());
         }
         flags.forEach(each -> reads.add(new Thing.Flags(each.account)));
+        reads.addAll(around.reads());
         if (verb == Action.Verb.RELEASE) {
-            reads.addAll(List.of(new Thing.AnyConfirmation(), new Thing.Outcomes(file.position())));
+            reads.add(new Thing.AnyConfirmation());
         }
         return new Precondition(read.position(), reads);
     }
@@ -91,25 +121,25 @@ public record Standing(
         return Precondition.at(read.position(), new Thing.TransferRecord(file.position()));
     }
 
-    /** All that was done to its cases. A view of the transfer vouches for all of it. */
+    /** All that was done to its cases. */
     public List<History.Entry> caseActions() {
         return cases.stream()
                 .flatMap(inCase -> inCase.status.history().entries().stream())
                 .toList();
     }
 
-    /** In words, each of its accounts' flags that has changed since it was saved. A view of the transfer vouches for those too. */
+    /** In words, each of its accounts' flags that has changed since it was saved. */
     public List<String> flagChanges() {
-        var changes = new ArrayList<String>();
-        for (var each : flags) {
-            if (each.mule.since() > file.position()) {
-                changes.add(each.muleChange());
-            }
-            if (each.exempt.since() > file.position()) {
-                changes.add(each.exemptChange());
-            }
-        }
-        return changes.stream().distinct().toList();
+        return flagBearings().map(Bearing::text).distinct().toList();
+    }
+
+    public static boolean isForRelease(Approvals.Entry entry) {
+        return entry.request().change() instanceof Event.Acted(var action) && action.verb() == Action.Verb.RELEASE;
+    }
+
+    /** Whether somebody has asked for its release, and has no answer yet. */
+    boolean awaitsApproval() {
+        return requests.stream().anyMatch(entry -> entry.status() == Approvals.Status.WAITING && isForRelease(entry));
     }
 
     /** Whether it may be paid without anybody reading its file. */
@@ -117,15 +147,60 @@ public record Standing(
         return file.findings().isEmpty() && isUndisputed();
     }
 
-    /** The same, but a weak alert of its own may have been cleared. Only a person can tell whether a note is a warning. */
+    /** The same, but a weak alert of its own may have been cleared. */
     boolean isUndisputed() {
         return file.strongFindings().isEmpty()
                 && objections.isEmpty()
-                && flags.stream().noneMatch(each -> !each.exempt.set() && each.exempt.since() > file.position())
-                && !file.history().hasOpenNote()
-                && cases.stream()
-                        .noneMatch(inCase -> inCase.status.isOpen()
-                                || inCase.status.history().hasOpenNote());
+                && !awaitsApproval()
+                && cases.stream().noneMatch(inCase -> inCase.status.isOpen())
+                && bearings().noneMatch(each -> each.warning().isAgainst(Action.Verb.RELEASE));
+    }
+
+    /** A case from a weak alert has that alert's old number, so only its opening tells a view that it is new. */
+    private Stream<Bearing> bearingsOf(InCase inCase) {
+        var status = inCase.status;
+        var text = inCase.isOwn
+                ? "the transfer has raised an alert since, in case " + status.id()
+                : "the case " + status.id() + " has cited the transfer since";
+        var opening = Stream.concat(Stream.of(file.history()), around.histories().stream())
+                .filter(_ -> status.isOpen())
+                .flatMap(history -> history.openingOf(inCase.number).stream())
+                .map(entry -> Bearing.of(entry, Warning.LOOSENING));
+        return Stream.of(
+                        Stream.of(Bearing.ofAlert(inCase.number, text)),
+                        opening,
+                        Bearing.allOf(status.history(), file.position()))
+                .flatMap(Function.identity());
+    }
+
+    /** A new mule at either end is an objection, which needs no warning besides. */
+    private Stream<Bearing> flagBearings() {
+        var ends = List.of(file.transfer().payer(), file.transfer().payee());
+        return flags.stream()
+                .flatMap(each -> Stream.of(
+                        each.mule.set()
+                                ? flag(
+                                        each.account,
+                                        each.mule,
+                                        ends.contains(each.account) ? Warning.NONE : Warning.LOOSENING,
+                                        "has been flagged as a mule")
+                                : flag(each.account, each.mule, Warning.REJECTION, "has lost its mule flag"),
+                        each.exempt.set()
+                                ? flag(each.account, each.exempt, Warning.REJECTION, "has been exempted")
+                                : flag(each.account, each.exempt, Warning.LOOSENING, "has lost its exemption")))
+                .filter(bearing -> bearing.position() > file.position());
+    }
+
+    private Bearing flag(Name account, FlagState state, Warning warning, String change) {
+        var by = around.histories().stream()
+                .flatMap(history -> history.setterOfFlagAt(state.since()).stream())
+                .map(entry -> Bearing.of(entry, warning).by())
+                .findFirst();
+        return new Bearing(state.since(), 0, by.orElse(""), warning, account + " " + change + " since");
+    }
+
+    private Name id() {
+        return file.transfer().id();
     }
 
     private List<Name> caseIds(boolean open) {
@@ -134,9 +209,5 @@ public record Standing(
                 .filter(status -> status.isOpen() == open)
                 .map(status -> Name.of(status.id()))
                 .toList();
-    }
-
-    private boolean has(Ground ground) {
-        return objections.stream().anyMatch(objection -> objection.ground == ground);
     }
 }

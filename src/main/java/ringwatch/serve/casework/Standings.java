@@ -13,19 +13,22 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.Precondition.Thing;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.Citations.Citation;
 import ringwatch.pipeline.sink.Citations.Cited;
 import ringwatch.pipeline.sink.Indexes.Finding;
 import ringwatch.pipeline.sink.OpenedCases;
-import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.casework.Standing.Flags;
-import ringwatch.serve.casework.Standing.Ground;
 import ringwatch.serve.casework.Standing.InCase;
 import ringwatch.serve.casework.Standing.Objection;
 import ringwatch.serve.query.Inquiries.Moment;
@@ -73,7 +76,8 @@ final class Standings {
         private final Map<Cited, List<Citation>> citations = new HashMap<>();
         private final Set<Cited> crowded = new HashSet<>();
         private final Map<String, CaseStatus> cases = new HashMap<>();
-        private final Map<Finding, Alert> alerts = new HashMap<>();
+        private final Map<Archive.AlertOf, Alert> alerts = new HashMap<>();
+        private final Map<Thing.Actions, History> histories = new HashMap<>();
         private final Map<Name, Flags> flags = new HashMap<>();
 
         Reading(Reads reads, List<TransferFile> files, Checked checked, Moment moment) {
@@ -85,10 +89,9 @@ final class Standings {
         }
 
         void finish(CitingCases.Found found, Consumer<List<Standing>> done) {
-            readCases(
-                    found,
-                    () -> readFlags(() ->
-                            done.accept(files.stream().map(this::standingOf).toList())));
+            Runnable sumUp =
+                    () -> done.accept(files.stream().map(this::standingOf).toList());
+            readCases(found, () -> readAlerts(() -> readAround(sumUp)));
         }
 
         private void readCases(CitingCases.Found found, Runnable then) {
@@ -103,19 +106,50 @@ final class Standings {
             askEach(ids, Name::of, id -> new CaseStatus.Of(id, mark.alerts()), cases, then);
         }
 
-        private void readFlags(Runnable then) {
-            var waiting = files.stream().filter(TransferFile::isWaiting).toList();
+        private void readAlerts(Runnable then) {
+            askEach(waiting().flatMap(this::alertsOf), ask -> Name.of(ask.caseId()), ask -> ask, alerts, then);
+        }
+
+        private void readAround(Runnable then) {
             askEach(
-                    waiting.stream().flatMap(file -> file.strongFindings().stream()),
-                    finding -> Name.of(finding.caseId()),
-                    finding -> new Archive.AlertOf(finding.caseId(), finding.number()),
-                    alerts,
+                    waiting().flatMap(this::accountsOf),
+                    account -> account,
+                    account -> new Archive.FlagsOf(account, mark.position()),
+                    flags,
                     () -> askEach(
-                            waiting.stream().flatMap(this::accountsOf),
-                            account -> account,
-                            account -> new Archive.FlagsOf(account, mark.position()),
-                            flags,
+                            waiting().flatMap(file -> subjectsAround(file).stream()),
+                            Thing.Actions::subject,
+                            each -> new Archive.HistoryOf(each.target(), each.subject()),
+                            histories,
                             then));
+        }
+
+        private Stream<TransferFile> waiting() {
+            return files.stream().filter(TransferFile::isWaiting);
+        }
+
+        /** Its own strong ones, and in each case that cites it the first, as far as they are kept. */
+        private Stream<Archive.AlertOf> alertsOf(TransferFile file) {
+            return Stream.concat(
+                    file.strongFindings().stream().map(own -> new Archive.AlertOf(own.caseId(), own.number())),
+                    citationsOf(file).stream()
+                            .filter(other -> other.number() > cutoff.alerts())
+                            .map(other -> new Archive.AlertOf(other.caseId(), other.number())));
+        }
+
+        /** Its accounts, and its fellow legs: a note on one leg of a ring is about them all. */
+        private List<Thing.Actions> subjectsAround(TransferFile file) {
+            var legs = Stream.concat(
+                            alertsOf(file).map(ask -> get(alerts, ask)),
+                            file.weakAlerts().stream()
+                                    .filter(weak -> file.history().hasOpened(weak.number())))
+                    .flatMap(alert -> alert.cited().stream())
+                    .filter(id -> !id.equals(file.transfer().id()));
+            return Stream.concat(
+                            accountsOf(file).map(account -> new Thing.Actions(Action.Target.ACCOUNT, account)),
+                            legs.map(id -> new Thing.Actions(Action.Target.TRANSFER, id)))
+                    .distinct()
+                    .toList();
         }
 
         /** Asks about each item on the shard of a name. */
@@ -139,19 +173,41 @@ final class Standings {
                                     .map(own -> new InCase(get(cases, own.caseId()), own.number(), true)),
                             citing.stream().map(other -> new InCase(get(cases, other.caseId()), other.number(), false)))
                     .toList();
+            var asked = checked.requests();
+            var requests = asked.on(file);
             if (!file.isWaiting()) {
-                return new Standing(file, inCases, List.of(), List.of(), mark);
+                return new Standing(file, inCases, requests, List.of(), Remarks.NONE, List.of(), mark, asked.format());
             }
+            var subjects = subjectsAround(file);
+            return new Standing(
+                    file,
+                    inCases,
+                    requests,
+                    accountsOf(file)
+                            .distinct()
+                            .map(account -> get(flags, account))
+                            .toList(),
+                    new Remarks(
+                            subjects.stream().map(each -> get(histories, each)).toList(),
+                            asked.on(subjects),
+                            List.copyOf(subjects)),
+                    objectionsTo(file, inCases, requests),
+                    mark,
+                    asked.format());
+        }
+
+        private List<Objection> objectionsTo(TransferFile file, List<InCase> inCases, List<Approvals.Entry> requests) {
+            var citing = citationsOf(file);
             var objections = new ArrayList<Objection>();
             inCases.forEach(inCase -> addFraud(inCase, objections));
             // An alert that cites it may have been confirmed before its own came to the same case.
             for (var other : citations.getOrDefault(file.asCited(), List.of())) {
                 if (file.hasAlertIn(other.caseId())
-                        && objections.stream().noneMatch(each -> other.caseId().equals(each.caseId()))) {
+                        && objections.stream().noneMatch(each -> other.caseId().equals(each.subject()))) {
                     addFraud(new InCase(get(cases, other.caseId()), other.number(), false), objections);
                 }
             }
-            var objecting = objections.stream().map(Objection::caseId).collect(Collectors.toCollection(HashSet::new));
+            var objecting = objections.stream().map(Objection::subject).collect(Collectors.toCollection(HashSet::new));
             for (var citation : citing) {
                 if (objecting.add(citation.caseId())) {
                     addOpenCase(citation, objections);
@@ -159,30 +215,22 @@ final class Standings {
             }
             if (crowded.contains(file.asCited())) {
                 long latest = citing.getLast().announcedThrough();
-                objections.add(new Objection(Ground.OPEN_CASE, latest, "more cases cite it than can be read", null));
+                objections.add(new Objection(Ground.OPEN_CASE, "", latest, "more cases cite it than can be read"));
             }
             // No forgotten case could speak against it more than confirmed fraud does.
             if (mayHaveLostACase(file)
                     && objections.stream().noneMatch(each -> each.ground() == Ground.CONFIRMED_FRAUD)) {
                 objections.add(new Objection(
-                        Ground.OPEN_CASE,
-                        file.position(),
-                        "the retention may have forgotten a case that cites it",
-                        null));
+                        Ground.OPEN_CASE, "", 0, "the retention may have forgotten a case that cites it"));
             }
             addFlags(file, objections);
-            file.outcomes()
-                    .undoing()
-                    .map(told -> undone(told, ""))
-                    .or(() -> checked.waitingUndoingOf(file)
-                            .map(told -> undone(told, ", which waits for a second approval")))
-                    .ifPresent(objections::add);
+            requests.forEach(entry -> addWaitingUndoing(entry, objections));
             if (checked.mayGainAlerts(file)) {
                 objections.add(
-                        new Objection(Ground.STILL_CHECKING, file.position(), "its check has not ended yet", null));
+                        new Objection(Ground.STILL_CHECKING, "", file.position(), "its check has not ended yet"));
             }
-            var named = accountsOf(file).distinct().map(account -> get(flags, account));
-            return new Standing(file, inCases, named.toList(), objections, mark);
+            addDecline(file, requests, objections);
+            return objections;
         }
 
         /**
@@ -210,7 +258,8 @@ final class Standings {
             return Stream.concat(
                     Stream.of(file.transfer().payer(), file.transfer().payee()),
                     file.strongFindings().stream()
-                            .flatMap(finding -> get(alerts, finding).evidence().accounts().stream()));
+                            .map(own -> get(alerts, new Archive.AlertOf(own.caseId(), own.number())))
+                            .flatMap(alert -> alert.evidence().accounts().stream()));
         }
 
         /** A transfer's own open case is none: releasing it is how that case is worked. */
@@ -219,10 +268,10 @@ final class Standings {
             if (status.isOpen()) {
                 objections.add(new Objection(
                         Ground.OPEN_CASE,
+                        status.id(),
                         Math.max(
                                 Math.max(status.openSince(), status.history().closedAt()), citation.announcedThrough()),
-                        "the open case " + status.id() + " cites this transfer",
-                        status.id()));
+                        "the open case " + status.id() + " cites this transfer"));
             }
         }
 
@@ -230,20 +279,51 @@ final class Standings {
             var payee = get(flags, file.transfer().payee());
             if (file.isOutdatedBy(payee)) {
                 var text = "the payee " + payee.account() + " has been flagged as a mule since it was checked";
-                objections.add(new Objection(Ground.PAYEE_FLAGGED, payee.mule().since(), text, null));
+                objections.add(new Objection(
+                        Ground.PAYEE_FLAGGED,
+                        payee.account().toString(),
+                        payee.mule().since(),
+                        text));
             }
             var payer = get(flags, file.transfer().payer());
             if (payer.mule().set()) {
                 var text = "the payer " + payer.account() + " is flagged as a mule";
-                objections.add(new Objection(Ground.PAYER_FLAGGED, payer.mule().since(), text, null));
+                objections.add(new Objection(
+                        Ground.PAYER_FLAGGED,
+                        payer.account().toString(),
+                        payer.mule().since(),
+                        text));
             }
         }
     }
 
-    private static Objection undone(OutcomeSink.Told told, String proviso) {
-        var how = told.outcome().kind() == PaymentOutcome.Kind.REJECTED ? "rejected" : "returned in full";
-        return new Objection(
-                Ground.UNDONE, told.position(), told.outcome().by() + " has reported it as " + how + proviso, null);
+    /** Once it is approved, the transfer waits no longer. */
+    private static void addWaitingUndoing(Approvals.Entry entry, List<Objection> objections) {
+        if (entry.status() == Approvals.Status.WAITING
+                && entry.request().change().event() instanceof Event.OutcomeTold(var outcome)
+                && outcome.undoes()) {
+            var how = outcome.kind() == PaymentOutcome.Kind.REJECTED ? "rejected" : "returned in full";
+            var text = outcome.by() + " has reported it as " + how + ", which waits for a second approval";
+            objections.add(new Objection(Ground.UNDONE, "", entry.request().position(), text));
+        }
+    }
+
+    /** The last one. It is on the transfer's record, just below its answer. Only the ledger has one of format 5. */
+    private static void addDecline(TransferFile file, List<Approvals.Entry> requests, List<Objection> objections) {
+        Stream.concat(
+                        file.history().entries().stream()
+                                .filter(entry -> entry.action().verb() == Action.Verb.DECLINE)
+                                .map(entry -> declined(entry.action().by(), entry.position() + 1)),
+                        requests.stream()
+                                .filter(entry ->
+                                        entry.status() == Approvals.Status.DECLINED && Standing.isForRelease(entry))
+                                .map(entry -> declined(entry.endedBy(), entry.endedAt())))
+                .max(Comparator.comparingLong(Objection::position))
+                .ifPresent(objections::add);
+    }
+
+    private static Objection declined(String by, long answeredAt) {
+        return new Objection(Ground.DECLINED, "", answeredAt, by + " has declined its release");
     }
 
     private static void addFraud(InCase inCase, List<Objection> objections) {
@@ -255,9 +335,9 @@ final class Standings {
                 .filter(entry -> inCase.number() <= entry.action().alertsThrough())
                 .ifPresent(entry -> objections.add(new Objection(
                         Ground.CONFIRMED_FRAUD,
+                        id,
                         entry.position(),
-                        entry.action().by() + " confirmed fraud in case " + id + how,
-                        id)));
+                        entry.action().by() + " confirmed fraud in case " + id + how)));
     }
 
     private static <K, V> V get(Map<K, V> answers, K asked) {

@@ -10,10 +10,8 @@ import ringwatch.store.AccountView;
  * What lies one step from an account, a customer or an identifier.
  *
  * @param account the row and flags, if it is an account
- * @param seen to send with the next action on an account
  */
-public record Surroundings(
-        Thing centre, @Nullable AccountView account, History history, long seen, List<Group> groups) {
+public record Surroundings(Thing centre, @Nullable AccountView account, List<Group> groups) {
     /** A group with more members than this is a hub's, and only so many of them are listed. */
     public static final int MAX_LISTED = 40;
 

@@ -40,7 +40,7 @@ public final class TimeoutQueue {
     public record Row(Standing standing, LateCheck check) {}
 
     /** The start of the queue as of a position. The checks of all transfers through {@code checkedThrough} had ended. */
-    public record Page(Listing<Row> rows, long readAt, long checkedThrough) {}
+    public record Page(Listing<Row> rows, ReadMark read, long checkedThrough) {}
 
     /** The checks of all transfers through {@code checkedThrough} have ended, and their alerts are stored. */
     @WireId(710)
@@ -98,7 +98,7 @@ public final class TimeoutQueue {
                     var page = hits.items().stream().map(hit -> Objects.requireNonNull(rows.get(hit.rank)));
                     done.accept(new Page(
                             new Listing<>(page.toList(), hits.gaveUpAt() == null).first(limit),
-                            moment.lastPosition(),
+                            ReadMark.of(moment),
                             checkedThrough));
                 })
                 .gather(

@@ -56,7 +56,12 @@ public final class ConflictQueries {
     private static Conflicts ofSettings(Ledger ledger, List<Event> events, SenderView view) {
         var found = new HashMap<Event, Conflict>();
         for (var event : events) {
-            ledger.settings().conflictOf(event, view.through()).ifPresent(conflict -> found.put(event, conflict));
+            ledger.settings()
+                    .conflictOf(event, view.through())
+                    .or(() -> ledger.settings()
+                            .otherHalfOfExpiry(event)
+                            .filter(other -> view.isStated() && other.position() > view.through()))
+                    .ifPresent(conflict -> found.put(event, conflict));
         }
         return new Conflicts(ledger.lastPosition(), found);
     }

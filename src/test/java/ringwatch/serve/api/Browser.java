@@ -30,37 +30,6 @@ final class Browser implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration PAUSE = Duration.ofMillis(50);
 
-    /**
-     * Keeps a node's pause from a test. A refused call is sent again, as the analyst would do, and the banner that comes
-     * and goes with a pause moves nothing from under the pointer.
-     */
-    private static final String PATIENT_PAGE = """
-            {
-              const plain = window.fetch;
-              const isFinal = async (answer) => {
-                if (![429, 503, 504].includes(answer.status)) return true;
-                const shown = sessionStorage.getItem('refusals-shown');
-                return shown !== null && (await answer.clone().text()).includes(shown);
-              };
-              window.changesUnderWay = 0;
-              window.fetch = async (path, how) => {
-                const changes = how.method === 'GET' ? 0 : 1;
-                window.changesUnderWay += changes;
-                try {
-                  for (;;) {
-                    const answer = await plain(path, how);
-                    if (await isFinal(answer)) return answer;
-                    await new Promise((resume) => setTimeout(resume, 100));
-                  }
-                } finally {
-                  window.changesUnderWay -= changes;
-                }
-              };
-              const sheet = new CSSStyleSheet();
-              sheet.replaceSync('#banner { position: fixed; bottom: 0; pointer-events: none }');
-              document.adoptedStyleSheets.push(sheet);
-            }""";
-
     private final ChromeDriver driver;
 
     Browser(Path downloads) {
@@ -76,21 +45,6 @@ final class Browser implements AutoCloseable {
         options.setCapability("goog:loggingPrefs", Map.of("browser", "WARNING"));
         var service = new ChromeDriverService.Builder().usingDriverExecutable(new File("/usr/bin/chromedriver"));
         driver = new ChromeDriver(service.build(), options);
-        driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", PATIENT_PAGE));
-    }
-
-    /** From now on, also after a reload, the page gets the refusals that have these words. */
-    void showRefusals(String words) {
-        driver.executeScript("sessionStorage.setItem('refusals-shown', arguments[0])", words);
-    }
-
-    void hideRefusals() {
-        driver.executeScript("sessionStorage.removeItem('refusals-shown')");
-    }
-
-    /** Leaving the page would call them off. */
-    void awaitChanges() {
-        until("the page's changes", () -> Boolean.TRUE.equals(driver.executeScript("return changesUnderWay === 0")));
     }
 
     void open(String address) {
@@ -105,9 +59,9 @@ final class Browser implements AutoCloseable {
         return driver.getCurrentUrl();
     }
 
-    /** Presses the button or follows the link with these words, in the dialog if there is one. */
+    /** Presses the button, makes the choice or follows the link with these words, in the dialog if there is one. */
     void press(String words) {
-        var named = "//*[self::button or self::a or self::option][normalize-space()='" + words + "']";
+        var named = "//*[self::button or self::a or self::option or self::label][normalize-space()='" + words + "']";
         until("pressing " + words, () -> {
             boolean inDialog = !driver.findElements(By.tagName("dialog")).isEmpty();
             find(By.xpath((inDialog ? "//dialog" : "") + named + "[not(@disabled)]"))
@@ -284,11 +238,6 @@ final class Browser implements AutoCloseable {
         driver.getWindowHandles().stream().filter(tab -> !tab.equals(first)).forEach(driver.switchTo()::window);
         try {
             until("the new tab's page", () -> !textOf("main").isEmpty() && !text().contains("Sign in"));
-            // Its first calls came before any script of ours.
-            driver.executeScript(PATIENT_PAGE);
-            if (textOf("main").contains("cannot answer now")) {
-                press("Try again");
-            }
             there.run();
         } finally {
             driver.close();

@@ -114,11 +114,11 @@ class CaseworkIT extends CaseworkStory {
                 .lines();
         caseOf(cluster, ana, "b1");
         var path = "/v1/cases/" + caseOf(cluster, ana, "b2");
-        var seen = ana.get(path + "/file").ok().get("alerts_through");
+        var seen = ana.get(path + "/file").ok().get("seen");
         admin.submit(transfer("b3", "BD", "BM", "10")).ok();
         caseOf(cluster, ana, "b3");
 
-        assertThat(ana.post(path + "/transfers", "{'action':'release','why':'fine','alerts_through':" + seen + "}")
+        assertThat(ana.post(path + "/transfers", "{'action':'release','why':'fine','seen':" + seen + "}")
                         .ok())
                 .isEqualTo(tree("{'resolved':1,'in_other_cases':1,'next':null}"));
         assertThat(ids(ana.get("/v1/resolutions"))).contains("b2").doesNotContain("b1", "b3");
@@ -173,7 +173,7 @@ class CaseworkIT extends CaseworkStory {
         refused.isProblem(409, "ana confirmed fraud");
         long despite = refused.json().get("despite").asLong();
         ben.post(path + "/transfers", release.formatted("")).isProblem(409, "ana chose confirm");
-        ben.post(path + "/transfers", "{'action':'reject','why':'no','seen':" + stale.get("read_at") + "}")
+        ben.post(path + "/transfers", "{'action':'reject','why':'no','seen':" + stale.get("seen") + "}")
                 .isProblem(409, "ana chose confirm");
         for (long other : new long[] {despite - 1, despite + 1}) {
             ben.post("/v1/transfers/k1/actions", release.formatted(",'despite':" + other))
@@ -258,15 +258,18 @@ class CaseworkIT extends CaseworkStory {
 
     @Test
     void aTransferWhosePayeeWasFlaggedSinceIsNotReleased() throws Exception {
-        var tag = admin.approved(it -> List.of(
-                timed("g1" + it, "GA" + it, "GB" + it, "100", "10:00"),
-                timed("g2" + it, "GB" + it, "GC" + it, "90", "11:00")));
-        admin.submit(timed("g3", "GC" + tag, "GA" + tag, "80", "12:00")).ok();
+        assertThat(admin.submitLines(
+                                timed("g1", "GA", "GB", "100", "10:00"),
+                                timed("g2", "GB", "GC", "90", "11:00"),
+                                timed("g3", "GC", "GA", "80", "12:00"))
+                        .lines())
+                .extracting(row -> row.get("decision").asString())
+                .containsExactly("approve", "approve", "hold");
         var path = "/v1/cases/" + caseOf(cluster, ana, "g3");
-        admin.post("/v1/flags", "{'subject':'GA" + tag + "','flag':'mule'}").ok();
+        admin.post("/v1/flags", "{'subject':'GA','flag':'mule'}").ok();
 
         ben.post("/v1/transfers/g3/actions", "{'action':'release','why':'fine'}")
-                .isProblem(409, "GA" + tag + " has been flagged");
+                .isProblem(409, "GA has been flagged");
         assertThat(ben.post(path + "/transfers", "{'action':'release','why':'fine'}")
                         .ok())
                 .isEqualTo(tree("{'resolved':0,'in_other_cases':0,'payee_flagged':1,'next':null}"));
@@ -307,9 +310,7 @@ class CaseworkIT extends CaseworkStory {
                         .ok()
                         .get("seconds")
                         .valueStream()
-                        .anyMatch(second -> second.get("approve").asLong()
-                                        + second.get("review").asLong()
-                                > 0));
+                        .anyMatch(second -> second.get("approve").asLong() > 0));
 
         assertThat(ben.get("/v1/overview").ok().get("nodes")).hasSize(5);
         assertThat(ben.get("/v1/timeouts").ok().get("complete").asBoolean()).isTrue();

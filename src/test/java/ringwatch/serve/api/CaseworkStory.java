@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
 import java.nio.file.Path;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.tools.cli.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
-/** One real cluster with two analysts, for each class of stories. Each test keeps to its own accounts, and waits for alerts, not decisions. */
+/** One real cluster with two analysts, for each class of stories. Each test keeps to its own accounts. */
 abstract class CaseworkStory {
     static LocalCluster cluster;
     static Caller admin;
@@ -43,7 +44,8 @@ abstract class CaseworkStory {
     static String muleCase(LocalCluster cluster, Caller admin, String mule, String id, String amount)
             throws InterruptedException {
         admin.post("/v1/flags", "{'subject':'" + mule + "','flag':'mule'}").ok();
-        admin.submit(transfer(id, "PAYER-" + id, mule, amount)).ok();
+        var row = admin.submit(transfer(id, "PAYER-" + id, mule, amount)).ok();
+        assertThat(row.get("decision").asString()).isEqualTo("hold");
         return caseOf(cluster, admin, id);
     }
 

@@ -1,18 +1,17 @@
 package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static ringwatch.serve.api.Caller.transfer;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import ringwatch.base.loop.Deadline;
-import tools.jackson.databind.JsonNode;
 
 /** What the console shows and does while nodes stop or stall. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -26,7 +25,6 @@ class ConsoleFaultsIT extends ConsoleStory {
                 cluster.freeze(node);
             }
             browser.until("the outage", () -> ana.once().get("/v1/me").status() == 503);
-            browser.showRefusals("");
             browser.reload();
 
             browser.sees("Node 2: not heard from", "Node 4: not heard from", "not known here");
@@ -34,11 +32,11 @@ class ConsoleFaultsIT extends ConsoleStory {
             assertThat(ana.with("made up").once().get("/v1/overview").status()).isEqualTo(503);
             assertThat(bank.once().get("/v1/overview").status()).isEqualTo(503);
         } finally {
-            browser.hideRefusals();
             for (int node = 2; node < 5; node++) {
                 cluster.thaw(node);
             }
         }
+        Stall.awaitItsEnd(cluster);
         browser.sees("5 of 5");
     }
 
@@ -54,6 +52,7 @@ class ConsoleFaultsIT extends ConsoleStory {
         } finally {
             cluster.thaw(0);
         }
+        Stall.awaitItsEnd(cluster);
         browser.sees("live", "5 of 5");
     }
 
@@ -61,10 +60,17 @@ class ConsoleFaultsIT extends ConsoleStory {
     @Order(3)
     void afterAStallTheCleanTimeoutsAreReleasedAndTheSuspectOnesStay() throws Exception {
         admin.post("/v1/flags", "{'subject':'TM','flag':'mule'}").ok();
-        timeOut(tag -> new String[] {
-            transfer("good1" + tag, "TA", "TB", "1"), transfer("bad1" + tag, "TC", "TM", "1"),
-            transfer("good2" + tag, "TA", "TB", "1"), transfer("bad2" + tag, "TC", "TM", "1")
-        });
+        cluster.provoke();
+        var streams = IntStream.range(0, 4).mapToObj(PaymentStream::new).toList();
+        cluster.await("the streams", () -> streams.stream().allMatch(stream -> stream.sent.get() > 1));
+        Stall.timeOut(
+                cluster,
+                transfer("good", "TA", "TB", "1"),
+                transfer("bad", "TC", "TM", "1"),
+                transfer("other", "TD", "TE", "1"));
+        streams.forEach(PaymentStream::end);
+        cluster.awaitChecks();
+        cluster.calm();
         var suspect = timeouts("suspect");
         var clean = timeouts("clean");
         assertThat(suspect).anyMatch(id -> id.startsWith("bad")).noneMatch(id -> id.startsWith("good"));
@@ -75,7 +81,7 @@ class ConsoleFaultsIT extends ConsoleStory {
         browser.press("Timeouts");
         browser.sees("Payee flagged since");
         browser.act("Release all clean", "too soon");
-        browser.sees("Released: ");
+        browser.sees("Released: 1.");
         assertThat(timeouts("flagged")).isNotEmpty().isEqualTo(toTheNewMule);
         picture("timeouts");
         browser.asPhone(true);
@@ -89,11 +95,12 @@ class ConsoleFaultsIT extends ConsoleStory {
         browser.sees("Payer flagged");
         assertThat(timeouts("flagged")).isEqualTo(toTheNewMule);
         browser.press("Release all clean");
-        browser.sees("0 clean timeouts");
+        browser.sees("There is nothing to release.");
+        var page = ana.get("/v1/timeouts?late_check=clean").ok().get("seen");
         admin.overwrite("/v1/flags", "{'subject':'TA','flag':'mule','remove':true}")
                 .ok();
-        browser.answer("Release all clean", "cleared since the question");
-        browser.until("an end", () -> !browser.text().contains("This cannot be undone"));
+        ana.post("/v1/timeouts/release", "{'why':'cleared since the page','seen':" + page + "}")
+                .ok();
         assertThat(timeouts("clean")).isEqualTo(toTheNewMule);
 
         browser.press("Timeouts");
@@ -116,7 +123,7 @@ class ConsoleFaultsIT extends ConsoleStory {
         browser.act("Release", "from the list");
         browser.sees("Not done: ben took the case");
         browser.press("Cancel");
-        browser.sees("ben took the case: mule-");
+        browser.sees("ben took the case", "on case mule-");
         browser.press("Mule");
         browser.sees("which was flagged as a mule");
     }
@@ -124,11 +131,12 @@ class ConsoleFaultsIT extends ConsoleStory {
     @Test
     @Order(4)
     void theTimedOutLegsOfARingWaitForItsCaseAndAreResolvedWithIt() throws Exception {
-        var legs = timeOut(tag -> new String[] {
-            transfer("first" + tag, "A" + tag, "B" + tag, "500"),
-            transfer("second" + tag, "B" + tag, "C" + tag, "490"),
-            transfer("third" + tag, "C" + tag, "A" + tag, "480")
-        });
+        var legs = List.of("first", "second", "third");
+        Stall.timeOut(
+                cluster,
+                transfer("first", "A", "B", "500"),
+                transfer("second", "B", "C", "490"),
+                transfer("third", "C", "A", "480"));
         var id = caseOf(legs.getLast());
         openCase(id);
         browser.press("Take case");
@@ -136,8 +144,8 @@ class ConsoleFaultsIT extends ConsoleStory {
         picture("ringThatTimedOut");
 
         browser.press("Timeouts");
-        browser.act("Release all clean", "a stall");
-        browser.sees("Released: ", "In an open case", "Cited by ring-");
+        browser.press("Release all clean");
+        browser.sees("There is nothing to release.", "In an open case", "Cited by ring-");
         picture("legsOfAnOpenCase");
         assertThat(timeouts("flagged")).containsAll(legs.subList(0, 2));
 
@@ -162,32 +170,32 @@ class ConsoleFaultsIT extends ConsoleStory {
                         legs.stream().map(leg -> ",action,,reject," + leg + ",").toList());
     }
 
-    /** Makes a request from a new tag until all its transfers have timed out, and gives their ids. */
-    private static List<String> timeOut(Function<String, String[]> request) {
-        var rows = Patience.staged(
-                tag -> submitInAStall(request.apply(tag)),
-                all -> all.stream()
-                        .allMatch(row -> row.get("reasons").toString().contains("timeout")));
-        return rows.stream().map(row -> row.get("id").asString()).toList();
-    }
+    /** Sends one request after another, so that a stall catches checks at every stage. */
+    private static final class PaymentStream {
+        private final AtomicInteger sent = new AtomicInteger();
+        private final AtomicBoolean isOver = new AtomicBoolean();
+        private final CompletableFuture<Void> sending;
 
-    /** The request comes just after the log has lost its majority, before the node can know. */
-    private static List<JsonNode> submitInAStall(String... lines) {
-        admin.get("/v1/committed").ok();
-        return assertDoesNotThrow(() -> {
-            for (int node = 2; node < 5; node++) {
-                cluster.freeze(node);
-            }
-            var answer =
-                    CompletableFuture.supplyAsync(() -> admin.once().submitLines(lines), Thread::startVirtualThread);
-            Thread.sleep(Deadline.LONGEST.plusMillis(500));
-            for (int node = 2; node < 5; node++) {
-                cluster.thaw(node);
-            }
-            var rows = answer.join().lines();
-            cluster.awaitChecks();
-            return rows;
-        });
+        PaymentStream(int number) {
+            sending = CompletableFuture.runAsync(
+                    () -> {
+                        while (!isOver.get()) {
+                            var tag = number + "-" + sent.getAndIncrement();
+                            var got = admin.once()
+                                    .submitLines(
+                                            transfer("good" + tag, "TA", "TB", "1"),
+                                            transfer("bad" + tag, "TC", "TM", "1"));
+                            isOver.compareAndSet(
+                                    false, got.status() != 200 || got.body().contains("timeout"));
+                        }
+                    },
+                    Thread::startVirtualThread);
+        }
+
+        void end() {
+            isOver.set(true);
+            sending.join();
+        }
     }
 
     private static List<String> timeouts(String check) {

@@ -5,6 +5,7 @@ import static ringwatch.serve.api.CaseworkStory.timed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What pages and pictures say of where the money is. */
@@ -25,6 +26,21 @@ class ConsolePicturesIT extends ConsoleStory {
         assertThat(browser.labelSize()).isGreaterThanOrEqualTo(11);
         browser.sees("Only payments within a week of the transfer are followed");
         assertThat(browser.textOf(".tabs")).containsSubsequence("2", "5", "8");
+    }
+
+    @Test
+    void aTraceOfEightHopsStaysReadable() throws Exception {
+        pay(
+                "H9",
+                IntStream.range(0, 9)
+                        .mapToObj(hop -> timed("hop" + hop, "H" + hop, "H" + (hop + 1), "500", "1" + hop + ":00"))
+                        .toArray(String[]::new));
+
+        browser.open(ana.node() + "/#/trace/hop0?hops=8");
+
+        browser.seesInGraph("H9\n500.00");
+        assertThat(browser.labelSize()).isGreaterThanOrEqualTo(11);
+        assertThat(browser.scrollsSideways()).isFalse();
     }
 
     @Test

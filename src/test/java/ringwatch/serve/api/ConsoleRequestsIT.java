@@ -27,9 +27,15 @@ class ConsoleRequestsIT extends ConsoleStory {
 
         answer(first, false);
         browser.open(ana.node() + "/#/transfer/a1");
-        browser.sees("cleo declined the release");
+        browser.sees("cleo declined the request");
 
-        answer(ask(ben, "/v1/transfers/a1/actions", "{'action':'release','why':'she came'}"), true);
+        var again = CaseworkStory.action(
+                "release", ben.get("/v1/transfers/a1/file").ok().get("seen"));
+        var despite = ben.post("/v1/transfers/a1/actions", again).json().get("despite");
+        var second = ask(ben, "/v1/transfers/a1/actions", again.replace("}", ",'despite':" + despite + "}"));
+        browser.press("Approvals");
+        browser.sees("Would be released although cleo has declined its release.");
+        answer(second, true);
         assertThat(ana.get("/v1/cases/" + id + "/file.csv").body()).containsPattern(",approval,,release,a1,.*,cleo,");
         signIn(cleo);
         browser.press("Changes");
@@ -43,9 +49,6 @@ class ConsoleRequestsIT extends ConsoleStory {
                     .ok();
         }
         caseOf("CA");
-        cluster.await(
-                "the checks",
-                () -> ana.get("/v1/transfers/CA/file").ok().get("objections").isEmpty());
         var request = ask(ben, "/v1/transfers/CA/actions", "{'action':'release','why':'she rang'}");
         admin.post("/v1/flags", "{'subject':'RB','flag':'mule'}").ok();
         var alone = "{\"items\":[" + ana.get("/v1/approvals/" + request).body() + "]}";
@@ -143,10 +146,11 @@ class ConsoleRequestsIT extends ConsoleStory {
     }
 
     @Test
-    void aRevocationDuringAQuestionIsExplained() {
+    void aRevocationDuringAQuestionIsExplained() throws Exception {
+        var id = muleCase("QM", "q1", "10");
         signIn(dora);
-        browser.press("Timeouts");
-        browser.press("Release all clean");
+        openCase(id);
+        browser.press("Release");
         browser.seesInDialog("This cannot be undone");
 
         admin.delete("/v1/tokens/" + tokenOf("dora")).ok();
@@ -163,12 +167,6 @@ class ConsoleRequestsIT extends ConsoleStory {
         browser.fill("#strong_min_amount", "10.000");
         browser.press("Save changes");
         browser.sees("Least amount must be an amount with at most 2 decimals");
-    }
-
-    private static String ask(Caller by, String path, String body) {
-        var reply = by.overwrite(path, body);
-        assertThat(reply.status()).isEqualTo(202);
-        return reply.json().get("id").asString();
     }
 
     private static void answer(String request, boolean approve) {

@@ -50,7 +50,7 @@ class ConsoleStalePagesIT extends ConsoleStory {
 
         browser.press("Release anyway");
         browser.sees("Released although ben confirmed fraud");
-        assertThat(browser.textOf("dl")).containsPattern("Decision\\s(Held|In review) at");
+        assertThat(browser.textOf("dl")).containsPattern("Decision\\sHeld at");
         assertThat(resolved()).contains("s1").doesNotContain("s2");
     }
 
@@ -103,7 +103,7 @@ class ConsoleStalePagesIT extends ConsoleStory {
 
             browser.act(words, "as I see it");
 
-            browser.sees("Not done: ben has since rejected the case's transfer " + rejected);
+            browser.sees("Not done: ben ", "rejected the ", "transfer " + rejected);
             browser.press("Cancel");
         }
     }
@@ -123,17 +123,15 @@ class ConsoleStalePagesIT extends ConsoleStory {
         ben.overwrite("/v1/accounts/NTM/actions", "{'action':'unflag_mule','why':'a mix-up'}")
                 .ok();
         browser.act("Reject", "a mule");
-        browser.sees("Not done: NTM has lost its mule flag since.");
+        browser.sees("Not done: NTM has lost its mule flag since");
         assertThat(resolved()).doesNotContain("nt1");
     }
 
     @Test
     void aPageFromBeforeARestoreDoesNothing() throws Exception {
         var id = muleCase("RSM", "rs1", "10");
-        browser.press("Sign out");
-        browser.pretend("v1/me", Caller.quoted("{'name':'ana','role':'analyst','currency':'EUR','cluster':'former'}"));
-        browser.enter("[type=password]", ana.token());
-        browser.sees("5 of 5");
+        var file = ana.get("/v1/transfers/rs1/file").body();
+        browser.pretend("v1/transfers/-/file?id=rs1", file.replace("\"seen\":\"0.", "\"seen\":\"former."));
         openCase(id);
 
         browser.act("Release", "from the old page");

@@ -1,9 +1,9 @@
 package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static ringwatch.serve.api.Caller.transfer;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.tools.cli.LocalCluster;
 
-/** An analyst who is signed in, in a real browser on a real cluster. A busy machine may turn a hold into a timeout. */
+/** An analyst who is signed in, in a real browser on a real cluster. */
 abstract class ConsoleStory {
     static final String MARKUP = "<img src=x onerror=alert(1)>";
 
@@ -53,15 +53,28 @@ abstract class ConsoleStory {
     }
 
     @AfterEach
-    void keepAPicture(TestInfo test) throws IOException {
+    void keepAPicture(TestInfo test) {
         picture(test.getTestMethod().orElseThrow().getName());
         browser.asPhone(false);
         assertThat(browser.complaints()).isEmpty();
     }
 
-    static void picture(String name) throws IOException {
-        var folder = Files.createDirectories(Path.of("target", "screenshots"));
-        Files.write(folder.resolve(name + ".png"), browser.screenshot());
+    static void picture(String name) {
+        assertDoesNotThrow(() -> Files.write(
+                Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png"),
+                browser.screenshot()));
+    }
+
+    static void note(Caller by, String path, String text) {
+        by.post("/v1/" + path + "/actions", "{'action':'note','why':'" + text + "'}")
+                .ok();
+    }
+
+    /** Gives the id of the request for a second approval. */
+    static String ask(Caller by, String path, String body) {
+        var reply = by.overwrite(path, body);
+        assertThat(reply.status()).as(reply.body()).isEqualTo(202);
+        return reply.json().get("id").asString();
     }
 
     static void signIn(Caller person) {

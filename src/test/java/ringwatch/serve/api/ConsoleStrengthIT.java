@@ -85,7 +85,9 @@ class ConsoleStrengthIT extends ConsoleStory {
         assertThat(whyOf("small3")).startsWith("Weak, because the transfer is below 900.01 EUR");
         assertThat(whyOf("strict3")).startsWith("Strong, because the policy was strict");
         openCase(caseOf("quick3"));
-        browser.sees("Strong, because at most one of its accounts had more than 5 other transfers");
+        browser.sees(
+                "Strong, because no account was busy between its two legs, or only one, which passed the money on within an hour.",
+                "Busy means more than 5 other transfers");
     }
 
     @Test

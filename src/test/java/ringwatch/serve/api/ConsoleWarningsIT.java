@@ -21,9 +21,7 @@ class ConsoleWarningsIT extends ConsoleStory {
     @Test
     void anApproverSeesEveryNoteInFullOrGetsNoQuestion() throws Exception {
         var id = muleCase("AM", "a1", "30000");
-        assertThat(ben.post("/v1/transfers/a1/actions", "{'action':'release','why':'fine'}")
-                        .status())
-                .isEqualTo(202);
+        var request = ask(ben, "/v1/transfers/a1/actions", "{'action':'release','why':'fine'}");
         note(cleo, "transfers/a1", PADDING + "Do not release. " + PADDING);
         note(cleo, "cases/" + id, "The police asked about it");
         note(ben, "transfers/a1", "Please hurry");
@@ -35,7 +33,7 @@ class ConsoleWarningsIT extends ConsoleStory {
         picture("approvingOverNotes");
         browser.press("Cancel");
 
-        browser.fail("v1/transfers/-/file?id=a1");
+        browser.fail("v1/approvals/" + request);
         browser.press("Approve");
         browser.sees("This node does not answer");
         assertThat(browser.text()).doesNotContain("It counts at once");
@@ -53,7 +51,8 @@ class ConsoleWarningsIT extends ConsoleStory {
         browser.press("Release all");
 
         browser.seesInDialog(
-                "ben noted “Do not release”: b3",
+                "ben noted “Do not release”",
+                "UTC on transfer b3",
                 "Will go on waiting as their payer is flagged: 1 transfer, 20.00 EUR");
         picture("releasingAllOverANote");
         browser.answer("Release all", "ben agrees now");
@@ -128,15 +127,19 @@ class ConsoleWarningsIT extends ConsoleStory {
     }
 
     @Test
-    void whatItsBankHasRejectedIsNotReleasedUnawares() throws Exception {
+    void whatItsBankHasRejectedOrSettledIsNotReleased() throws Exception {
         muleCase("DM", "d1", "10");
+        muleCase("DM", "d3", "30");
         openCase(muleCase("DM", "d2", "20"));
+        admin.post("/v1/transfers/d3/outcome", "{'outcome':'settled'}").ok();
         admin.post("/v1/transfers/d2/outcome", "{'outcome':'rejected'}").ok();
 
         browser.act("Release all", "fine");
 
-        browser.sees("Released: 1. Still waiting as their bank has rejected or returned them: 1.");
-        assertThat(resolved()).doesNotContain("d2");
+        browser.sees("Released: 1.");
+        assertThat(resolved()).contains("d1").doesNotContain("d2", "d3");
+        browser.open(ana.node() + "/#/transfer/d3");
+        browser.sees("The money has moved");
     }
 
     @Test
@@ -176,15 +179,10 @@ class ConsoleWarningsIT extends ConsoleStory {
         browser.pretend(
                 "v1/timeouts?late_check=clean&limit=200",
                 Caller.quoted(
-                        "{'items':[{'position':1,'amount':'1.00'},{'position':2,'amount':'2.00'}],'complete':true,'read_at':2,'checked_through':2}"));
+                        "{'items':[{'position':1,'amount':'1.00'},{'position':2,'amount':'2.00'}],'complete':true,'read_at':2,'seen':'2'}"));
 
         browser.act("Release all clean", "a stall");
 
         browser.sees("Released: 0. Passed over, as something has happened to them since the question: 2.");
-    }
-
-    private static void note(Caller by, String path, String text) {
-        by.post("/v1/" + path + "/actions", "{'action':'note','why':'" + text + "'}")
-                .ok();
     }
 }

@@ -7,7 +7,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -26,8 +25,11 @@ class OversightIT extends ConsoleStory {
     @Order(1)
     void aBankSeesTheTimeLeftAndThenTheEndOfItsHoldAlsoWhenTheLeaderDies() throws Exception {
         north = admin.as("bank", "north");
-        var brief = Patience.staged(_ -> useABriefToken(), use -> use.took.toSeconds() < 2);
-        assertThat(brief.status).isEqualTo(200);
+        var brief = admin.with(admin.post("/v1/tokens", "{'name':'temp','role':'analyst','expires':'PT10S'}")
+                .ok()
+                .get("token")
+                .asString());
+        brief.get("/v1/me").ok();
         admin.post("/v1/flags", "{'subject':'M','flag':'mule'}").ok();
         admin.post("/v1/rules", "{'hold_for':'PT1H'}").isProblem(400, "on_expiry");
         long version = admin.post("/v1/rules", "{'hold_for':'PT1H','on_expiry':'reject'}")
@@ -53,7 +55,8 @@ class OversightIT extends ConsoleStory {
         admin.overwrite("/v1/rules", "{'hold_for':'PT1S'}").ok();
         int leader = cluster.leader();
         cluster.kill(leader == 0 ? 1 : leader);
-        cluster.await("the expiry", () -> north.get("/v1/transfers/h2").json().has("resolution"));
+        cluster.await(
+                "the expiry", () -> north.once().get("/v1/transfers/h2").json().has("resolution"));
         assertThat(report("h2")).contains("<TxSts>RJCT</TxSts>");
         assertThat(ana.get("/v1/transfers/north:h2").ok().at("/resolution/by").asString())
                 .isEqualTo("expiry");
@@ -63,7 +66,7 @@ class OversightIT extends ConsoleStory {
                 .isEqualTo("PT1H");
         assertThat(ana.get("/v1/rules?version=0").ok().get("hold_for").isNull()).isTrue();
         ana.get("/v1/rules?version=1").isProblem(404, "version");
-        cluster.await("the token's end", () -> brief.holder.get("/v1/me").status() == 401);
+        cluster.await("the token's end", () -> brief.get("/v1/me").status() == 401);
         admin.overwrite("/v1/rules", "{'on_expiry':'release'}").ok();
     }
 
@@ -188,18 +191,9 @@ class OversightIT extends ConsoleStory {
         browser.sees("it waits for a second approval");
     }
 
-    private record FirstUse(Caller holder, int status, Duration took) {}
-
-    private static FirstUse useABriefToken() {
-        long beganNanos = System.nanoTime();
-        var created = admin.post("/v1/tokens", "{'name':'temp','role':'analyst','expires':'PT3S'}")
-                .ok();
-        var holder = admin.with(created.get("token").asString());
-        return new FirstUse(holder, holder.get("/v1/me").status(), Duration.ofNanos(System.nanoTime() - beganNanos));
-    }
-
     private static void hold(String id, String amount) throws InterruptedException {
-        north.submit(Caller.transfer(id, "PAYER-" + id, "M", amount)).ok();
+        var row = north.submit(Caller.transfer(id, "PAYER-" + id, "M", amount)).ok();
+        assertThat(row.get("decision").asString()).isEqualTo("hold");
         caseOf("north:" + id);
     }
 

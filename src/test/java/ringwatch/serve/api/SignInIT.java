@@ -140,7 +140,6 @@ class SignInIT extends ConsoleStory {
                                 .post("/v1/sign-in" + LocalProvider.REDIRECT, "")
                                 .status()
                         == 503);
-        browser.showRefusals("cannot be used");
         browser.press("Use single sign-on");
         browser.sees("cannot be used");
         browser.enter("[type=password]", admin.token());
@@ -153,7 +152,6 @@ class SignInIT extends ConsoleStory {
 
     private static void signInAs(String subject, String name, String group) {
         browser.press("Sign out");
-        browser.awaitChanges();
         browser.press("Use single sign-on");
         fillIn(subject, name, group);
     }

@@ -75,7 +75,7 @@ class StaleViewsIT extends CaseworkStory {
             seen = ana.post(path, action(verb, seen)).ok().get("seen");
         }
 
-        ana.post(path, "{'action':'" + late + "','why':'held up'}").isProblem(409, "again with seen " + seen);
+        ana.post(path, "{'action':'" + late + "','why':'held up'}").isProblem(409, "send the seen");
         ana.post(path, action(late, seen)).ok();
     }
 
@@ -118,19 +118,19 @@ class StaleViewsIT extends CaseworkStory {
     }
 
     @ParameterizedTest
-    @CsvSource({"seen,1000000000", "read_at,1000000000", "despite,1000000000", "cluster,former"})
+    @CsvSource({"position,1000000000", "history,former.1.1..0"})
     void aViewFromBeforeARestoreVouchesForNothing(String field, String value) throws Exception {
         var id = "restored-" + field;
         var path = "/v1/cases/" + muleCase("R" + field, id, "10");
         confirm(ben, path);
-        Function<String, String> body = verb -> "{'action':'%s','why':'old','%s':'%s'}".formatted(verb, field, value);
+        Function<String, String> body = verb -> action(verb, "'" + value + "'");
 
         ana.post(path + "/actions", body.apply("reopen")).isProblem(409, "before a restore");
         ana.post(path + "/transfers", body.apply("reject")).isProblem(409, "before a restore");
         ana.post("/v1/transfers/" + id + "/actions", body.apply("release")).isProblem(409, "before a restore");
         ana.post("/v1/accounts/R" + field + "/actions", body.apply("unflag_mule"))
                 .isProblem(409, "before a restore");
-        ana.post("/v1/timeouts/release", body.apply("release")).isProblem(409, "before a restore");
+        ana.post("/v1/timeouts/release", "{'why':'old','seen':'" + value + "'}").isProblem(409, "before a restore");
     }
 
     @Test
@@ -175,6 +175,17 @@ class StaleViewsIT extends CaseworkStory {
 
         ana.post(path, action(undoing, anas)).isProblem(409, "ben chose " + change);
         ben.post(path, action(undoing, ben.post(path, action("note", bens)).ok().get("seen")))
+                .isProblem(409, "ana chose note");
+        var file = isAccount
+                ? neighbours("account", "PAYER-noted" + change)
+                : ben.get("/v1/cases/" + id + "/file").ok();
+        ben.post(
+                        path,
+                        action(
+                                undoing,
+                                ben.post(path, action("note", file.get("seen")))
+                                        .ok()
+                                        .get("seen")))
                 .ok();
     }
 
@@ -198,15 +209,21 @@ class StaleViewsIT extends CaseworkStory {
     void theViewInTheAnswerMovesOnOnlyPastReleasesThatWereRead(String verb) throws Exception {
         muleCase("RD" + verb, "rd1" + verb, "10");
         var path = "/v1/cases/" + muleCase("RD" + verb, "rd2" + verb, "20");
-        ben.post("/v1/transfers/rd1" + verb + "/actions", action("release", 0)).ok();
-
-        var unaware = ana.post(path + "/actions", action(verb, 0)).ok();
-        ana.post(path + "/transfers", action("reject", unaware.get("seen"))).isProblem(409, "ben has since released");
-
-        var file = ana.get(path + "/file").ok();
-        var aware = ana.post(path + "/actions", action(verb, file.get("seen") + ",'read_at':" + file.get("read_at")))
+        boolean isVerdict = List.of("reopen", "false_alarm").contains(verb);
+        var page = ana.get(path + "/file").ok().get("seen");
+        ben.post("/v1/transfers/rd1" + verb + "/actions", action("release", page))
                 .ok();
-        assertThat(aware.get("seen")).isEqualTo(aware.get("position"));
+
+        var unaware = ana.post(path + "/actions", action(verb, page));
+        var next = isVerdict
+                ? unaware
+                : ana.post(path + "/transfers", action("reject", unaware.ok().get("seen")));
+        next.isProblem(409, isVerdict ? "ben chose release" : "ben has since released");
+
+        var aware = ana.post(
+                        path + "/actions",
+                        action(verb, ana.get(path + "/file").ok().get("seen")))
+                .ok();
         ana.post(path + "/transfers", action("reject", aware.get("seen"))).ok();
     }
 
@@ -217,7 +234,7 @@ class StaleViewsIT extends CaseworkStory {
                 .ok();
 
         ben.post("/v1/transfers/v1/actions", "{'action':'release','why':'fine','alerts_through':0}")
-                .isProblem(409, "raised a mule alert since");
+                .isProblem(409, "raised an alert since");
         ben.post("/v1/accounts/PAYER-v1/actions", "{'action':'exempt','why':'a shop','seen':0}")
                 .isProblem(409, "ana chose flag_mule");
         var seen = neighbours("account", "PAYER-v1").get("seen");
@@ -261,7 +278,7 @@ class StaleViewsIT extends CaseworkStory {
         ben.post(path, clear).isProblem(409, "could undo");
         var seen = ben.overwrite(path, clear).ok().get("position");
 
-        ana.post(path, flag).isProblem(409, "with seen " + seen);
+        ana.post(path, flag).isProblem(409, "send the seen");
         ana.post(path, action("flag_mule", seen)).ok();
         ben.post(path, clear).isProblem(409, "could undo");
     }
@@ -356,7 +373,7 @@ class StaleViewsIT extends CaseworkStory {
 
     private static void assertOnlyANewViewRejects(String id, String path, String withdrawal) throws Exception {
         var inCase = caseOf(cluster, ana, id);
-        var seen = ana.get("/v1/transfers/" + id + "/file").ok().get("read_at");
+        var seen = ana.get("/v1/transfers/" + id + "/file").ok().get("seen");
         var withdrawnAt = admin.overwrite(path, withdrawal).ok().get("position");
 
         ana.post("/v1/transfers/" + id + "/actions", action("reject", seen)).isProblem(409, "changed since");

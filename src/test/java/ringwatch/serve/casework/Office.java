@@ -13,6 +13,7 @@ import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
@@ -20,6 +21,8 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Formats;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.retention.Cutoffs;
@@ -47,6 +50,8 @@ final class Office {
     final OneProcessReads reads;
     final Cutoffs cutoffs = new Cutoffs();
     Cutoff announcedCutoff = Cutoff.NONE;
+    final List<Approvals.Entry> requests = new ArrayList<>();
+    int format = Formats.NEWEST;
     long position;
     long alerts;
 
@@ -183,7 +188,7 @@ final class Office {
                 files -> readers.standings.readFirst(reads, files, checked(checkedThrough), moment(), done)));
     }
 
-    List<Standing.Ground> objectionsTo(Name id, long checkedThrough) {
+    List<Ground> objectionsTo(Name id, long checkedThrough) {
         return standing(id, checkedThrough).objections().stream()
                 .map(Standing.Objection::ground)
                 .toList();
@@ -231,8 +236,8 @@ final class Office {
         return new Inquiries.Moment(position, position, rows, false, alerts, announcedCutoff);
     }
 
-    private static Checked checked(long through) {
-        return new Checked(through, position -> position > through);
+    private Checked checked(long through) {
+        return new Checked(through, position -> position > through, Requests.of(requests, format));
     }
 
     <T> T await(Consumer<Consumer<T>> query) {

@@ -112,7 +112,7 @@ class OldAlertsTest {
         var file = fileOf(id);
         var payer = new Surroundings.Neighbour(account(file.transfer().payer()), Count.of(1), false, file);
         var paidBy = new Surroundings.Group(Surroundings.Tie.PAID_BY, Count.of(1), List.of(payer));
-        var around = new Surroundings(account(file.transfer().payee()), null, History.EMPTY, 0, List.of(paidBy));
+        var around = new Surroundings(account(file.transfer().payee()), null, List.of(paidBy));
         var moment = new Inquiries.Moment(office.position, office.position, 0, false, office.alerts, cutoff);
         return office.await(done -> office.readers.accountAlerts.find(office.reads, around, moment, format, done));
     }

@@ -15,6 +15,7 @@ import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.serve.casework.CaseQueue.View;
@@ -292,8 +293,9 @@ class QueuesTest {
                         .items())
                 .hasSize(1);
         assertThat(office.reads.questions() - before)
-                .as("for each shard one for timeouts and one for confirmed legs, and one for each end's flag")
-                .isEqualTo(6);
+                .as(
+                        "for each shard one for timeouts and one for confirmed legs, and for each end one for its flags and one for its notes")
+                .isEqualTo(8);
     }
 
     @Test
@@ -309,10 +311,9 @@ class QueuesTest {
         assertThat(office.timeouts(List.of(LateCheck.FLAGGED), office.position, 100)
                         .items())
                 .hasSize(50);
-        assertThat(office.objectionsTo(Name.of("bad0"), office.position))
-                .containsExactly(Standing.Ground.PAYEE_FLAGGED);
+        assertThat(office.objectionsTo(Name.of("bad0"), office.position)).containsExactly(Ground.PAYEE_FLAGGED);
         assertThat(office.objectionsTo(good, office.position)).isEmpty();
-        assertThat(office.objectionsTo(good, 0)).containsExactly(Standing.Ground.STILL_CHECKING);
+        assertThat(office.objectionsTo(good, 0)).containsExactly(Ground.STILL_CHECKING);
     }
 
     @Test

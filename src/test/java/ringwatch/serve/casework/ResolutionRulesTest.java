@@ -12,15 +12,20 @@ import ringwatch.base.model.Action.Verb;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.serve.casework.Ruling.Cause;
 import ringwatch.store.MemoryFacts;
 
 /** Ben resolves transfers from a page, while his colleague Ana works too. */
 class ResolutionRulesTest {
+    /** By 0.3.0, for a payer A that is flagged at position 2. */
+    private static final long DESPITE_OF_THE_LAST_RELEASE = 8_588_801_353_114_452L;
+
     private final Office office = new Office(1, 3, new MemoryFacts());
 
     @Test
@@ -32,12 +37,12 @@ class ResolutionRulesTest {
         assertThat(ResolutionRules.forCleanTimeout(wish(leg, Verb.RELEASE), page, standing(leg)))
                 .isInstanceOf(Ruling.Spared.class);
         var objected = (Ruling.Objected) one(leg, Verb.RELEASE, page, 0);
-        assertThat(objected.text()).isEqualTo("the open case " + ring + " cites this transfer");
-        assertThat(one(leg, Verb.RELEASE, page, objected.despite())).isInstanceOf(Ruling.Allowed.class);
+        assertThat(objected.needed().text()).isEqualTo("the open case " + ring + " cites this transfer");
+        assertThat(one(leg, Verb.RELEASE, page, objected.needed().despite())).isInstanceOf(Ruling.Allowed.class);
         assertThat(all(ring, leg, Verb.RELEASE, page)).isInstanceOf(Ruling.Allowed.class);
 
         office.ring("B", leg);
-        assertThat(one(leg, Verb.RELEASE, page(), objected.despite())).isInstanceOf(Ruling.Objected.class);
+        assertThat(one(leg, Verb.RELEASE, page(), objected.needed().despite())).isInstanceOf(Ruling.Objected.class);
         assertThat(one(leg, Verb.REJECT, page, 0)).isInstanceOf(Ruling.Refused.class);
         assertThat(all(ring, leg, Verb.RELEASE, page)).isInstanceOf(Ruling.Objected.class);
     }
@@ -62,24 +67,11 @@ class ResolutionRulesTest {
     }
 
     @Test
-    void anObjectionFromTheLogIsOverruledByItsPositionAsInTheLastRelease() {
-        var id = office.timeout("T", "MULE");
-        office.flag("MULE");
-        long flaggedAt = office.position;
-
-        assertThat(((Ruling.Objected) one(id, Verb.RELEASE, page(), 0)).despiteInFormat4())
-                .isEqualTo(flaggedAt);
-        assertThat(one(id, Verb.RELEASE, page(), flaggedAt)).isInstanceOf(Ruling.Allowed.class);
-
-        office.flag("A");
-        assertThat(one(id, Verb.RELEASE, page(), flaggedAt)).isInstanceOf(Ruling.Objected.class);
-    }
-
-    @Test
     void overrulingAnOpenCaseDoesNotCoverItsReopening() {
         var leg = office.timeout("leg");
         var ring = office.ring("A", leg);
-        long despite = ((Ruling.Objected) one(leg, Verb.RELEASE, page(), 0)).despite();
+        long despite =
+                ((Ruling.Objected) one(leg, Verb.RELEASE, page(), 0)).needed().despite();
         office.act(Target.CASE, ring, Verb.FALSE_ALARM);
         assertThat(one(leg, Verb.RELEASE, page(), 0)).isInstanceOf(Ruling.Allowed.class);
 
@@ -90,7 +82,7 @@ class ResolutionRulesTest {
 
     @Test
     void withNoViewNothingFinalPassesWhatSpeaksAgainstIt() {
-        var blind = Viewpoint.asSent("ben", new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE));
+        var blind = Viewpoint.blind("ben");
         var id = office.timeout("leg");
         var ring = office.ring("A", id);
         assertThat(all(ring, id, Verb.RELEASE, blind)).isInstanceOf(Ruling.Allowed.class);
@@ -108,7 +100,7 @@ class ResolutionRulesTest {
 
     @Test
     void puttingACaseBackHidesNeitherItsClosingNorItsReopening() {
-        var blind = Viewpoint.asSent("ben", new ReadMark(Long.MAX_VALUE, Long.MAX_VALUE));
+        var blind = Viewpoint.blind("ben");
         var id = office.timeout("leg");
         var ring = office.ring("A", id);
         List.of(Verb.TAKE, Verb.PUT_BACK).forEach(verb -> office.act(Target.CASE, ring, verb));
@@ -143,7 +135,7 @@ class ResolutionRulesTest {
     }
 
     @Test
-    void noRejectionPassesARemovedFlagOrANewExemptionAndNoReleaseTheirOpposites() {
+    void nothingFinalPassesAChangedFlag() {
         office.flag("MULE");
         var id = office.timeout("near", "PAYER", "SHOP");
         var mule = Name.of(office.alert(id, Reason.NEAR_MULE, "MULE", 1).caseId());
@@ -152,7 +144,8 @@ class ResolutionRulesTest {
         office.flag("MULE", Flag.MULE, true);
         assertThat(List.of(one(id, Verb.REJECT, page, 0), all(mule, id, Verb.REJECT, page)))
                 .containsOnly(new Ruling.Refused("MULE has lost its mule flag since"));
-        assertThat(one(id, Verb.RELEASE, page, 0)).isInstanceOf(Ruling.Allowed.class);
+        assertThat(one(id, Verb.RELEASE, page, 0)).isInstanceOf(Ruling.Refused.class);
+        assertThat(one(id, Verb.RELEASE, Viewpoint.blind("ben"), 0)).isInstanceOf(Ruling.Allowed.class);
 
         page = page();
         office.flag("SHOP", Flag.EXEMPT_ACCOUNT, false);
@@ -166,7 +159,8 @@ class ResolutionRulesTest {
         office.flag("MULE");
         assertThat(one(id, Verb.RELEASE, page, 0))
                 .isEqualTo(new Ruling.Refused("MULE has been flagged as a mule since"));
-        assertThat(one(id, Verb.REJECT, page, 0)).isInstanceOf(Ruling.Allowed.class);
+        assertThat(one(id, Verb.REJECT, page, 0)).isInstanceOf(Ruling.Refused.class);
+        assertThat(one(id, Verb.REJECT, page(), 0)).isInstanceOf(Ruling.Allowed.class);
     }
 
     @Test
@@ -212,7 +206,8 @@ class ResolutionRulesTest {
         var leg = office.timeout("leg");
         var closing = office.timeout("closing");
         office.flag("A");
-        long despite = ((Ruling.Objected) one(leg, Verb.RELEASE, page(), 0)).despite();
+        long despite =
+                ((Ruling.Objected) one(leg, Verb.RELEASE, page(), 0)).needed().despite();
 
         office.lateRing(leg, closing);
 
@@ -225,7 +220,8 @@ class ResolutionRulesTest {
         var weak = office.weakRing(leg);
         office.flag("A");
         var page = page();
-        long despite = ((Ruling.Objected) one(leg, Verb.RELEASE, page, 0)).despite();
+        long despite =
+                ((Ruling.Objected) one(leg, Verb.RELEASE, page, 0)).needed().despite();
 
         office.open(weak);
 
@@ -260,17 +256,102 @@ class ResolutionRulesTest {
         var leg = office.timeout("leg");
         var ring = office.ring("A", leg);
         var release = ((Ruling.Allowed) all(ring, leg, Verb.RELEASE, page())).action();
-        var rules = Rules.DEFAULT.with(Rules.Field.SECOND_APPROVAL_FROM, 1);
 
-        assertThat(barToApproval(ResolutionRules.asRequested(release, standing(leg), rules)))
+        assertThat(barToApproval(release)).isEmpty();
+    }
+
+    @Test
+    void aNoteOnOneLegOfARingKeepsAllFromBeingCleanAfterAFalseAlarm() {
+        var first = office.timeout("first");
+        var second = office.timeout("second");
+        var ring = office.ring("R", first, second);
+        office.act(Target.CASE, ring, Verb.FALSE_ALARM);
+        assertThat(standing(first).isClean()).isTrue();
+        var page = page();
+
+        office.act(Target.TRANSFER, second, Verb.NOTE);
+        office.act(Target.CASE, ring, Verb.FALSE_ALARM);
+
+        assertThat(standing(first).isUndisputed()).isFalse();
+        assertThat(one(first, Verb.RELEASE, page, 0))
+                .isInstanceOfSatisfying(
+                        Ruling.Refused.class,
+                        refused -> assertThat(refused.cause()).startsWith("ana chose note on transfer second"));
+        assertThat(one(first, Verb.RELEASE, page(), 0)).isInstanceOf(Ruling.Allowed.class);
+    }
+
+    @Test
+    void aNoteOnEitherAccountStandsAgainstLaterPaymentsUntilSomeoneWhoSawItClearsTheAccount() {
+        var rules = Rules.DEFAULT.with(Rules.Field.HOLD_FOR, 1).with(Rules.Field.ON_EXPIRY, 1);
+        office.act(Target.ACCOUNT, Name.of("NOTED"), Verb.NOTE);
+        var ids = List.of(office.timeout("to", "A", "NOTED"), office.timeout("from", "NOTED", "B"));
+
+        for (var id : ids) {
+            assertThat(ResolutionRules.forExpiry(rules, 10, standing(id))).isInstanceOf(Ruling.Spared.class);
+            assertThat(ResolutionRules.forCleanTimeout(wish(id, Verb.RELEASE), page(), standing(id)))
+                    .isInstanceOf(Ruling.Spared.class);
+            assertThat(one(id, Verb.RELEASE, Viewpoint.blind("ben"), 0)).isInstanceOf(Ruling.Refused.class);
+            assertThat(one(id, Verb.RELEASE, page(), 0)).isInstanceOf(Ruling.Allowed.class);
+        }
+        office.act(Target.ACCOUNT, Name.of("NOTED"), Verb.EXEMPT);
+        assertThat(ids).allMatch(id -> standing(id).isClean());
+    }
+
+    @Test
+    void aRequestOverrulesItsObjectionsHoweverTheyAreWordedAndNoOthers() {
+        var id = office.timeout("T");
+        office.flag("A");
+        var release = overruling(id);
+
+        assertThat(barToApproval(release.despite("other words", release.objections())))
                 .isEmpty();
+        office.flag("A", Flag.MULE, true);
+        office.flag("A");
+        assertThat(barToApproval(release)).contains("the payer A is flagged as a mule");
+    }
+
+    @Test
+    void inFormat5AnObjectionIsKnownAsNodesOfTheLastReleaseKnowItAndItsRequestsKeepTheirMeaning() {
+        office.format = 5;
+        var id = office.timeout("T");
+        office.flag("A");
+        var needed = ((Ruling.Objected) one(id, Verb.RELEASE, page(), 0)).needed();
+        var release = overruling(id);
+
+        assertThat(needed.despite()).isEqualTo(DESPITE_OF_THE_LAST_RELEASE);
+        assertThat(release.objections()).isEmpty();
+        office.format = 6;
+        assertThat(barToApproval(release)).isEmpty();
+        office.flag("B");
+        assertThat(barToApproval(release)).contains("the payee B has been flagged as a mule since it was checked");
+    }
+
+    @Test
+    void aDeclineThatOnlyTheLedgerKnowsIsAnObjectionToo() {
+        var id = office.timeout("T");
+        var request = request(((Ruling.Allowed) one(id, Verb.RELEASE, page(), 0)).action());
+
+        office.requests.add(new Approvals.Entry(request, Approvals.Status.DECLINED, "cy", ++office.position));
+
+        assertThat(office.objectionsTo(id, office.position)).containsExactly(Ground.DECLINED);
+    }
+
+    private Action overruling(Name id) {
+        long despite =
+                ((Ruling.Objected) one(id, Verb.RELEASE, page(), 0)).needed().despite();
+        return ((Ruling.Allowed) one(id, Verb.RELEASE, page(), despite)).action();
+    }
+
+    private ApprovalRequest request(Action release) {
+        var signature = new Signature("ben", "token", 1, null, false);
+        return new ApprovalRequest("id", ++office.position, office.alerts, signature, new Event.Acted(release));
     }
 
     /** For a request that is saved now. */
     private Optional<String> barToApproval(Action release) {
-        var signature = new Signature("ben", "token", 1, null, false);
-        var request = new ApprovalRequest("id", ++office.position, office.alerts, signature, new Event.Acted(release));
-        return ResolutionRules.barToApproval(request, release, "cy", office.mark(), standing(release.subject()));
+        var request = request(release);
+        return ResolutionRules.barToApproval(
+                request, release, new Viewpoint("cy", office.mark()), standing(release.subject()));
     }
 
     private List<String> unresolved() {

@@ -17,6 +17,7 @@ import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition;
@@ -32,7 +33,6 @@ import ringwatch.cluster.ledger.Outcomes;
 import ringwatch.cluster.ledger.Permit;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.cluster.ledger.Verdict;
-import ringwatch.serve.casework.Standing.Ground;
 import ringwatch.serve.casework.TimeoutQueue.LateCheck;
 import ringwatch.store.MemoryFacts;
 

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.serve.casework.CaseQueue.View;
@@ -33,8 +34,8 @@ class WeakAlertsTest {
         assertThat(queue(View.OLDEST, 10)).containsExactly(opened);
         office.act(Target.CASE, opened, Verb.CONFIRM);
         assertThat(List.of(leg, weak.transfer()))
-                .allSatisfy(id -> assertThat(office.objectionsTo(id, office.position))
-                        .containsExactly(Standing.Ground.CONFIRMED_FRAUD));
+                .allSatisfy(id ->
+                        assertThat(office.objectionsTo(id, office.position)).containsExactly(Ground.CONFIRMED_FRAUD));
         assertThat(queue(View.UNRESOLVED, 10)).containsExactly(opened);
     }
 
@@ -42,8 +43,7 @@ class WeakAlertsTest {
     void aTimeoutWithAWeakAlertIsNotCleanWhileItsOtherChecksRun() {
         var weak = office.weakRing(office.timeout("leg"));
 
-        assertThat(office.objectionsTo(weak.transfer(), weak.position() - 1))
-                .containsExactly(Standing.Ground.STILL_CHECKING);
+        assertThat(office.objectionsTo(weak.transfer(), weak.position() - 1)).containsExactly(Ground.STILL_CHECKING);
     }
 
     @Test

@@ -26,8 +26,6 @@ import tools.jackson.databind.node.ObjectNode;
 @ParameterizedClass
 @ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7", "0.2.0", "0.3.0"})
 class StoredClusterIT {
-    private static final int POSITION_OF_THE_IMPORTED_FLAG = 7;
-    private static final Set<String> WITH_NARROWER_SEEN = Set.of("0.1.0", "packs-v1", "fd837d6");
     private static final Set<String> WITH_WEAK_ALERTS = Set.of("0.2.0", "0.3.0");
 
     @Parameter
@@ -107,9 +105,9 @@ class StoredClusterIT {
                 .containsExactlyInAnyOrderElementsOf(storedAlerts());
         answers.forEachEntry((path, then) -> {
             var now = get(cluster, path);
-            // An account's `seen` has come to cover the flags that no action set.
-            if (WITH_NARROWER_SEEN.contains(format) && path.equals("/v1/neighbours?kind=account&id=MULE")) {
-                ((ObjectNode) then).put("seen", POSITION_OF_THE_IMPORTED_FLAG);
+            // It was a position, and is opaque now.
+            if (((ObjectNode) then).remove("seen") != null) {
+                assertThat(now.has("seen")).as(path).isTrue();
             }
             // An account's transfers to itself have become a further group.
             if (!WITH_WEAK_ALERTS.contains(format) && path.startsWith("/v1/neighbours?kind=account")) {
