@@ -32,29 +32,51 @@ final class FreeSpace {
     private static final long WEIGHING_NANOS = Nanos.seconds(3);
 
     /** Each has its own forecast, since the one with the least room need not be the first to fill. */
-    private record Watched(Volume volume, LongSupplier reserveBytes, Forecast forecast) {
+    private static final class Watched {
+        final Volume volume;
+        private final LongSupplier reserveBytes;
+        private final Forecast forecast;
+
+        /** Above the reserve. */
+        volatile long roomBytes;
+
         Watched(Volume volume, LongSupplier reserveBytes, long nowNanos) {
-            this(volume, reserveBytes, new Forecast(nowNanos, volume.freeBytes() - reserveBytes.getAsLong()));
+            this.volume = volume;
+            this.reserveBytes = reserveBytes;
+            forecast = new Forecast(nowNanos, reserveBytes.getAsLong() - volume.freeBytes());
         }
 
         /** Returns what is free, with the reserve. */
-        long look(long nowNanos) {
+        long look(long nowNanos, boolean isBulk) {
             long free = volume.freeBytes();
-            forecast.note(nowNanos, free - reserveBytes.getAsLong());
+            roomBytes = free - reserveBytes.getAsLong();
+            forecast.note(nowNanos, -roomBytes, isBulk);
             return free;
         }
+
+        double hoursLeft() {
+            return forecast.hoursToFill(roomBytes);
+        }
     }
+
+    final Inflow inflow;
 
     private final Machine machine;
     private final EdgeStore edges;
     /** That of the edges comes first. */
     private final List<Watched> volumes = new ArrayList<>();
 
-    private final Forecast memory;
+    // These follow only what grows with the data. The rest of a node's memory comes and goes, and is no pace.
+    private final Forecast wholeEdges;
+    private final Forecast coldEdges;
+
     private final long[] mostRoomBytes;
     private final long[] factBytes;
     private final int marginDivisor;
+    private long factIndexBytes;
     private volatile long freeDiskBytes;
+    private volatile long memoryUntilCold;
+    private volatile long memoryUntilFull;
     private volatile boolean isTight;
     private volatile boolean takesCopies;
     private volatile boolean pausesCopies;
@@ -79,23 +101,37 @@ final class FreeSpace {
         mostRoomBytes = new long[volumes.size()];
         factBytes = new long[volumes.size()];
         nextWeighingNanos = nowNanos;
-        memory = new Forecast(nowNanos, lookAtMemory());
+        inflow = new Inflow(nowNanos);
+        wholeEdges = new Forecast(nowNanos, edges.runBytes() + machine.factIndexBytes());
+        coldEdges = new Forecast(nowNanos, edges.leastMemoryBytes() + machine.factIndexBytes());
         look(nowNanos);
     }
 
     /** It may wait for the disk, but not for long. */
     void look(long nowNanos) {
+        boolean isBulk = inflow.wasBulk(nowNanos);
         long least = Long.MAX_VALUE;
         for (var volume : volumes) {
-            least = Math.min(least, volume.look(nowNanos));
+            least = Math.min(least, volume.look(nowNanos, isBulk));
         }
         freeDiskBytes = least;
-        memory.note(nowNanos, lookAtMemory());
         if (nowNanos - nextWeighingNanos >= 0) {
             Arrays.setAll(factBytes, i -> machine.factBytesOn(volumes.get(i).volume));
+            factIndexBytes = machine.factIndexBytes();
             nextWeighingNanos = nowNanos + WEIGHING_NANOS;
         }
+        lookAtMemory(nowNanos, isBulk);
         lookAtMargins(nowNanos);
+    }
+
+    private void lookAtMemory(long nowNanos, boolean isBulk) {
+        long all = machine.edgeMemoryBytes();
+        long whole = edges.runBytes();
+        long least = edges.leastMemoryBytes();
+        memoryUntilCold = all - whole;
+        memoryUntilFull = all - least;
+        wholeEdges.note(nowNanos, whole + factIndexBytes, isBulk);
+        coldEdges.note(nowNanos, least + factIndexBytes, isBulk);
     }
 
     private void lookAtMargins(long nowNanos) {
@@ -103,7 +139,7 @@ final class FreeSpace {
         boolean tight = spareMemory < 0;
         double growth = ratio(spareMemory, edges.leastMemoryBytes());
         for (int i = 0; i < volumes.size(); i++) {
-            long room = volumes.get(i).forecast.freeBytes();
+            long room = volumes.get(i).roomBytes;
             mostRoomBytes[i] = Math.max(mostRoomBytes[i], room);
             long margin = Math.max(Volume.RESERVE_BYTES, mostRoomBytes[i] / marginDivisor);
             long usedBytes = (i == 0 ? edges.runBytes() : 0) + factBytes[i];
@@ -146,6 +182,7 @@ final class FreeSpace {
      * the shards in order to get ready goes on into the reserve, and if it began with nothing, to the end.
      */
     boolean stopsFetch(long memoryBytes, boolean hasBeenWhole, boolean beganEmpty) {
+        inflow.onUpheaval();
         if (hasBeenWhole && (isTight || (memoryBytes > 0 && memoryBytes > memoryAboveMargin()))) {
             stoppedAFetch = true;
             return true;
@@ -160,25 +197,25 @@ final class FreeSpace {
 
     /** Empty while there is room. */
     String shortage() {
-        if (volumes.stream().anyMatch(volume -> volume.forecast.freeBytes() <= 0)) {
+        if (volumes.stream().anyMatch(volume -> volume.roomBytes <= 0)) {
             return Headroom.DISKS_FULL;
         }
-        return memory.freeBytes() <= 0 ? "Memory is nearly full of edges" : "";
+        return memoryUntilFull <= 0 ? "Memory is nearly full of edges" : "";
     }
 
     Outlook outlook() {
-        double diskHours = volumes.stream()
-                .mapToDouble(volume -> volume.forecast.hoursLeft())
-                .min()
-                .orElseThrow();
-        return new Outlook(Math.max(0, memory.freeBytes()), diskHours, memory.hoursLeft());
+        double diskHours =
+                volumes.stream().mapToDouble(Watched::hoursLeft).min().orElseThrow();
+        return new Outlook(
+                Math.max(0, memoryUntilCold),
+                Math.max(0, memoryUntilFull),
+                diskHours,
+                wholeEdges.hoursToFill(memoryUntilCold),
+                coldEdges.hoursToFill(memoryUntilFull));
     }
 
     private long memoryAboveMargin() {
-        return lookAtMemory() - machine.edgeMemoryBytes() / marginDivisor;
-    }
-
-    private long lookAtMemory() {
-        return machine.edgeMemoryBytes() - edges.leastMemoryBytes();
+        long all = machine.edgeMemoryBytes();
+        return all - edges.leastMemoryBytes() - all / marginDivisor;
     }
 }

@@ -2,6 +2,7 @@ package ringwatch.node;
 
 import ringwatch.pipeline.check.lists.ListKeeper;
 import ringwatch.pipeline.write.GraphWriter;
+import ringwatch.store.EdgeStore;
 
 /** Lets the cached lists have memory for edges that the node's own shards can do without. */
 record ListHost(Machine machine, Storage storage, GraphWriter writer, boolean runsChecks) implements ListKeeper.Host {
@@ -25,6 +26,11 @@ record ListHost(Machine machine, Storage storage, GraphWriter writer, boolean ru
     public long roomBytes() {
         long all = machine.edgeMemoryBytes();
         var edges = storage.stores.edges();
-        return Math.min(Math.max(all, edges.runBytes()) / SHARE_DIVISOR, (all - edges.leastMemoryBytes()) / 3 * 2);
+        long whole = edges.runBytes();
+        // They go before any run is cold. Beyond that they grow as the cache of blocks does, which they relieve of the
+        // hubs.
+        long spare = whole <= all ? Math.max(0, all - all / EdgeStore.SLACK_DIVISOR - whole) : (whole - all) / 2;
+        long share = Math.min(Math.max(all, whole) / SHARE_DIVISOR, (all - edges.leastMemoryBytes()) / 3 * 2);
+        return Math.min(spare, share);
     }
 }

@@ -12,7 +12,6 @@ import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
-import ringwatch.store.Memory;
 
 /** All that a node needs from the world. Production gives threads, sockets and files; the simulator gives fakes. */
 public interface Machine {
@@ -109,14 +108,14 @@ public interface Machine {
         return false;
     }
 
-    /** The memory that this node's edge files may fill. */
+    /** The memory that this node's edge files may fill. It changes with what else is resident. */
     default long edgeMemoryBytes() {
         return disk().memoryBytes();
     }
 
-    /** For the cached lists, within {@link #edgeMemoryBytes}. */
-    default Memory listMemory() {
-        return Memory.HEAP;
+    /** The memory of the facts' filters and indexes. As it grows, {@link #edgeMemoryBytes} shrinks. */
+    default long factIndexBytes() {
+        return 0;
     }
 
     default CacheLimits cacheLimits() {

@@ -300,7 +300,7 @@ final class Parts {
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         ListQuestions.serve(questions, stores.edges(), rings.thinner());
         var listHost = new ListHost(machine, storage, writer, !onlyKeepsLog);
-        listKeeper = new ListKeeper(lists, listHost, machine.listMemory(), machine.heap(), id);
+        listKeeper = new ListKeeper(lists, listHost, machine.disk().memory(), machine.heap(), id);
         checkpointer = new Checkpointer(
                 storage.restoredFrom,
                 stores,

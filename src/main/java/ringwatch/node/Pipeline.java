@@ -130,6 +130,10 @@ final class Pipeline {
         parts.placementController.onApplied(entry);
         parts.checkpointer.onLogTime(entry.wallMicros());
         parts.pulse.onApplied(entry.wallMicros(), changes);
+        parts.storage.room.inflow.onChanges(changes, !parts.writer.hasCaughtUp());
+        if (parts.checkpointer.isSettling()) {
+            parts.storage.room.inflow.onUpheaval();
+        }
         if (!isReplaying) {
             parts.traffic.onChanges(changes);
         }

@@ -1,6 +1,7 @@
 package ringwatch.node;
 
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Keys;
@@ -45,8 +46,12 @@ final class Storage {
 
     /** On a loop that may wait for the disk, but not for long. */
     void watchDisk(Loop loop) {
+        var fitting = new Coalescer(upkeepLoop, 0, stores.edges()::fitMemory);
         loop.every(LOOK_NANOS, () -> {
             room.look(loop.nowNanos());
+            if (stores.edges().needsFitting()) {
+                fitting.request();
+            }
             copies.setCold(stores.edges().memory().coldBytes() > stores.edges().runBytes() / 2);
         });
     }

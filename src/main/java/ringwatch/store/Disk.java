@@ -32,12 +32,12 @@ public interface Disk {
     /** A finished file that takes no memory, not even in the page cache if the device allows that. */
     FileBytes open(String name);
 
-    /** What loaded files and the blocks of {@link #memory} should stay within. */
+    /** What loaded files and the blocks of {@link #memory} should stay within. It may change at any moment. */
     default long memoryBytes() {
         return Long.MAX_VALUE;
     }
 
-    /** For what is kept of the files that are not loaded. */
+    /** For what is kept of the files that are not loaded, and for cached lists. Each call gives one for a thread of its own. */
     default Memory memory() {
         return Memory.HEAP;
     }

@@ -5,6 +5,9 @@ import java.util.function.Supplier;
 
 /** The edges of a node's shards. One thread writes, one other does the slow work, and any may read. */
 public interface EdgeStore extends Edges, LargeLists {
+    /** A run comes back into memory only if that leaves this part free, so that the next seal does not push it out again. */
+    int SLACK_DIVISOR = 32;
+
     /**
      * Part of a shard's edges, for rebuilding a copy.
      *
@@ -83,6 +86,12 @@ public interface EdgeStore extends Edges, LargeLists {
 
     /** Any thread. */
     EdgeMemory memory();
+
+    /** Any thread. Whether the memory for edges has changed so much that {@link #fitMemory} cannot wait for a merge. */
+    boolean needsFitting();
+
+    /** Slow thread. Gives back the memory that it may no longer hold, and takes what it needs in order to be read at a useful speed. */
+    void fitMemory();
 
     /** Before the start. The runs leave so much of the memory for edges to others. */
     void leaveMemory(LongSupplier bytes);

@@ -1,6 +1,7 @@
 package ringwatch.sim;
 
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Service;
+import ringwatch.serve.metrics.Outlook;
 import ringwatch.store.Damaged;
 
 /** One machine: its drive, its seat in the log, its wall clock, and whichever process runs on it now. */
@@ -272,7 +274,20 @@ final class Host {
     }
 
     long edgeMemoryUsed() {
-        return edgeMemoryBytes - service.outlook().freeMemoryBytes();
+        return edgeMemoryBytes - outlook().memoryUntilFullBytes();
+    }
+
+    Outlook outlook() {
+        return Objects.requireNonNull(service).outlook();
+    }
+
+    /** The sum of a gauge's series. */
+    long gauge(String name) {
+        return Objects.requireNonNull(service).metrics().scrape(name::equals).stream()
+                .filter(snapshot -> snapshot.getMetadata().getName().equals(name))
+                .flatMap(snapshot -> ((GaugeSnapshot) snapshot).getDataPoints().stream())
+                .mapToLong(point -> (long) point.getValue())
+                .sum();
     }
 
     boolean isRefusing() {

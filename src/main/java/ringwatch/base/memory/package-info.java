@@ -1,4 +1,4 @@
-/** How much of a node's heap each large holder may take, so that they fit it together. */
+/** How much of a node's memory, and of its heap, each large holder may take, so that they fit together. */
 @NullMarked
 package ringwatch.base.memory;
 

@@ -1,9 +1,7 @@
 package ringwatch.node.machine;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -18,17 +16,16 @@ import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.memory.HeapBudget;
+import ringwatch.base.memory.MemoryAccount;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Machine;
 import ringwatch.node.Pace;
 import ringwatch.store.Disk;
 import ringwatch.store.FactStore;
-import ringwatch.store.Memory;
 import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
-import ringwatch.store.disk.NativeMemory;
 
 /** Threads and a folder for one start of a node. The log and the transport are lent to it, and outlive it. */
 public final class RealMachine implements Machine, AutoCloseable {
@@ -43,28 +40,10 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private static final long HEAP_BYTES = HeapBudget.HEAP_BYTES;
 
-    private static final long FACT_BYTES = HEAP_BYTES / 4;
-
     private static final long RESERVED_FOR_FACTS_BYTES = Volume.RESERVE_BYTES / 4;
-
-    /** However small its share of the machine, a node has so much memory for edges. */
-    private static final long LEAST_EDGE_BYTES = 256 << 20;
-
-    /** The launcher knows how many nodes share the machine. */
-    private static final long MEMORY_BYTES = Long.getLong(
-            "ringwatch.memory.bytes",
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
 
     /** Nodes share this machine, and have under two cores each. */
     private static final boolean IS_CROWDED = Boolean.getBoolean("ringwatch.crowded");
-
-    /** A tenth stays for the JVM's own needs, the facts' filters and the kernel. */
-    private static final long EDGE_BYTES = Long.getLong(
-            "ringwatch.edge.bytes",
-            Math.max(LEAST_EDGE_BYTES, MEMORY_BYTES - MEMORY_BYTES / 10 - HEAP_BYTES - FACT_BYTES));
-
-    /** Their part of that tenth. Beyond it they take from the edges. */
-    private static final long USUAL_FILTER_BYTES = MEMORY_BYTES / 32;
 
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
@@ -75,6 +54,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     private final FolderDisk disk;
     private final FactFolder facts;
+    private final MemoryWatch memory;
     private final Path factsFolder;
     private final Volume edgesVolume;
     private final List<Volume> otherVolumes;
@@ -98,14 +78,15 @@ public final class RealMachine implements Machine, AutoCloseable {
         this.hasAllNodes = hasAllNodes;
         this.onFailure = onFailure;
         this.log = log;
-        disk = new FolderDisk(new GraphFolder(graph).edges(), EDGE_BYTES);
-        facts = GraphFiles.openFacts(new GraphFolder(graph), FACT_BYTES);
-        disk.deduct(() -> Math.max(0, facts.nativeIndexBytes() - USUAL_FILTER_BYTES));
+        disk = new FolderDisk(new GraphFolder(graph).edges());
+        facts = GraphFiles.openFacts(new GraphFolder(graph), MemoryAccount.factBytes(HEAP_BYTES));
+        memory = new MemoryWatch(disk, facts);
         facts.drawOn(heap);
         factsFolder = new GraphFolder(graph).facts();
         var ofFacts = Volume.of(factsFolder);
         edgesVolume = lessWhatIsOwed(Volume.of(new GraphFolder(graph).edges()), ofFacts, facts);
         otherVolumes = List.of(lessWhatIsOwed(ofFacts, ofFacts, facts), lessWhatIsOwed(logVolume, ofFacts, facts));
+        loop("memory").every(MemoryWatch.PERIOD_NANOS, memory::look);
     }
 
     /** The facts take their room long after they were let in, and then more at once than the reserve holds. */
@@ -191,8 +172,8 @@ public final class RealMachine implements Machine, AutoCloseable {
     }
 
     @Override
-    public Memory listMemory() {
-        return new NativeMemory(EDGE_BYTES);
+    public long factIndexBytes() {
+        return facts.nativeIndexBytes();
     }
 
     @Override
@@ -247,6 +228,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     @Override
     public void showCosts(PrometheusRegistry registry) {
         MachineMetrics.show(registry, loops);
+        memory.show(registry);
         if (transport instanceof TcpTransport tcp) {
             MachineMetrics.show(registry, tcp.counts());
         }

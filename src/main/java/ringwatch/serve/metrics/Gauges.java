@@ -60,14 +60,25 @@ public final class Gauges {
                 "edges_forgotten_early_position",
                 "Edges through here were forgotten before their retention ended, for want of room",
                 () -> books.earlyThrough);
-        add("memory_free_bytes", "Memory left for edges", () -> outlook.get().freeMemoryBytes());
+        add(
+                "memory_free_bytes",
+                "Memory that more edges can take before any go cold",
+                () -> outlook.get().freeMemoryBytes());
+        add(
+                "memory_until_full_bytes",
+                "Memory that the summaries of cold edges can take before this node refuses",
+                () -> outlook.get().memoryUntilFullBytes());
+        add(
+                "memory_hours_until_cold",
+                "Until edges go cold, at the pace of live traffic",
+                () -> outlook.get().hoursToColdEdges());
         add(
                 "disk_hours_left",
-                "Until this node refuses for want of disk, at the last hour's pace",
+                "Until this node refuses for want of disk, at the pace of live traffic",
                 () -> outlook.get().hoursToFullDisk());
         add(
                 "memory_hours_left",
-                "Until the edges outgrow memory, at the last hour's pace",
+                "Until this node refuses for want of memory, at the pace of live traffic",
                 () -> outlook.get().hoursToFullMemory());
     }
 

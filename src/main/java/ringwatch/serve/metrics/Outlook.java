@@ -1,4 +1,14 @@
 package ringwatch.serve.metrics;
 
-/** How long a node's disk and memory will last at the last hour's pace. Infinite for what is not filling. */
-public record Outlook(long freeMemoryBytes, double hoursToFullDisk, double hoursToFullMemory) {}
+/**
+ * How long a node's disk and memory will last at the pace of live traffic. Infinite for what is not filling.
+ *
+ * @param freeMemoryBytes what more edges can take before any go cold
+ * @param memoryUntilFullBytes what their summaries can take before the node refuses
+ */
+public record Outlook(
+        long freeMemoryBytes,
+        long memoryUntilFullBytes,
+        double hoursToFullDisk,
+        double hoursToColdEdges,
+        double hoursToFullMemory) {}

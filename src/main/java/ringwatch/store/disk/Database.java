@@ -146,6 +146,10 @@ final class Database implements AutoCloseable {
                 || db.getLongProperty("rocksdb.num-running-compactions") > 0;
     }
 
+    long cachedBytes() {
+        return settings.cachedBytes();
+    }
+
     long unflushedBytes() throws RocksDBException {
         return db.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
     }

@@ -62,6 +62,11 @@ public final class FactFolder extends SplitFactStore implements AutoCloseable {
         return rocks.owedBytes();
     }
 
+    /** How much is in use of the memory that it was opened with. */
+    public long cachedBytes() {
+        return rocks.cachedBytes();
+    }
+
     /** The memory of RocksDB's filters and indexes, which grows with the facts and has no limit. */
     public long nativeIndexBytes() {
         return rocks.indexBytes();

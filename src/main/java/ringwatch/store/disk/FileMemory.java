@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import ringwatch.base.files.StoredFile;
 
 /**
@@ -39,7 +40,10 @@ final class FileMemory {
     /** Lets the reads in progress end, and spaces collections out. */
     private static final int COLLECTION_DELAY_SECONDS = 1;
 
-    private final long limitBytes;
+    /** A merge loads its run before the old ones go, so copies may pass the limit by this part of it. */
+    private static final int MERGE_SHARE_DIVISOR = 10;
+
+    private volatile long limitBytes;
     private final AtomicLong heldBytes = new AtomicLong();
     private long garbageBytes;
     private int garbageFiles;
@@ -49,7 +53,25 @@ final class FileMemory {
         this.limitBytes = limitBytes;
     }
 
-    /** Empty past the limit. */
+    long limitBytes() {
+        return limitBytes;
+    }
+
+    /** Garbage that one collection missed, or that nobody has reported yet, goes with the next call. */
+    void limit(long bytes) {
+        limitBytes = bytes;
+        if (isOverdrawn()) {
+            collectSoon();
+        }
+    }
+
+    /** Whether half of the room for merges is used up. */
+    boolean isOverdrawn() {
+        long limit = limitBytes;
+        return heldBytes.get() - limit > limit / MERGE_SHARE_DIVISOR / 2;
+    }
+
+    /** Empty past the limit and the room for merges. */
     Optional<MemorySegment> copy(StoredFile file) throws IOException {
         long size = file.size();
         if (size == 0 || !reserve(size)) {
@@ -78,7 +100,13 @@ final class FileMemory {
         garbageBytes += fileBytes;
         garbageFiles++;
         boolean isMuch = garbageBytes >= Math.min(MAX_GARBAGE_BYTES, limitBytes / GARBAGE_SHARE_DIVISOR);
-        if (!collecting && (isMuch || garbageFiles >= MAX_GARBAGE_FILES)) {
+        if (isMuch || garbageFiles >= MAX_GARBAGE_FILES) {
+            collectSoon();
+        }
+    }
+
+    private synchronized void collectSoon() {
+        if (!collecting) {
             collecting = true;
             CompletableFuture.delayedExecutor(COLLECTION_DELAY_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
                     .execute(this::collect);
@@ -95,7 +123,9 @@ final class FileMemory {
     }
 
     private boolean reserve(long size) {
-        return size <= limitBytes - heldBytes.getAndUpdate(held -> size <= limitBytes - held ? held + size : held);
+        long limit = limitBytes;
+        LongPredicate fits = held -> held + size - limit <= limit / MERGE_SHARE_DIVISOR;
+        return fits.test(heldBytes.getAndUpdate(held -> fits.test(held) ? held + size : held));
     }
 
     private MemorySegment allocate(long size) throws IOException {

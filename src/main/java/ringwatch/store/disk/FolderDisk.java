@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import ringwatch.base.files.FolderMark;
 import ringwatch.base.files.Folders;
 import ringwatch.base.files.StoredFile;
@@ -34,9 +33,6 @@ import ringwatch.store.Memory;
 public final class FolderDisk implements Disk {
     /** A long file is forced as it grows, or its last sync would hold up the log's syncs on the same device. */
     static final int FORCE_EVERY_BYTES = 8 << 20;
-
-    /** A merge loads its run before the old ones go. */
-    private static final int MERGE_SHARE_DIVISOR = 16;
 
     private static final String DRAFT_SUFFIX = ".draft";
 
@@ -55,8 +51,6 @@ public final class FolderDisk implements Disk {
     private final Map<String, Long> loadedBytes = new ConcurrentHashMap<>();
 
     private final FileMemory memory;
-    private final long memoryBytes;
-    private volatile LongSupplier takenBytes = () -> 0;
 
     /** Creates the folder if need be. */
     public FolderDisk(Path folder) {
@@ -65,7 +59,6 @@ public final class FolderDisk implements Disk {
 
     /** The same, with a limit on the memory for the copies that it {@linkplain #load loads}. */
     public FolderDisk(Path folder, long memoryBytes) {
-        this.memoryBytes = memoryBytes;
         this.memory = new FileMemory(memoryBytes);
         this.folder = folder.toAbsolutePath();
         step(() -> Folders.create(this.folder));
@@ -104,7 +97,7 @@ public final class FolderDisk implements Disk {
 
     @Override
     public void unhurried(BooleanSupplier hasTime, Runnable work) {
-        DutyCycle.keep(hasTime, work);
+        DutyCycle.keep(() -> hasTime.getAsBoolean() && !memory.isOverdrawn(), work);
     }
 
     @Override
@@ -128,12 +121,12 @@ public final class FolderDisk implements Disk {
 
     @Override
     public long memoryBytes() {
-        return Math.max(0, memoryBytes - memoryBytes / MERGE_SHARE_DIVISOR - takenBytes.getAsLong());
+        return memory.limitBytes();
     }
 
-    /** So much of its memory is taken by something that cannot give it back. */
-    public void deduct(LongSupplier bytes) {
-        takenBytes = bytes;
+    /** Whoever has loaded more than this must give way. */
+    public void limitMemory(long bytes) {
+        memory.limit(bytes);
     }
 
     @Override
@@ -147,7 +140,7 @@ public final class FolderDisk implements Disk {
     }
 
     /** The memory that loaded files take, with that of deleted ones which is not yet given back. */
-    long heldBytes() {
+    public long heldBytes() {
         return memory.heldBytes();
     }
 

@@ -6,17 +6,12 @@ import java.lang.foreign.MemorySegment;
 import ringwatch.store.Memory;
 
 /** Memory of the kind that holds runs. Its user keeps to a limit. */
-public final class NativeMemory implements Memory {
+final class NativeMemory implements Memory {
     /** Smaller blocks are reported together, since each report counts towards a collection. */
     private static final long REPORTED_BYTES = 1 << 20;
 
     private final FileMemory memory;
     private long unusedBytes;
-
-    /** Counted apart from the runs. The memory for edges only decides how much garbage may wait for the collector. */
-    public NativeMemory(long edgeMemoryBytes) {
-        this(new FileMemory(edgeMemoryBytes));
-    }
 
     NativeMemory(FileMemory memory) {
         this.memory = memory;

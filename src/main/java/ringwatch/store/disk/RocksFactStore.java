@@ -123,6 +123,10 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
         return tables.bufferedBytes() + database.call(database::unflushedBytes) + unmergedBytes;
     }
 
+    long cachedBytes() {
+        return database.call(database::cachedBytes);
+    }
+
     /** The memory of the filters and indexes, which lie outside the cache. */
     long indexBytes() {
         return database.call(() -> database.db.getAggregatedLongProperty("rocksdb.estimate-table-readers-mem"));

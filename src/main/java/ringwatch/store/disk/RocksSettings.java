@@ -68,6 +68,11 @@ final class RocksSettings implements AutoCloseable {
         };
     }
 
+    /** With the unflushed facts, which are charged to the cache. */
+    long cachedBytes() {
+        return cache.getUsage();
+    }
+
     <T extends AbstractNativeReference> T own(T object) {
         owned.add(object);
         return object;

@@ -159,18 +159,22 @@ final class BlockCache {
 
     /** Comes as near to a size as it can from below. It grows only with a quarter of a chunk to spare, so that it does not waver. */
     void resize(long bytes, long chunkBytes) {
-        var next = new ArrayList<>(List.of(chunks));
         long added = Math.max(1, chunkBytes / SET_BYTES) * SET_BYTES;
+        // Each chunk gets as many keys, so those from a time of far less memory would keep none of theirs.
+        shrinkTo(Stream.of(chunks).anyMatch(chunk -> chunk.byteSize() < added / 2) ? 0 : bytes);
+        var next = new ArrayList<>(List.of(chunks));
         long held = bytes();
-        while (held > bytes && !next.isEmpty()) {
-            long freed = next.removeLast().byteSize();
-            memory.onUnused(freed);
-            held -= freed;
-        }
         for (; bytes - held >= added + added / 4 && next.size() < MOST_CHUNKS; held += added) {
             next.add(memory.allocate(added).fill((byte) 0)); // So that no reader meets a page fault.
         }
         chunks = next.toArray(MemorySegment[]::new);
+    }
+
+    void shrinkTo(long bytes) {
+        while (chunks.length > 0 && bytes() > bytes) {
+            memory.onUnused(chunks[chunks.length - 1].byteSize());
+            chunks = Arrays.copyOf(chunks, chunks.length - 1);
+        }
     }
 
     long bytes() {

@@ -1,22 +1,22 @@
 package ringwatch.store.edges;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.store.Damaged;
 import ringwatch.store.Disk;
 import ringwatch.store.EdgeMemory;
+import ringwatch.store.EdgeStore;
 import ringwatch.store.Memory;
 import ringwatch.store.edges.Run.Footer;
 import ringwatch.store.edges.Run.Form;
 
 /** Keeps the runs to the {@link MemoryPlan}, and gives the cache what they leave. Owned by the slow thread, but where it says otherwise. */
 final class Residence {
-    /** A run comes back into memory only if that leaves this part free, so that the next seal does not push it out again. */
-    private static final int SLACK_DIVISOR = 32;
-
     private final Disk disk;
     private final ShardStates shards;
     private final Memory memory;
@@ -53,37 +53,59 @@ final class Residence {
                         .formOf(footer));
     }
 
-    /** After the runs have changed. */
+    /** From any thread. */
+    boolean needsFitting() {
+        var use = use();
+        return !misfits().isEmpty()
+                || (use.cacheBytes() > 0 && use.wholeBytes() + use.summaryBytes() + use.cacheBytes() > roomBytes());
+    }
+
+    /** After the runs or their room have changed. The cache goes first, since summaries take memory before their runs give any. */
     void makeRoom() {
-        var plan = MemoryPlan.of(footers(), roomBytes());
-        for (var run : shards.runs().toList()) {
-            var form = plan.formOf(run.footer());
-            if (form.compareTo(run.form()) < 0) {
-                replace(run, open(run.name(), form));
-            }
-        }
+        var misfits = misfits();
+        long plannedBytes = shards.runs()
+                .mapToLong(run -> run.footer().memoryBytes(misfits.getOrDefault(run, run.form())))
+                .sum();
+        cache.shrinkTo(roomBytes() - plannedBytes);
+        misfits.forEach((run, form) -> replace(run, open(run.name(), form)));
         fitCache();
     }
 
-    /** Brings more of one run into memory if there is room for that, and returns whether it did. */
+    /** The runs that take too much, and the bare ones that need not be, with the form that each should have. */
+    private Map<Run, Form> misfits() {
+        var runs = shards.runs().toList();
+        var plan = MemoryPlan.of(runs.stream().map(Run::footer).toList(), roomBytes());
+        var withSlack = planWithSlack();
+        var misfits = new LinkedHashMap<Run, Form>();
+        for (var run : runs) {
+            var form = plan.formOf(run.footer());
+            if (form.compareTo(run.form()) < 0) {
+                misfits.put(run, form);
+            } else if (run.form() == Form.BARE && withSlack.formOf(run.footer()) != Form.BARE) {
+                misfits.put(run, Form.COLD);
+            }
+        }
+        return misfits;
+    }
+
+    /** Brings one run wholly into memory if there is room for that, and returns whether it did. */
     boolean bringOneBack() {
         makeRoom();
         var plan = planWithSlack();
         var run = shards.runs()
-                .filter(one -> plan.formOf(one.footer()).compareTo(one.form()) > 0)
+                .filter(one -> one.form() != Form.WHOLE && plan.formOf(one.footer()) == Form.WHOLE)
                 .min(Comparator.comparingLong(Run::byteSize))
                 .orElse(null);
         if (run == null) {
             return false;
         }
-        var form = run.form() == Form.BARE ? Form.COLD : Form.WHOLE;
-        var better = form == Form.COLD ? open(run.name(), form) : Run.open(run.name(), disk.load(run.name()));
+        var better = Run.open(run.name(), disk.load(run.name()));
         // It may find no memory until the collector has freed some.
-        if (better.form() == form) {
+        if (better.form() == Form.WHOLE) {
             replace(run, better);
             fitCache();
         }
-        return better.form() == form;
+        return better.form() == Form.WHOLE;
     }
 
     /** From any thread. */
@@ -164,7 +186,7 @@ final class Residence {
     }
 
     private MemoryPlan planWithSlack() {
-        return MemoryPlan.of(footers(), roomBytes() - roomBytes() / SLACK_DIVISOR);
+        return MemoryPlan.of(footers(), roomBytes() - roomBytes() / EdgeStore.SLACK_DIVISOR);
     }
 
     private long heldBytes(Form form) {

@@ -203,6 +203,16 @@ public final class RunEdgeStore implements EdgeStore {
     }
 
     @Override
+    public boolean needsFitting() {
+        return residence.needsFitting();
+    }
+
+    @Override
+    public void fitMemory() {
+        residence.makeRoom();
+    }
+
+    @Override
     public void leaveMemory(LongSupplier bytes) {
         residence.leave(bytes);
     }

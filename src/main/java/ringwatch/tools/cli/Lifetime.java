@@ -71,7 +71,7 @@ final class Lifetime {
                         Stream.ofNullable(node.diskHoursLeft()).map(hours -> new End(node.id(), "disk", hours)),
                         Stream.ofNullable(node.memoryHoursLeft()).map(hours -> new End(node.id(), "memory", hours))))
                 .min(Comparator.comparingDouble(End::hours))
-                .map(end -> "At the last hour's pace the cluster lasts %s, until the %s of node %d is full."
+                .map(end -> "At the pace of its live traffic the cluster lasts %s, until the %s of node %d is full."
                         .formatted(span(end.hours), end.room, end.node));
     }
 

@@ -34,6 +34,8 @@ public final class NodeJvm {
 
     private static final int MOST_NODES_PER_CORE = 3;
 
+    private static final String LIMIT = "-Dringwatch.memory.bytes=";
+
     private NodeJvm() {}
 
     /** Prints the flags for the launcher, given the arguments of {@code node}. */
@@ -74,12 +76,15 @@ public final class NodeJvm {
                 .filter(member -> machine(member.host()).equals(machine))
                 .count();
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+        var extra = Pattern.compile("\\s+")
+                .splitAsStream(Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), ""))
+                .filter(flag -> !flag.isEmpty())
+                .toList();
+        var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, extra);
         if (sharing == folder.members().size()) {
             flags.add("-Dringwatch.nodes.per.core=" + nodesPerCore((int) sharing, system.getAvailableProcessors()));
         }
-        var extra = Objects.requireNonNullElse(System.getenv("RINGWATCH_NODE_OPTS"), "");
-        Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(flags::add);
+        flags.addAll(extra);
         return flags;
     }
 
@@ -88,11 +93,15 @@ public final class NodeJvm {
         return Math.clamp(Math.round((double) nodes / cores), 1, MOST_NODES_PER_CORE);
     }
 
-    static List<String> flags(int sharing, int cores, long memoryMib) {
-        long heapMib = Math.clamp(memoryMib / sharing / HEAP_SHARE_DIVISOR, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    static List<String> flags(int sharing, int cores, long memoryMib, List<String> operatorsFlags) {
+        long limitMib = operatorsFlags.stream()
+                .filter(flag -> flag.startsWith(LIMIT))
+                .map(flag -> Long.parseLong(flag.substring(LIMIT.length())) >> 20)
+                .reduce(memoryMib / sharing, (_, later) -> later);
+        long heapMib = Math.clamp(limitMib / HEAP_SHARE_DIVISOR, MIN_HEAP_MIB, MAX_HEAP_MIB);
         var flags = new ArrayList<>(List.of(
                 "-Dringwatch.log.level=INFO",
-                "-Dringwatch.memory.bytes=" + ((memoryMib / sharing) << 20),
+                LIMIT + (limitMib << 20),
                 "-Xmx" + heapMib + "m",
                 "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + Math.ceilDiv(cores, sharing),

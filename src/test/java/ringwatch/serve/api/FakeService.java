@@ -228,7 +228,7 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public Outlook outlook() {
-        return new Outlook(1, 2.5, Double.POSITIVE_INFINITY);
+        return new Outlook(1, 1, 2.5, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
     }
 
     @Override

@@ -12,6 +12,21 @@ import ringwatch.store.FileBytes;
 class FolderDiskTest {
     @Test
     @Timeout(60)
+    void whenItsLimitFallsItFreesTheCopiesThatAreOutOfUseThoughTheirFilesStay(@TempDir Path folder) throws Exception {
+        var disk = new FolderDisk(folder);
+        disk.replace("run", new byte[1 << 20]);
+        assertThat(disk.load("run")).isInstanceOf(FileBytes.InMemory.class);
+
+        disk.limitMemory(1 << 19);
+
+        assertThat(disk.load("run")).isInstanceOf(OnDisk.class);
+        while (disk.heldBytes() > 0) {
+            Thread.sleep(100);
+        }
+    }
+
+    @Test
+    @Timeout(60)
     void aLargeFileThatWasDeletedLeavesMemoryThoughNothingElseMakesGarbage(@TempDir Path folder) throws Exception {
         try (var sparse = new RandomAccessFile(folder.resolve("large").toString(), "rw")) {
             sparse.setLength(1L << 28);

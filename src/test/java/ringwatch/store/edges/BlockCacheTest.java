@@ -31,6 +31,15 @@ class BlockCacheTest {
     }
 
     @Test
+    void chunksFromATimeOfLittleMemoryDoNotHoldItBack() {
+        cache.resize(Long.MAX_VALUE, 1);
+
+        cache.resize(21 * CHUNK_BYTES / 2, CHUNK_BYTES);
+
+        assertThat(cache.bytes()).isGreaterThan(9 * CHUNK_BYTES);
+    }
+
+    @Test
     void shrinkingByATenthLosesAboutATenth() {
         cache.resize(21 * CHUNK_BYTES / 2, CHUNK_BYTES);
         LongStream.range(first, first + 1000).forEach(this::getOrPut);

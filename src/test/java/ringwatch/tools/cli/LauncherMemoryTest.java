@@ -24,7 +24,9 @@ class LauncherMemoryTest {
     @Test
     void aNativeCacheThatThreadsFillInTurnTakesItsSizeOnlyOnce(@TempDir Path release) throws Exception {
         Files.copy(Path.of("ringwatch"), release.resolve("ringwatch"));
-        Files.copy(Path.of("scripts/find-java.sh"), Files.createDirectory(release.resolve("scripts")).resolve("find-java.sh"));
+        Files.copy(
+                Path.of("scripts/find-java.sh"),
+                Files.createDirectory(release.resolve("scripts")).resolve("find-java.sh"));
         writeJar(Files.createDirectory(release.resolve("lib")).resolve("ringwatch.jar"));
         var launcher = new ProcessBuilder("bash", release.resolve("ringwatch").toString(), "status");
         launcher.environment().remove("MALLOC_ARENA_MAX");

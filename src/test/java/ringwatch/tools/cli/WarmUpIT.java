@@ -27,10 +27,10 @@ class WarmUpIT {
 
     @BeforeAll
     void startUntilItRehearses(@TempDir Path scratch) throws Exception {
-        cluster = new LocalCluster(scratch, NODE + 1);
+        cluster = new LocalCluster(scratch, NODE + 1).withRealDeadline();
         var hosts = String.join(",", Collections.nCopies(NODE + 1, "127.0.0.1"));
         cluster.run("init", "--hosts", hosts, "--base-port", cluster.basePort()).succeeded();
-        var flags = NodeJvm.flags(1, 8, 2048);
+        var flags = NodeJvm.flags(1, 8, 2048, List.of());
         flags.add("-XX:ActiveProcessorCount=2");
         var line = NodeJvm.java(flags);
         line.addAll(List.of(

@@ -31,7 +31,6 @@ import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.CheckReport.Outcome;
 import ringwatch.pipeline.check.trail.ModelledTime.Luck;
 import ringwatch.store.disk.FolderDisk;
-import ringwatch.store.disk.NativeMemory;
 import ringwatch.tools.generate.Meridian;
 import ringwatch.tools.generate.Part;
 
@@ -81,7 +80,7 @@ public final class SearchBenchmark {
         var files = Optional.of(new FilterFiles(new FolderDisk(filterFolder), "benchmark"));
         var mules = new MuleCheck(graph.keys, graph, facts, () -> graph, Thresholds.DEFAULT, files, Turns.UNCOUNTED);
         this.graph = graph;
-        this.lists = new CachingNode(graph.keys, CacheLimits.DEFAULT, new NativeMemory(2 * CACHE_BYTES));
+        this.lists = new CachingNode(graph.keys, CacheLimits.DEFAULT, new FolderDisk(filterFolder).memory());
         lists.roomBytes = CACHE_BYTES;
         this.policy = new Policy(
                 rules.with(Rules.Field.RING_WINDOW, window).with(Rules.Field.FLOW_WINDOW, window), countries.toList());

@@ -1,0 +1,127 @@
+package ringwatch.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import ringwatch.client.RingwatchClient;
+
+/** Real nodes are told their limit, and the kernel's own peak figure shows whether they kept it. */
+class MemoryLimitIT {
+    private static final int NODES = 6;
+    private static final int LOST = 5;
+    private static final long LIMIT_BYTES = 832 << 20;
+    private static final String SEED = "41";
+    private static final String SCALE = "0.0002";
+
+    /** Each is between two new accounts, whose directory stays in memory when their edges go cold. */
+    private static final int ROWS_IN_AN_IMPORT = 400_000;
+
+    private static final int MOST_IMPORTS = 20;
+
+    private LocalCluster cluster;
+    private List<RingwatchClient> survivors;
+    private int imports;
+
+    @Test
+    void throughImportsARebuildAndGrowthUntilTheyRefuseNoNodePassesItsLimit(@TempDir Path scratch) throws Exception {
+        try (var reserved = new LocalCluster(scratch, NODES)) {
+            cluster = reserved;
+            startWithinTheLimit();
+            cluster.run("generate", "--seed", SEED, "--scale", SCALE).succeeded();
+            importUntil(scratch, () -> sum("ringwatch_cold_edge_bytes") > 0);
+
+            cluster.provoke();
+            cluster.kill(LOST);
+            cluster.await(
+                    "the rebuild",
+                    () -> sum("ringwatch_shards_held")
+                            == 3.0 * cluster.folder().config().shards());
+            var bench = cluster.run(
+                    "bench", "--seed", SEED, "--scale", SCALE, "--rate", 300, "--warm-up", 10, "--seconds", 5);
+            assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings alerted", " wrong=0 ");
+
+            importUntil(scratch, this::allRefuse);
+
+            assertThat(sum("ringwatch_memory_free_bytes")).isZero();
+            assertThat(sum("ringwatch_failures_total")).isZero();
+            assertThatNonePassedTheLimit();
+        }
+    }
+
+    /** With their whole heaps resident, as on machines of their own. */
+    private void startWithinTheLimit() throws IOException, InterruptedException {
+        var hosts = String.join(",", Collections.nCopies(NODES, "127.0.0.1"));
+        cluster.run("init", "--hosts", hosts, "--base-port", cluster.basePort(), "--rebuild-after", "PT5S")
+                .succeeded();
+        for (int node = 0; node < NODES; node++) {
+            var line = NodeJvm.command(cluster.folder(), node);
+            line.addAll(
+                    line.indexOf("-cp"),
+                    List.of(
+                            "-Dringwatch.memory.bytes=" + LIMIT_BYTES,
+                            "-Xms384m",
+                            "-Xmx384m",
+                            "-XX:+AlwaysPreTouch",
+                            "-XX:ActiveProcessorCount=1",
+                            "-XX:TieredStopAtLevel=1"));
+            var _ = cluster.start(node, line);
+        }
+        for (int node = 0; node < NODES; node++) {
+            cluster.awaitReady(node);
+        }
+        survivors = IntStream.range(0, LOST).mapToObj(cluster::clientOf).toList();
+    }
+
+    private void importUntil(Path scratch, BooleanSupplier condition) throws IOException, InterruptedException {
+        while (!condition.getAsBoolean()) {
+            assertThat(imports).isLessThan(MOST_IMPORTS);
+            var importing = startImport(scratch).process();
+            cluster.await("the import's end, or refusals", () -> !importing.isAlive() || allRefuse());
+            importing.destroyForcibly().waitFor();
+            assertThatNonePassedTheLimit();
+        }
+    }
+
+    private LocalCluster.Running startImport(Path scratch) throws IOException {
+        int first = imports++ * ROWS_IN_AN_IMPORT;
+        var folder = Files.createDirectory(scratch.resolve("from-" + first));
+        try (var file = Files.newBufferedWriter(folder.resolve("history.csv"))) {
+            file.write("id,payer,payee,amount,time\n");
+            for (int row = first; row < first + ROWS_IN_AN_IMPORT; row++) {
+                file.write("once-" + row + ",FROM" + row + ",TO" + row + ",25.00,2020-01-01T00:00:00Z\n");
+            }
+        }
+        return cluster.spawn("import", folder);
+    }
+
+    private boolean allRefuse() {
+        return survivors.stream()
+                .allMatch(node -> node.get("/readyz").join().text().contains("Memory is nearly full of edges"));
+    }
+
+    private void assertThatNonePassedTheLimit() throws IOException {
+        for (int node = 0; node < LOST; node++) {
+            var peak = Files.readAllLines(Path.of("/proc/" + cluster.pid(node) + "/status")).stream()
+                    .filter(line -> line.startsWith("VmHWM:"))
+                    .findAny()
+                    .orElseThrow();
+            assertThat(Long.parseLong(peak.replaceAll("\\D", "")) << 10)
+                    .as("the peak of node %d", node)
+                    .isLessThan(LIMIT_BYTES);
+        }
+    }
+
+    private double sum(String series) {
+        return survivors.stream()
+                .mapToDouble(node -> LocalCluster.metric(node, series))
+                .sum();
+    }
+}
