@@ -21,16 +21,20 @@ final class AlertAudit {
 
     private final Faults unmatched = new Faults();
     private final Sample<ShownAlert> sample;
+    private final Effort effort;
     private long alerts;
+    private long reports;
     private long announcedThrough;
 
-    AlertAudit(int sampleSize) {
-        sample = new Sample<>(sampleSize);
+    AlertAudit(Effort effort) {
+        this.effort = effort;
+        sample = new Sample<>(effort.items());
     }
 
     void onAlert(ShownAlert alert) {
         if (alert.kind() == Reason.REPORT) {
             Optional.ofNullable(reported.put(alert.transfer(), alert)).ifPresent(reportedAgain::add);
+            reports++;
             alerts++;
             return;
         }
@@ -40,6 +44,11 @@ final class AlertAudit {
         announcedThrough = Math.max(announcedThrough, alert.announcedThrough());
         sample.offer(alert);
         alerts++;
+    }
+
+    /** The reasons that a transfer has alerts for. */
+    int reasonsOf(Name transfer) {
+        return alerted.getInt(transfer);
     }
 
     /** The highest that any alert names. */
@@ -56,12 +65,17 @@ final class AlertAudit {
         }
         var unsound = new Faults();
         var evidence = EvidenceCheck.ofAnyAlert(records);
-        Records.checkEach(sample.items(), alert -> evidence.fault(alert).ifPresent(unsound::add));
+        int tried = effort.sum(sample.items(), Effort.LOOKUPS_AT_ONCE, alert -> {
+            evidence.fault(alert).ifPresent(unsound::add);
+            return 1;
+        });
         return Stream.of(
                 new Finding("Each reason has exactly one alert", alerts + " alerts", unmatched),
-                new Finding(
+                Finding.ofSome(
                         "Evidence proves its alert, and was announced before it",
-                        (sample.items().size() - evidence.unchecked()) + " of " + alerts + " alerts",
+                        Math.max(0, tried - evidence.unchecked()),
+                        alerts - reports,
+                        "alerts",
                         unsound));
     }
 

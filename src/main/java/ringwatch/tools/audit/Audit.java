@@ -1,4 +1,5 @@
 package ringwatch.tools.audit;
+import ringwatch.base.model.Name;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,7 +24,10 @@ final class Audit {
     private final RowAudit rows;
     private final AlertAudit alerts;
     private final CaseAudit cases = new CaseAudit();
-    private final int sampleSize;
+    private final Lateness lateness = new Lateness();
+    private final SecondJudgement secondJudgement;
+    private final Effort effort;
+    private final boolean hasOldNames;
     private final Faults incomplete = new Faults();
 
     /** All that is kept of one node's copy of a feed, up to the length that it must have. */
@@ -34,12 +38,14 @@ final class Audit {
         }
     }
 
-    Audit(SequencedMap<URI, Records> nodes, int sampleSize) {
+    Audit(SequencedMap<URI, Records> nodes, Effort effort, boolean hasOldNames) {
         this.nodes = nodes;
         records = nodes.firstEntry().getValue();
-        this.sampleSize = sampleSize;
-        rows = new RowAudit(sampleSize);
-        alerts = new AlertAudit(sampleSize);
+        this.effort = effort;
+        this.hasOldNames = hasOldNames;
+        rows = new RowAudit(effort);
+        alerts = new AlertAudit(effort);
+        secondJudgement = new SecondJudgement(effort);
     }
 
     List<Finding> run(Duration patience) {
@@ -48,10 +54,10 @@ final class Audit {
         LongSupplier newerAlerts = () -> records.totals().alerts() - totals.alerts();
         var forgotten = Forgotten.soon(records);
         var contents = new ArrayList<>(List.of(
-                read(records, "decisions", forgotten.decisions(), totals.decisions(), rows::onRow),
+                read(records, "decisions", forgotten.decisions(), totals.decisions(), this::onRow),
                 read(records, "alerts", forgotten.alerts(), totals.alerts(), this::onAlert)));
         if (forgotten.any()) {
-            cases.lookUp(sampleSize, forgotten.alerts(), records, newerAlerts);
+            cases.lookUp(effort.items(), forgotten.alerts(), records, newerAlerts);
         } else {
             contents.add(read(records, "cases", 0, cases.count(), found -> cases.onCase(found, records, newerAlerts)));
         }
@@ -61,14 +67,27 @@ final class Audit {
         var findings = new ArrayList<>(List.of(completeness(totals, savedAtFirst)));
         findings.addAll(rows.findings(records).toList());
         findings.addAll(alerts.findings(records, rows, totals, forgotten).toList());
-        findings.addAll(List.of(cases.finding(!forgotten.any()), agreement(contents)));
+        findings.addAll(List.of(lateness.finding(), cases.finding(!forgotten.any()), agreement(contents)));
+        var rules = new PastRules(records, forgotten, hasOldNames);
+        findings.addAll(secondJudgement
+                .findings(List.copyOf(nodes.values()), rules, alerts::reasonsOf, totals.settled())
+                .toList());
         return findings;
+    }
+
+    private void onRow(JsonNode row) {
+        var id = Name.of(row.required("id").asString());
+        rows.onRow(row);
+        int reasons = rows.reasons.getInt(id);
+        lateness.onRow(id, reasons, row);
+        secondJudgement.onRow(id, reasons, row);
     }
 
     private void onAlert(JsonNode item) {
         var alert = ShownAlert.of(item);
         alerts.onAlert(alert);
         cases.onAlert(alert);
+        lateness.onAlert(alert, item, rows.reasons.getInt(alert.transfer()));
     }
 
     /** While transfers keep coming, some are always undecided, and only the rows' number can be checked. */

@@ -27,8 +27,14 @@ public final class AuditCommand extends Printing implements Callable<Integer> {
 
     @Option(
             names = "--sample",
-            description = "How many rows and alerts to follow up with lookups. Default: ${DEFAULT-VALUE}.")
-    private int sample = 20_000;
+            description = "How many rows and alerts to look up and to judge again. Default: ${DEFAULT-VALUE}.")
+    private int sample = 100_000;
+
+    @Option(
+            names = "--time",
+            paramLabel = "SECONDS",
+            description = "How long each of those five steps may take. Default: ${DEFAULT-VALUE}.")
+    private int timeSeconds = 20;
 
     @Option(
             names = "--wait",
@@ -40,13 +46,20 @@ public final class AuditCommand extends Printing implements Callable<Integer> {
     public Integer call() {
         if (sample < 1) {
             throw new Failure("--sample must be 1 or more, not " + sample);
+        } else if (timeSeconds < 1) {
+            throw new Failure("--time must be 1 or more, not " + timeSeconds);
         }
         var nodes = readyNodes();
         try {
-            var findings = new Audit(nodes, sample).run(Duration.ofSeconds(waitSeconds));
+            var findings = new Audit(nodes, new Effort(sample, Duration.ofSeconds(timeSeconds)), dir.folder().config().mayHaveOldNames()).run(Duration.ofSeconds(waitSeconds));
             findings.forEach(finding -> finding.lines().forEach(out()::println));
             boolean hold = findings.stream().allMatch(Finding::holds);
-            out().println(hold ? "The promises hold." : "The promises are BROKEN.");
+            out().println(
+                    !hold
+                            ? "The promises are BROKEN."
+                            : findings.stream().allMatch(Finding::isWhole)
+                                    ? "The promises hold."
+                                    : "The promises hold as far as they were checked. --sample and --time set how far that is.");
             return hold ? 0 : 1;
         } finally {
             nodes.values().forEach(node -> node.client().close());

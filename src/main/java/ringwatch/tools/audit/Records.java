@@ -1,4 +1,5 @@
 package ringwatch.tools.audit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -26,7 +27,6 @@ import tools.jackson.databind.JsonNode;
 /** Reads a cluster's records back into the model. Every call waits for its answer. */
 public record Records(RingwatchClient client, Currency currency) {
     private static final int NOT_FOUND = 404;
-    private static final int LOOKUPS_AT_ONCE = 128;
     private static final Duration POLL = Duration.ofMillis(50);
 
     public Totals totals() {
@@ -74,11 +74,23 @@ public record Records(RingwatchClient client, Currency currency) {
     /** Runs a check that makes lookups on many items at once. */
     public static <T> void checkEach(Collection<T> items, Consumer<T> check) {
         items.stream()
-                .gather(Gatherers.mapConcurrent(LOOKUPS_AT_ONCE, item -> {
+                .gather(Gatherers.mapConcurrent(Effort.LOOKUPS_AT_ONCE, item -> {
                     check.accept(item);
                     return item;
                 }))
                 .forEach(_ -> {});
+    }
+
+    long edgesForgottenThrough() {
+        return get("/v1/retention").required("edges_forgotten_through").asLong();
+    }
+
+    /** For a call that saves nothing. */
+    JsonNode ask(String path, JsonNode body) {
+        return client.call(Call.post(path, Call.JSON, body.toString().getBytes(UTF_8)).asRepeatable())
+                .join()
+                .orThrow()
+                .json();
     }
 
     long announcedThrough() {

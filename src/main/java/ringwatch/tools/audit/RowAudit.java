@@ -22,10 +22,12 @@ final class RowAudit {
     private final Faults repeated = new Faults();
     private final Faults malformed = new Faults();
     private final Sample<JsonNode> sample;
+    private final Effort effort;
     private long rows;
 
-    RowAudit(int sampleSize) {
-        sample = new Sample<>(sampleSize);
+    RowAudit(Effort effort) {
+        this.effort = effort;
+        sample = new Sample<>(effort.items());
     }
 
     void onRow(JsonNode row) {
@@ -52,7 +54,7 @@ final class RowAudit {
 
     Stream<Finding> findings(Records records) {
         var differing = new Faults();
-        Records.checkEach(sample.items(), row -> {
+        int compared = effort.sum(sample.items(), Effort.LOOKUPS_AT_ONCE, row -> {
             var found = records.lookUp(Name.of(row.required("id").asString()));
             differing.unless(
                     found.isPresent()
@@ -61,11 +63,12 @@ final class RowAudit {
                                             row.path(field).equals(found.get().path(field))),
                     () -> "the feed has " + row + ", but a lookup gives "
                             + found.map(JsonNode::toString).orElse("nothing"));
+            return 1;
         });
         return Stream.of(
                 new Finding("Each id and each position has one row", rows + " rows", repeated),
                 new Finding("Each decision follows from its reasons", rows + " rows", malformed),
-                new Finding("Rows agree with lookups", sample.items().size() + " of " + rows + " rows", differing));
+                Finding.ofSome("Rows agree with lookups", compared, rows, "rows", differing));
     }
 
     private static boolean isWellFormed(JsonNode json, Row row) {

@@ -1,4 +1,12 @@
 package ringwatch.tools.audit;
+import tools.jackson.databind.json.JsonMapper;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +29,7 @@ final class AuditTest {
         var audit = audit();
 
         assertThat(audit.status()).as(audit.text()).isZero();
-        assertThat(audit.text()).contains("5 of 5 rows", "3 of 3 alerts", "3 cases", "5 nodes");
+        assertThat(audit.text()).contains("5 of 5 rows", "3 of 3 alerts", "3 cases", "5 nodes", "The promises hold.");
     }
 
     @Test
@@ -80,14 +88,100 @@ final class AuditTest {
     }
 
     @Test
-    @KnownBug("An audit exits with 0 despite a ring that was approved with no alert")
-    void aMissedRingFails() throws IOException {
+    void aRingThatTheNodesMissTwiceFails() throws IOException {
+        missTheRing();
+        records.holding.remove(3);
+
+        assertFails("transfer T3 completes a ring, and has no alert for it");
+    }
+
+    @Test
+    void soDoesAMissedRingWhoseOtherLegsAreHistory() throws IOException {
+        missTheRing();
+        records.rows.subList(0, 2).clear();
+        records.totals.put("live_transfers", 3).put("decisions", 3);
+
+        assertFails("transfer T3 has no alert for ring, which holds");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PT1S, 0", "PT2S, 1"})
+    void aRowIsHeldToTheRulesOfItsOwnTime(String window, int status) throws IOException {
+        missTheRing();
+        records.holding.remove(3);
+        records.rows.forEach(row -> row.put("rules_version", 1));
+        records.changes.add(JsonMapper.shared().valueToTree(Map.of("position", 1, "kind", "rules", "what", Map.of("ring_window", window))));
+        records.rules.put("version", 9);
+
+        var audit = audit();
+
+        assertThat(audit.status()).as(audit.text()).isEqualTo(status);
+        assertThat(audit.text()).contains("No ring of live transfers was missed (5 of 5 rows)");
+    }
+
+    @Test
+    void aLegThatHasLeftTheGraphMakesNoRing() throws IOException {
+        missTheRing();
+        records.holding.remove(3);
+        records.forgottenThrough = 1;
+
+        var audit = audit();
+
+        assertThat(audit.status()).as(audit.text()).isZero();
+    }
+
+    @Test
+    void anAlertThatRestsOnAFlagThatWasNeverSetFails() throws IOException {
+        records.holding.remove(4);
+
+        assertFails("transfer T4 has an alert for near_mule, which does not hold");
+    }
+
+    @Test
+    void anAlertThatIsMadeLongAfterARowThatNamesItFails() throws IOException {
+        records.alerts.getFirst().put("made_at", CannedRecords.at(6));
+
+        assertFails("alert T3/ring was made 6000 ms after its row");
+    }
+
+    @Test
+    void aTimeoutsAlertIsLateOnlyIfTheClusterWasServingMeanwhile() throws IOException {
+        records.alerts.getLast().put("made_at", CannedRecords.at(30));
+        IntStream.of(1, 2, 25, 26, 27, 28, 29, 30).forEach(records::approveAt);
+        var afterAnOutage = audit();
+
+        records.approveAt(24);
+
+        assertThat(afterAnOutage.status()).as(afterAnOutage.text()).isZero();
+        assertThat(afterAnOutage.text()).contains("1 took longer in what may have been an outage");
+        assertFails("alert T5/high_risk_flow was made 30000 ms after its row");
+    }
+
+    @Test
+    void anAuditThatLeavesSomeOutSaysSo() throws IOException {
+        var audit = audit("--sample", 2);
+
+        assertThat(audit.status()).as(audit.text()).isZero();
+        assertThat(audit.text())
+                .contains("partly  A backtest finds the same reasons (2 of 5 rows)", "2 of 3 alerts", "as far as they were checked");
+    }
+
+    @Test
+    void aTaskThatDoesNotEndIsNotWaitedForOrCounted() {
+        var never = new CompletableFuture<Integer>();
+
+        int done = new Effort(1, Duration.ofMillis(50)).sum(List.of(never), 1, CompletableFuture::join);
+
+        assertThat(done).isZero();
+        never.complete(1);
+    }
+
+    private void missTheRing() {
         records.rows.get(2).put("decision", "approve").putArray("reasons");
         records.transfers.get("T3").put("decision", "approve").putArray("reasons");
         records.alerts.removeFirst();
         records.cases.removeFirst();
         records.totals.put("alerts", 2);
-        assertFails("T3");
     }
 
     @Test
@@ -170,9 +264,9 @@ final class AuditTest {
         assertThat(audit.status()).isOne();
     }
 
-    private Ran audit() throws IOException {
+    private Ran audit(Object... options) throws IOException {
         try (var nodes = new FakeNodes(Files.createTempDirectory(scratch, "audit"), records::answer)) {
-            return Ran.command("audit", "--dir", nodes.dir(), "--wait", 0);
+            return Ran.command(Stream.concat(Stream.of("audit", "--dir", nodes.dir(), "--wait", 0), Stream.of(options)).toArray());
         }
     }
 }

@@ -1,4 +1,7 @@
 package ringwatch.tools.audit;
+import tools.jackson.databind.JsonNode;
+import java.util.stream.Stream;
+import java.time.Instant;
 
 import io.vertx.core.http.HttpServerRequest;
 import java.util.ArrayList;
@@ -25,6 +28,11 @@ final class CannedRecords {
     List<ObjectNode> rowsOfLastNode = rows;
     long announcedThrough = 5;
     long forgottenThrough;
+    final ObjectNode rules = JSON.createObjectNode().put("version", 0).putNull("ring_window");
+    final List<ObjectNode> changes = new ArrayList<>();
+
+    /** What a backtest finds, by position. */
+    final Map<Integer, String> holding = new HashMap<>(Map.of(3, "ring", 4, "near_mule", 5, "high_risk_flow"));
 
     CannedRecords() {
         transfer(1, "A", "B", "100.00", "approve");
@@ -48,12 +56,18 @@ final class CannedRecords {
     }
 
     void answer(HttpServerRequest request, int node) {
+        if (request.path().equals("/v1/backtest")) {
+            var _ = request.body().onSuccess(step -> request.response().end(backtest(JSON.readTree(step.getBytes()))));
+            return;
+        }
         Object body = switch (request.path()) {
+            case "/v1/rules" -> rules;
+            case "/v1/changes" -> page(request, changes);
             case "/readyz", "/healthz" -> "ok";
             case "/v1/totals" -> totals;
             case "/v1/retention" ->
                 JSON.createObjectNode()
-                        .putNull("records")
+                        .putNull("records").put("edges_forgotten_through", forgottenThrough)
                         .put("decisions_forgotten", 0)
                         .put("alerts_forgotten", 0)
                         .put("records_forgotten_through", forgottenThrough);
@@ -70,6 +84,27 @@ final class CannedRecords {
             default -> transfers.get(request.path().substring("/v1/transfers/".length()));
         };
         request.response().setStatusCode(body == null ? 404 : 200).end(JSON.writeValueAsString(body));
+    }
+
+    /** Approved at so many seconds after the others. */
+    void approveAt(int second) {
+        transfer(rows.size() + 1, "P" + second, "Q" + second, "1.00", "approve");
+        Stream.of(rows.getLast(), transfers.get("T" + rows.size())).forEach(row -> row.put("decided_at", at(second)));
+        totals.put("live_transfers", rows.size()).put("decisions", rows.size());
+    }
+
+    static String at(int second) {
+        return Instant.parse("2027-01-05T11:00:00Z").plusSeconds(second).toString();
+    }
+
+    /** It has time for two positions of a step. */
+    private String backtest(JsonNode step) {
+        var positions = step.required("positions").valueStream().map(JsonNode::asInt).toList();
+        var items = positions.stream().limit(2).map(position -> {
+            var findings = Stream.ofNullable(holding.get(position)).map(kind -> Map.of("kind", kind));
+            return Map.of("position", position, "tried", Map.of("finished", true, "findings", findings.toList()));
+        });
+        return JSON.writeValueAsString(Map.of("items", items.toList(), "left", positions.stream().skip(2).toList()));
     }
 
     /** Pages are short, so that paging is tested too. */
@@ -91,14 +126,14 @@ final class CannedRecords {
                 reasons,
                 "weak_reasons",
                 List.of()));
-        rows.add(row);
+        rows.add(row.put("decided_at", at(0)).put("rules_version", 0));
         transfers.put(
                 "T" + position,
                 row.deepCopy()
                         .put("payer", payer)
                         .put("payee", payee)
                         .put("amount", amount)
-                        .put("time", "2027-01-05T10:00:0" + position + "Z"));
+                        .put("time", at(position - 3600)));
     }
 
     private void alert(String transfer, Reason kind, List<String> legs, List<String> accounts, List<String> links) {
@@ -113,7 +148,7 @@ final class CannedRecords {
         alerts.add(shown.put("id", alert.id())
                 .put("kind", kind.label())
                 .put("transfer", transfer)
-                .put("strength", "strong")
+                .put("strength", "strong").put("made_at", at(0))
                 .put("case", alert.caseId())
                 .put("announced_through", 5));
         cases.stream()
