@@ -4,10 +4,10 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import ringwatch.base.input.NonValues;
 
-/** An amount with a sign, as a statement writes it: {@code +5}, {@code -5}, {@code 5-} or {@code (5)}. */
+/** An amount with a sign, as a statement writes it: {@code +5}, {@code -5}, {@code 5-}, {@code (5)}, {@code 5 DR} or {@code 5 CR}. */
 record SignedAmount(boolean isNegative, String digits) {
     private static final Pattern SIGNED =
-            Pattern.compile("(?s)([+\\u2212\\u2013-])(.*\\d)|(\\d.*)([+\\u2212\\u2013-])|\\((.*\\d.*)\\)");
+            Pattern.compile("(?si)([+\\u2212\\u2013-])(.*\\d)|(\\d.*)([+\\u2212\\u2013-]|DR|CR)|\\((.*\\d.*)\\)");
     private static final int MAX_CHARS = 64;
 
     /** Empty if it has none. */
@@ -22,6 +22,6 @@ record SignedAmount(boolean isNegative, String digits) {
         return Optional.of(
                 parts.group(1) != null
                         ? new SignedAmount(!parts.group(1).equals("+"), parts.group(2))
-                        : new SignedAmount(!parts.group(4).equals("+"), parts.group(3)));
+                        : new SignedAmount(!parts.group(4).matches("(?i)\\+|CR"), parts.group(3)));
     }
 }

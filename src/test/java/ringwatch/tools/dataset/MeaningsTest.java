@@ -183,6 +183,8 @@ class MeaningsTest extends ImportStory {
             -82,49    | +1.500
             82,49-    | 1.500
             (82,49)   | 1.500
+            82,49 DR  | 1.500
+            82,49dr   | 1.500 CR
             \u221282,49 | 1.500+
             """)
     void signedAmountsStopAMappedFileUntilTheUserSaysWhichWayTheyRun(String out, String in) throws IOException {
