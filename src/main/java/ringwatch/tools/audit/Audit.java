@@ -1,5 +1,4 @@
 package ringwatch.tools.audit;
-import ringwatch.base.model.Name;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import ringwatch.base.model.Digests;
+import ringwatch.base.model.Name;
 import tools.jackson.databind.JsonNode;
 
 /**

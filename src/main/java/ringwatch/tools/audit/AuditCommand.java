@@ -51,15 +51,19 @@ public final class AuditCommand extends Printing implements Callable<Integer> {
         }
         var nodes = readyNodes();
         try {
-            var findings = new Audit(nodes, new Effort(sample, Duration.ofSeconds(timeSeconds)), dir.folder().config().mayHaveOldNames()).run(Duration.ofSeconds(waitSeconds));
+            var findings = new Audit(
+                            nodes,
+                            new Effort(sample, Duration.ofSeconds(timeSeconds)),
+                            dir.folder().config().mayHaveOldNames())
+                    .run(Duration.ofSeconds(waitSeconds));
             findings.forEach(finding -> finding.lines().forEach(out()::println));
             boolean hold = findings.stream().allMatch(Finding::holds);
             out().println(
-                    !hold
-                            ? "The promises are BROKEN."
-                            : findings.stream().allMatch(Finding::isWhole)
-                                    ? "The promises hold."
-                                    : "The promises hold as far as they were checked. --sample and --time set how far that is.");
+                            !hold
+                                    ? "The promises are BROKEN."
+                                    : findings.stream().allMatch(Finding::isWhole)
+                                            ? "The promises hold."
+                                            : "The promises hold as far as they were checked. --sample and --time set how far that is.");
             return hold ? 0 : 1;
         } finally {
             nodes.values().forEach(node -> node.client().close());

@@ -26,7 +26,8 @@ record Effort(int items, Duration time) {
             }
         };
         try {
-            CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(worker, Thread.ofPlatform().daemon()::start))
+            CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(
+                                    worker, Thread.ofPlatform().daemon()::start))
                             .limit(Math.min(atOnce, tasks.size()))
                             .toArray(CompletableFuture[]::new))
                     .completeOnTimeout(null, time.toMillis(), TimeUnit.MILLISECONDS)

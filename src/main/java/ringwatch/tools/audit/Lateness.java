@@ -57,7 +57,10 @@ final class Lateness {
     Finding finding() {
         return new Finding(
                 "Alerts were made within 5 s",
-                timed + " alerts" + (unexplained == 0 ? "" : ", but " + unexplained + " took longer in what may have been an outage"),
+                timed + " alerts"
+                        + (unexplained == 0
+                                ? ""
+                                : ", but " + unexplained + " took longer in what may have been an outage"),
                 late);
     }
 

@@ -12,10 +12,10 @@ import tools.jackson.databind.node.ObjectNode;
 /** The settings that decide whether a reason holds, by the version of the rules that a row names, as far as the API shows them. */
 final class PastRules {
     private static final int MAX_CHANGES = 100_000;
-    private static final List<String> FIELDS = List.of(Field.RING_WINDOW, Field.FLOW_WINDOW, Field.FLOW_MIN_LEGS, Field.RING_SKIPS_EXEMPT)
-            .stream()
-            .map(Field::label)
-            .toList();
+    private static final List<String> FIELDS =
+            List.of(Field.RING_WINDOW, Field.FLOW_WINDOW, Field.FLOW_MIN_LEGS, Field.RING_SKIPS_EXEMPT).stream()
+                    .map(Field::label)
+                    .toList();
 
     private final Map<Long, ObjectNode> byVersion = new HashMap<>();
     private long firstChange = Long.MAX_VALUE;
@@ -32,13 +32,14 @@ final class PastRules {
                 .put(Field.RING_SKIPS_EXEMPT.label(), false);
         byVersion.put(0L, settings.deepCopy());
         var present = records.get("/v1/rules");
-        boolean replays = !forgotten.any() && !hasOldNames && present.required("version").asLong() > 0;
+        boolean replays =
+                !forgotten.any() && !hasOldNames && present.required("version").asLong() > 0;
         new Feed(records.client(), "changes").read(replays ? MAX_CHANGES : 1, change -> {
             long position = change.required("position").asLong();
             firstChange = Math.min(firstChange, position);
             if (replays && change.required("kind").asString().equals("rules")) {
                 settings.setAll(only(change.required("what")));
- byVersion.put(position, settings.deepCopy());
+                byVersion.put(position, settings.deepCopy());
             }
         });
         byVersion.put(present.required("version").asLong(), only(present));

@@ -1,4 +1,5 @@
 package ringwatch.tools.audit;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -87,7 +88,8 @@ public record Records(RingwatchClient client, Currency currency) {
 
     /** For a call that saves nothing. */
     JsonNode ask(String path, JsonNode body) {
-        return client.call(Call.post(path, Call.JSON, body.toString().getBytes(UTF_8)).asRepeatable())
+        return client.call(Call.post(path, Call.JSON, body.toString().getBytes(UTF_8))
+                        .asRepeatable())
                 .join()
                 .orThrow()
                 .json();

@@ -1,4 +1,5 @@
 package ringwatch.tools.audit;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -19,7 +20,6 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
-import ringwatch.client.Call;
 import ringwatch.client.CallFailed;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -46,7 +46,11 @@ final class SecondJudgement {
 
     void onRow(Name id, int reasons, JsonNode row) {
         rows++;
-        newest.addFirst(new Judged(id, row.required("position").asLong(), row.required("rules_version").asLong(), reasons));
+        newest.addFirst(new Judged(
+                id,
+                row.required("position").asLong(),
+                row.required("rules_version").asLong(),
+                reasons));
         if (newest.size() > effort.items()) {
             newest.removeLast();
         }
@@ -57,7 +61,8 @@ final class SecondJudgement {
         var subjects = newest.stream()
                 .filter(row -> settled || !Reasons.has(row.reasons, Reason.TIMEOUT))
                 .flatMap(row -> rules.of(row.rulesVersion, row.position).stream()
-                        .map(settings -> new Subject(row.id, row.position, row.reasons | alerted.applyAsInt(row.id), settings)))
+                        .map(settings ->
+                                new Subject(row.id, row.position, row.reasons | alerted.applyAsInt(row.id), settings)))
                 .toList();
         return Stream.of(searchRings(nodes.getFirst(), subjects), backtest(nodes, subjects));
     }
@@ -65,26 +70,33 @@ final class SecondJudgement {
     private Finding searchRings(Records records, List<Subject> subjects) {
         var fetched = new ConcurrentLinkedQueue<Saved>();
         effort.sum(newest, Effort.LOOKUPS_AT_ONCE, row -> {
-            records.transfer(row.id).filter(saved -> saved.position() == row.position).ifPresent(fetched::add);
+            records.transfer(row.id)
+                    .filter(saved -> saved.position() == row.position)
+                    .ifPresent(fetched::add);
             return 1;
         });
         long forgotten = records.edgesForgottenThrough();
-        var legs = fetched.stream().filter(saved -> saved.position() > forgotten).toList();
+        var legs =
+                fetched.stream().filter(saved -> saved.position() > forgotten).toList();
         var positions = legs.stream().map(Saved::position).collect(Collectors.toSet());
         // The API does not show who was exempt at the time.
         var byWindow = subjects.stream()
                 .filter(row -> positions.contains(row.position)
-                        && !row.settings.path(Rules.Field.RING_SKIPS_EXEMPT.label()).asBoolean())
+                        && !row.settings
+                                .path(Rules.Field.RING_SKIPS_EXEMPT.label())
+                                .asBoolean())
                 .collect(Collectors.groupingBy(row -> row.settings.path(Rules.Field.RING_WINDOW.label())));
         var share = new Effort(effort.items(), effort.time().dividedBy(Math.max(1, byWindow.size())));
         var missed = new Faults();
         int searched = 0;
         for (var group : byWindow.entrySet()) {
-            long window = RuleValues.parse(Rules.Field.RING_WINDOW, group.getKey().stringValue(null), records.currency());
+            long window =
+                    RuleValues.parse(Rules.Field.RING_WINDOW, group.getKey().stringValue(null), records.currency());
             var excerpt = new Excerpt(Rules.DEFAULT.with(Rules.Field.RING_WINDOW, window), List.of(), legs);
             searched += share.sum(group.getValue(), Runtime.getRuntime().availableProcessors(), row -> {
                 missed.unless(
-                        Reasons.has(row.found, Reason.RING) || !excerpt.reasons(row.position).contains(Reason.RING),
+                        Reasons.has(row.found, Reason.RING)
+                                || !excerpt.reasons(row.position).contains(Reason.RING),
                         () -> "transfer " + row.id + " completes a ring, and has no alert for it");
                 return 1;
             });
@@ -109,7 +121,8 @@ final class SecondJudgement {
 
     /** Gives how many were judged to the end. A node may have no memory to spare for that. */
     private static int backtest(Records node, List<Subject> step, Faults differing) {
-        Map<Long, Subject> byPosition = step.stream().collect(Collectors.toMap(Subject::position, row -> row, (first, _) -> first));
+        Map<Long, Subject> byPosition =
+                step.stream().collect(Collectors.toMap(Subject::position, row -> row, (first, _) -> first));
         var items = new ArrayList<JsonNode>();
         try {
             for (var left = List.copyOf(byPosition.keySet()); !left.isEmpty(); ) {
@@ -117,15 +130,23 @@ final class SecondJudgement {
                 left.forEach(body.putArray("positions")::add);
                 var answer = node.ask("/v1/backtest", body);
                 answer.required("items").forEach(items::add);
-                left = answer.required("left").valueStream().map(JsonNode::asLong).toList();
+                left = answer.required("left")
+                        .valueStream()
+                        .map(JsonNode::asLong)
+                        .toList();
             }
             boolean hasAllEdges = node.edgesForgottenThrough() == 0;
             items.forEach(item -> compare(
-                    requireNonNull(byPosition.get(item.required("position").asLong())), item.required("tried"), hasAllEdges, differing));
+                    requireNonNull(byPosition.get(item.required("position").asLong())),
+                    item.required("tried"),
+                    hasAllEdges,
+                    differing));
         } catch (CompletionException | CallFailed _) {
             return 0;
         }
-        return (int) items.stream().filter(item -> item.at("/tried/finished").asBoolean()).count();
+        return (int) items.stream()
+                .filter(item -> item.at("/tried/finished").asBoolean())
+                .count();
     }
 
     private static void compare(Subject row, JsonNode outcome, boolean hasAllEdges, Faults differing) {
@@ -134,12 +155,14 @@ final class SecondJudgement {
                 .map(finding -> ShownAlert.reason(finding.required("kind")))
                 .toList();
         holding.forEach(reason -> differing.unless(
-                Reasons.has(row.found, reason), () -> "transfer " + row.id + " has no alert for " + reason.label() + ", which holds"));
+                Reasons.has(row.found, reason),
+                () -> "transfer " + row.id + " has no alert for " + reason.label() + ", which holds"));
         if (hasAllEdges && outcome.required("finished").asBoolean()) {
             Reasons.list(row.found)
                     .forEach(reason -> differing.unless(
                             reason == Reason.TIMEOUT || holding.contains(reason),
-                            () -> "transfer " + row.id + " has an alert for " + reason.label() + ", which does not hold"));
+                            () -> "transfer " + row.id + " has an alert for " + reason.label()
+                                    + ", which does not hold"));
         }
     }
 }

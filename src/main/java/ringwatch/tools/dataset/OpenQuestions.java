@@ -111,7 +111,8 @@ final class OpenQuestions {
         return Stream.of(
                         unread.isEmpty()
                                 ? ""
-                                : "To read one of " + table.file().path().getFileName() + " as " + String.join(" or ", unread) + ", give --column COLUMN=NAME.",
+                                : "To read one of " + table.file().path().getFileName() + " as "
+                                        + String.join(" or ", unread) + ", give --column COLUMN=NAME.",
                         "If one says which rows count, give --keep-state NAME=VALUE or --skip-state NAME=VALUE for each value.",
                         table.kind().hasValues()
                                 ? "If one says which way a statement's row runs, give --debit NAME=VALUE and --credit NAME=VALUE."

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
 
 /** An import whose dialect the cluster has. Reading the file in that dialect again, in step, shows exactly what it sent. */
 final class StoredReading implements OtherReading {
@@ -44,11 +45,22 @@ final class StoredReading implements OtherReading {
         }
         return row -> {
             var then = sent.get(row.line());
-            if (then == null || then.validEvent().equals(row.validEvent())) {
-                return then == null ? Fate.NOT_SENT : Fate.SENT;
-            }
-            return mayHaveRefused() && table.kind() == FileKind.HISTORY ? Fate.IN_DOUBT : Fate.NOT_SENT;
+            return then != null
+                            && then.validEvent().filter(it -> isSentAs(it, row)).isPresent()
+                    ? Fate.SENT
+                    : Fate.NOT_SENT;
         };
+    }
+
+    /** Release 0.3.0 may have taken a transfer's zone from a column that this reading ignores. So the id alone tells which it sent. */
+    private boolean isSentAs(Event then, TableRow row) {
+        return row.validEvent()
+                .filter(now -> now.equals(then)
+                        || (mayHaveRefused()
+                                && then instanceof Event.History(var first)
+                                && now instanceof Event.History(var second)
+                                && first.id().equals(second.id())))
+                .isPresent();
     }
 
     @Override

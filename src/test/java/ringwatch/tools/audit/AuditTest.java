@@ -1,22 +1,21 @@
 package ringwatch.tools.audit;
-import tools.jackson.databind.json.JsonMapper;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import ringwatch.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
 
 final class AuditTest {
     private final CannedRecords records = new CannedRecords();
@@ -110,7 +109,8 @@ final class AuditTest {
         missTheRing();
         records.holding.remove(3);
         records.rows.forEach(row -> row.put("rules_version", 1));
-        records.changes.add(JsonMapper.shared().valueToTree(Map.of("position", 1, "kind", "rules", "what", Map.of("ring_window", window))));
+        records.changes.add(JsonMapper.shared()
+                .valueToTree(Map.of("position", 1, "kind", "rules", "what", Map.of("ring_window", window))));
         records.rules.put("version", 9);
 
         var audit = audit();
@@ -163,7 +163,10 @@ final class AuditTest {
 
         assertThat(audit.status()).as(audit.text()).isZero();
         assertThat(audit.text())
-                .contains("partly  A backtest finds the same reasons (2 of 5 rows)", "2 of 3 alerts", "as far as they were checked");
+                .contains(
+                        "partly  A backtest finds the same reasons (2 of 5 rows)",
+                        "2 of 3 alerts",
+                        "as far as they were checked");
     }
 
     @Test
@@ -266,7 +269,8 @@ final class AuditTest {
 
     private Ran audit(Object... options) throws IOException {
         try (var nodes = new FakeNodes(Files.createTempDirectory(scratch, "audit"), records::answer)) {
-            return Ran.command(Stream.concat(Stream.of("audit", "--dir", nodes.dir(), "--wait", 0), Stream.of(options)).toArray());
+            return Ran.command(Stream.concat(Stream.of("audit", "--dir", nodes.dir(), "--wait", 0), Stream.of(options))
+                    .toArray());
         }
     }
 }

@@ -1,17 +1,17 @@
 package ringwatch.tools.audit;
-import tools.jackson.databind.JsonNode;
-import java.util.stream.Stream;
-import java.time.Instant;
 
 import io.vertx.core.http.HttpServerRequest;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -67,7 +67,8 @@ final class CannedRecords {
             case "/v1/totals" -> totals;
             case "/v1/retention" ->
                 JSON.createObjectNode()
-                        .putNull("records").put("edges_forgotten_through", forgottenThrough)
+                        .putNull("records")
+                        .put("edges_forgotten_through", forgottenThrough)
                         .put("decisions_forgotten", 0)
                         .put("alerts_forgotten", 0)
                         .put("records_forgotten_through", forgottenThrough);
@@ -99,12 +100,14 @@ final class CannedRecords {
 
     /** It has time for two positions of a step. */
     private String backtest(JsonNode step) {
-        var positions = step.required("positions").valueStream().map(JsonNode::asInt).toList();
+        var positions =
+                step.required("positions").valueStream().map(JsonNode::asInt).toList();
         var items = positions.stream().limit(2).map(position -> {
             var findings = Stream.ofNullable(holding.get(position)).map(kind -> Map.of("kind", kind));
             return Map.of("position", position, "tried", Map.of("finished", true, "findings", findings.toList()));
         });
-        return JSON.writeValueAsString(Map.of("items", items.toList(), "left", positions.stream().skip(2).toList()));
+        return JSON.writeValueAsString(Map.of(
+                "items", items.toList(), "left", positions.stream().skip(2).toList()));
     }
 
     /** Pages are short, so that paging is tested too. */
@@ -148,7 +151,8 @@ final class CannedRecords {
         alerts.add(shown.put("id", alert.id())
                 .put("kind", kind.label())
                 .put("transfer", transfer)
-                .put("strength", "strong").put("made_at", at(0))
+                .put("strength", "strong")
+                .put("made_at", at(0))
                 .put("case", alert.caseId())
                 .put("announced_through", 5));
         cases.stream()

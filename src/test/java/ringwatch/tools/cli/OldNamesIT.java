@@ -113,7 +113,8 @@ class OldNamesIT {
                 var cluster = new LocalCluster(third, 5)) {
             cluster.restart();
 
-            cluster.run("submit", third.resolve("data-set/live.csv")).succeeded();
+            cluster.run("submit", third.resolve("data-set/live.csv"), "--ignore-column=Ccy")
+                    .succeeded();
             assertThat(cluster.run("import", third.resolve("data-set")).out().lines())
                     .map(line -> line.substring(0, line.indexOf(" (")))
                     .containsExactly(
