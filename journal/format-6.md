@@ -10,6 +10,9 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `Policy.settlementsStand`, `Standing.Wanted.settlementsStand` | Checks take a settled transfer as paid, though it was rejected here | `Policy.inFormat`. It travels with each check's subject, so all nodes switch at one position |
 | `PaymentOutcome.paysMinor` | A second name for a settlement of a stopped transfer | `OutcomeRequest` |
 | `LogRule.OUTCOMES_END_REQUESTS` | An outcome ends the requests to release its transfer | The rule |
+| `Action.objections` | A release names what it overrules by ground, subject and position | `Overruling.isBySentence` |
+| `Action.Verb.DECLINE` and `WITHDRAW`, `Approvals.Status.WITHDRAWN` | A no to a release stays on the transfer's record | `ApprovalRequest.keepsRefusals` |
+| `LogRule.REQUESTS_WRITE_THEIR_SUBJECT` | A release does not pass a request that it has not seen | The rule |
 | `Rules.texts` | Settings that are no number, such as `field_names` | `RuleRoutes`, `UpgradeRoutes` |
 | `Placement.lost` | Declared losses, known to every later leader | `PlacementController` |
 | `Numbering.Kind.BRANCH`, `Event.Numbered.witness`, `NameHolder.hearsay` and `isFlagged` | Whose word on an account's name counts | `Claims`, `Identification` |

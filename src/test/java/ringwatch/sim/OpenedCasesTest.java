@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
@@ -77,7 +76,6 @@ class OpenedCasesTest {
     }
 
     @Test
-    @KnownBug("No 410 tells of a forgotten case that an analyst opened before the upgrade was finished")
     void soIsOneThatWasOpenedInFormat4() {
         cluster = SimulatedCluster.inFormat(4, 1);
         staff = new Staff(cluster);

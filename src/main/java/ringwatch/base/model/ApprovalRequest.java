@@ -32,7 +32,8 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
         return switch (change) {
             case Event.TokenGranted(var grant) -> Optional.of(grant.tokenHash());
             case Event.TokenEnabled(var hash) -> Optional.of(hash);
-            default -> Optional.empty();
+            case Event.Flagged _, Event.RulesChanged _, Event.Acted _, Event.ProviderChanged _, Guarded.Data _ ->
+                Optional.empty();
         };
     }
 
@@ -104,7 +105,16 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
                     case Event.OutcomeTold(var outcome)
                     when first.change.event() instanceof Event.OutcomeTold(var earlier) ->
                         outcome.at(earlier.atMicros()).equals(earlier);
-                    default -> change.equals(first.change);
+                    case Event.Payment _,
+                            Event.Reference _,
+                            Event.Numbered _,
+                            Event.Setting _,
+                            Event.Access _,
+                            Event.Acted _,
+                            Event.OutcomeTold _,
+                            Event.Requested _,
+                            Event.Answered _,
+                            Event.Upkeep _ -> change.equals(first.change);
                 };
     }
 }

@@ -58,11 +58,6 @@ public record Retention(
                 || (historyByTime && !other.historyByTime);
     }
 
-    /** Whether format 4 would take history out of the graph by its own times, though only its records are limited so. */
-    public boolean needsFormat5() {
-        return historyByTime && recordsMicros < wantedEdgesMicros;
-    }
-
     /** An edge cannot outlast its transfer's record. */
     public long edgesMicros() {
         return Math.min(wantedEdgesMicros, recordsMicros);

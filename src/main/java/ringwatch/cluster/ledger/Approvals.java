@@ -130,7 +130,8 @@ public final class Approvals {
         var hers = waiting().filter(it -> it.signature().isBy(signature.who())).toList();
         long further = asked.stream()
                 .map(change -> new ApprovalRequest("", 0, 0, signature, change))
-                .filter(request -> guard.format() < 5 || hers.stream().noneMatch(request::repeats))
+                .filter(request -> !LogRule.KNOWS_REPEATED_REQUESTS.holdsIn(guard.format())
+                        || hers.stream().noneMatch(request::repeats))
                 .limit(MAX_WAITING + 1)
                 .count();
         return hers.size() + further > MAX_WAITING
@@ -168,7 +169,20 @@ public final class Approvals {
             when answer.approves() ->
                 approved(find(answer.requestId()).orElseThrow().request.signature(), sender);
             case Event.SignedIn signIn -> grants.sign(signIn.session().tokenHash(), sender.atMicros());
-            default -> sender;
+            case Event.Payment _,
+                    Event.Reference _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.TokenEnabled _,
+                    Event.ProviderChanged _,
+                    Event.SignedOut _,
+                    Event.Acted _,
+                    Event.OutcomeTold _,
+                    Event.Requested _,
+                    Event.Answered _,
+                    Event.Upkeep _ -> sender;
         };
         return batch.stream()
                 .map(saved -> new SignedChange(
@@ -182,7 +196,7 @@ public final class Approvals {
             case Event.Requested(var request)
             when request.isResend()
                     && !vouchesForAllBefore(request.change())
-                    && !(format >= 5 && isAskedAnew(request)) -> {}
+                    && !(LogRule.KNOWS_REPEATED_REQUESTS.holdsIn(format) && isAskedAnew(request)) -> {}
             case Event.Requested(var request) ->
                 waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
             case Event.Answered(var id, boolean approves, var by, long _) -> {
@@ -193,12 +207,30 @@ public final class Approvals {
             when action.verb().resolvesTransfer() ->
                 endAll(request -> isFor(request, action.transferPosition()), Status.OVERTAKEN, action.by(), position);
             case Event.OutcomeTold(var outcome)
-            when format >= 6 ->
+            when LogRule.OUTCOMES_END_REQUESTS.holdsIn(format) ->
                 endAll(request -> isFor(request, outcome.transferPosition()), Status.OVERTAKEN, outcome.by(), position);
             case Event.TokenRevoked(var hash) ->
                 endAll(request -> Grant.idOf(hash).equals(request.signature().tokenId()), Status.REVOKED, "", position);
             case Event.Operated(Operation.Rotation rotation) -> onFolderToken(rotation.tokenId(), position);
-            default -> {}
+            case Event.Payment _,
+                    Event.Reference _,
+                    Event.Numbered _,
+                    Event.Setting _,
+                    Event.TokenGranted _,
+                    Event.TokenEnabled _,
+                    Event.ProviderChanged _,
+                    Event.SignedIn _,
+                    Event.SignedOut _,
+                    Event.Acted _,
+                    Event.OutcomeTold _,
+                    Event.Condition _,
+                    Event.Traced _,
+                    Event.ImportBegan _,
+                    Event.ImportEnded _,
+                    Event.FileImported _,
+                    Event.BackupBegan _,
+                    Event.MemberChanged _,
+                    Event.Operated _ -> {}
         }
     }
 
@@ -211,13 +243,13 @@ public final class Approvals {
                 .orElse(own);
     }
 
-    /** Ends the requests whose authority has ended. From format 5 on. */
+    /** Ends the requests whose authority has ended. */
     void endOrphans(long position) {
         endAll(this::isOrphan, Status.REVOKED, "", position);
     }
 
     /** Format 4 did not say which token of a folder had asked, so any may have been rotated since. */
-    void onFormat5(long position) {
+    void endAllOfFolders(long position) {
         endAll(request -> request.signature().mayBeOfAFolder(), Status.REVOKED, "", position);
     }
 
@@ -240,19 +272,9 @@ public final class Approvals {
                 .filter(entry -> entry.request.signature().isOfFolder());
     }
 
-    /** Ends the requests that would put a revoked token in force. From format 5 on. */
+    /** Ends the requests that would put a revoked token in force. */
     void onRevoked(String tokenHash, long position) {
         endAll(request -> request.grantedHash().filter(tokenHash::equals).isPresent(), Status.REVOKED, "", position);
-    }
-
-    /** Whether the batch approves a request that format 4 has left waiting without its authority. */
-    boolean approvesOrphan(List<Event> batch) {
-        var answer = answerIn(batch);
-        return answer != null
-                && answer.approves()
-                && find(answer.requestId())
-                        .filter(entry -> isOrphan(entry.request))
-                        .isPresent();
     }
 
     /** A sign-in's request rests on the provider as it was set then. A restore switches that off. */

@@ -47,7 +47,7 @@ public sealed interface Change
     /** A report of fraud has raised its alert. */
     record Reported(Alert alert, int format) implements Change {}
 
-    /** An analyst has opened a case from the weak alert with this number. From format 5 on. */
+    /** An analyst has opened a case from the weak alert with this number. */
     record Opened(long position, long alert) implements Change {}
 
     /** A notice covered more: these events, leaving out the void ones. */

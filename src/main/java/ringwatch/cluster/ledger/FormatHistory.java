@@ -27,7 +27,7 @@ public final class FormatHistory {
     }
 
     /** The newest format in which this state may be stored, so that a node can still go back to its last release. */
-    public static int inForce(LedgerState state) {
+    public static int toStore(LedgerState state) {
         return Math.max(new FormatHistory(state).inForce(), Formats.WRITTEN.oldest());
     }
 

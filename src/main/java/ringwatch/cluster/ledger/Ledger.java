@@ -177,7 +177,7 @@ public final class Ledger {
             preconditions.beginAlertsAfter(owed.alerts());
         }
         if (LogRule.ENDS_ORPHANED_REQUESTS.beginsBetween(before, format)) {
-            approvals.onFormat5(lastPosition);
+            approvals.endAllOfFolders(lastPosition);
         }
         if (LogRule.ENDS_ORPHANED_REQUESTS.holdsIn(format) && (format > before || entry.term() > term)) {
             approvals.endOrphans(lastPosition);

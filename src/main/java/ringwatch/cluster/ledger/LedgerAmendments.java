@@ -27,45 +27,16 @@ public final class LedgerAmendments {
         this.repeats = repeats;
     }
 
-    /**
-     * Why no such batch may be offered now. That includes what format 4 would wrongly save. The token must be in force, or null
-     * for that of the cluster's folder.
-     */
+    /** Why no such batch may be saved now. The token must be in force, or null for that of the cluster's folder. */
     public Optional<String> objectionTo(
             Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
-        return objectionInLog(events, chunk, tokenHash, precondition)
-                .or(() -> ledger.format() < 5
-                        ? objectionUntilFormat5(events, tokenHash, precondition)
-                        : Optional.empty());
+        return ledger.approvals().objectionTo(toJudge(events), chunk != null, tokenHash, guard(precondition));
     }
 
-    /** Whoever sends it. That includes what format 4 refuses, since it cannot hold it back. */
+    /** Whoever sends it. */
     public Predicate<Event> needsSecondName(Precondition precondition) {
-        var guard = guard(5, precondition);
+        var guard = guard(precondition);
         return event -> guard.of(event, grants.sign(null, 0)).isPresent();
-    }
-
-    private Optional<String> objectionInLog(
-            Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
-        return ledger.approvals()
-                .objectionTo(toJudge(events), chunk != null, tokenHash, guard(ledger.format(), precondition));
-    }
-
-    private Optional<String> objectionUntilFormat5(
-            Events events, @Nullable String tokenHash, Precondition precondition) {
-        var batch = toJudge(events);
-        if (ledger.approvals().approvesOrphan(batch)) {
-            return Optional.of(
-                    "the sign-in that asked for it ended with a restore or a change of the provider. Decline it, and ask anew");
-        }
-        var now = guard(ledger.format(), precondition);
-        var later = guard(5, precondition);
-        var sender = grants.sign(tokenHash, 0);
-        boolean wouldWait = precondition.reads().stream().anyMatch(Precondition.Thing.Unlinked.class::isInstance)
-                || batch.stream().anyMatch(event -> !later.of(event, sender).equals(now.of(event, sender)));
-        return wouldWait
-                ? Optional.of("this needs a second approval, which it can get only after `upgrade --finish`")
-                : Optional.empty();
     }
 
     /** Rows in columns are unpacked only if one may need a second name. */
@@ -79,9 +50,9 @@ public final class LedgerAmendments {
                         : List.of();
     }
 
-    private Guard guard(int ofFormat, Precondition precondition) {
+    private Guard guard(Precondition precondition) {
         return new Guard(
-                ofFormat,
+                ledger.format(),
                 ledger.policy().rules(),
                 ledger.aging().retention(),
                 grants,
@@ -112,7 +83,7 @@ public final class LedgerAmendments {
         // Before the batch, so that it approves no request of a rotated token, and after it, for its own requests.
         ledger.approvals().onFolderToken(permit.folderTokenId(), ledger.lastPosition());
         if (ledger.holds(precondition, batch.events(), batch.chunk())
-                && objectionInLog(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
+                && objectionTo(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
                         .isEmpty()) {
             amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
             ledger.approvals().onFolderToken(permit.folderTokenId(), ledger.lastPosition());
@@ -136,7 +107,7 @@ public final class LedgerAmendments {
                                 .holdBack(
                                         plain,
                                         signature,
-                                        guard(ledger.format(), precondition),
+                                        guard(precondition),
                                         ledger.lastPosition() + 1,
                                         ledger.owed().alerts()))
                         : events,
@@ -146,8 +117,8 @@ public final class LedgerAmendments {
             var signed = ledger.approvals().sign(saved, signature);
             changes.add(new Change.Signed(signed, rules));
             saved.forEach(each -> raiseIfReport(each.event(), signature.atMicros(), changes));
-            if (ledger.format() >= 5) {
-                saved.forEach(each -> noteIfOpening(each, changes));
+            saved.forEach(each -> noteIfOpening(each, changes));
+            if (LogRule.SIGNS_DISPLACED_OUT.holdsIn(ledger.format())) {
                 grants.displacedBy(saved, tokens.values())
                         .forEach(session -> ledger.saveOwn(
                                 new Event.SignedOut(session.tokenHash()),
@@ -157,7 +128,8 @@ public final class LedgerAmendments {
         } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
             ledger.saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
         }
-        if (ledger.format() >= 5 && !ledger.provider().equals(provider)) {
+        if (LogRule.ENDS_ORPHANED_REQUESTS.holdsIn(ledger.format())
+                && !ledger.provider().equals(provider)) {
             ledger.approvals().endOrphans(ledger.lastPosition());
         }
     }

@@ -28,7 +28,9 @@ enum LogRule {
     /** Each archive is heard, forgotten and given a backup by itself. */
     ARCHIVES_STAND_ALONE(5),
     /** An outcome ends the requests to release its transfer. */
-    OUTCOMES_END_REQUESTS(6);
+    OUTCOMES_END_REQUESTS(6),
+    /** A request counts as a change of its transfer or account, so what was read before it no longer holds. */
+    REQUESTS_WRITE_THEIR_SUBJECT(6);
 
     private final int since;
 

@@ -89,7 +89,17 @@ public final class SettingHistory {
                         new Setting("the retention", retention.values().boxed().toList()));
             case Event.ProviderChanged(var provider) ->
                 Stream.of(new Setting("the provider", List.of(SignIns.digestOf(provider))));
-            default -> Stream.empty();
+            case Event.Payment _,
+                    Event.Reference _,
+                    Event.Numbered _,
+                    Event.Forgot _,
+                    Event.TokenGranted _,
+                    Event.TokenRevoked _,
+                    Event.TokenEnabled _,
+                    Event.SignedIn _,
+                    Event.SignedOut _,
+                    Event.Handling _,
+                    Event.Upkeep _ -> Stream.empty();
         };
     }
 }

@@ -88,7 +88,8 @@ final class WriteSet {
                 if (event instanceof Event.Acted(var action)) {
                     thingsOf(action).forEach(writes::put);
                     resolves |= action.verb().resolvesTransfer();
-                } else if (event instanceof Event.Requested(var request) && format >= 6) {
+                } else if (event instanceof Event.Requested(var request)
+                        && LogRule.REQUESTS_WRITE_THEIR_SUBJECT.holdsIn(format)) {
                     request.subject().ifPresent(writes::put);
                 }
             }

@@ -11,8 +11,7 @@ import ringwatch.cluster.mesh.Presence;
  *
  * @param earlyThrough how far edges are forgotten for want of room, or may be at once under a lower floor
  */
-public record Forgetting(
-        Retention retention, Retention replaces, Cutoff before, Cutoff after, long earlyThrough, int format) {
+public record Forgetting(Retention retention, Retention replaces, Cutoff before, Cutoff after, long earlyThrough) {
     public static Forgetting of(Ledger ledger, Presence presence, UnaryOperator<Retention> change) {
         var aging = ledger.aging();
         var wanted = change.apply(aging.retention());
@@ -26,8 +25,7 @@ public record Forgetting(
                 inForce,
                 aging.beyond(inForce, wanted, ledger.lastPosition() + 1, ledger.format())
                         .orElse(inForce),
-                makesRoom ? floor : aging.earlyThrough(),
-                ledger.format());
+                makesRoom ? floor : aging.earlyThrough());
     }
 
     public long edgesThrough() {

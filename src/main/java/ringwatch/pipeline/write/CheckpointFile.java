@@ -72,7 +72,7 @@ public record CheckpointFile(Disk disk) {
     /** A crash at any line leaves facts that go with the file. */
     void write(Checkpoint checkpoint, FactStore facts) {
         var last = disk.read(Checkpoint.FILE);
-        var bytes = LABELLED.seal(checkpoint, FormatHistory.inForce(checkpoint.ledger()));
+        var bytes = LABELLED.seal(checkpoint, FormatHistory.toStore(checkpoint.ledger()));
         long next = fingerprint(Optional.of(bytes));
         label(facts, fingerprint(last), next);
         facts.flush();

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Listing;
@@ -59,7 +60,7 @@ final class AlertRoutes {
 
     /** An alert that has a case already, whoever or whatever opened it, is answered with that. */
     private CompletionStage<Reply> openCase(Call call, JsonRow row, int triesLeft) {
-        var kind = Choices.one("kind", row.get("kind"), CaseRoutes.ALERTED);
+        var kind = Choices.one("kind", row.get("kind"), Reason.ALERTED);
         var why = Actions.why(row, Action.Verb.OPEN_CASE, Actions.MAX_WHY_CHARS);
         var id = call.parameter("id");
         return new TransferInPath(service, call)

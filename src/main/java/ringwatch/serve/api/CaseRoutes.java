@@ -28,8 +28,6 @@ final class CaseRoutes {
     private static final int MAX_ROWS = 200;
     private static final int USUAL_ALERTS = 20;
     static final int BYTES_PER_ALERT = 4096;
-    static final List<Reason> ALERTED =
-            List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW, Reason.REPORT);
 
     private final Service service;
     private final Currency currency;
@@ -80,7 +78,7 @@ final class CaseRoutes {
         var least = call.query("min_amount");
         var filter = new CaseQueue.Filter(
                 Choices.one("view", view, List.of(CaseQueue.View.values())),
-                Choices.some(call, "reasons", ALERTED),
+                Choices.some(call, "reasons", Reason.ALERTED),
                 least == null ? 0 : Amounts.parse(least, currency),
                 call.caller().name());
         return call.read(service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)), rows -> rows)

@@ -153,7 +153,12 @@ record ChangeViews(Currency currency) {
                 new What(
                         "approval",
                         texts("action", answer.approves() ? "approve" : "decline", "id", answer.requestId()));
-            default -> throw new IllegalArgumentException("No change: " + event);
+            case Event.Payment _,
+                    Event.Forgot _,
+                    Event.Condition _,
+                    Event.Traced _,
+                    Event.ImportBegan _,
+                    Event.ImportEnded _ -> throw new IllegalArgumentException("No change: " + event);
         };
     }
 

@@ -22,7 +22,7 @@ import ringwatch.store.Table;
 
 /**
  * Finds an account's latest alerts: those in its {@link Mentions}, those of its own latest transfers, and the strong ones that cite those.
- * Alerts from before that index are searched only at the end of the feed.
+ * A copy that 0.3.0 wrote may lack that index for old alerts, and then those are searched only at the end of the feed.
  */
 public final class AccountAlerts {
     private static final int MAX_LISTED = 20;
@@ -64,12 +64,12 @@ public final class AccountAlerts {
                         .toList()));
     }
 
-    void find(Reads reads, Surroundings account, Inquiries.Moment moment, int format, Consumer<Page> done) {
+    void find(Reads reads, Surroundings account, Inquiries.Moment moment, Consumer<Page> done) {
         askAlertsOn(
                 reads,
                 account.transfers(),
                 moment,
-                own -> askNaming(reads, account.centre().name(), moment, format, (naming, searched) -> {
+                own -> askNaming(reads, account.centre().name(), moment, (naming, searched) -> {
                     var found = Stream.concat(own.stream(), naming)
                             .distinct()
                             .sorted(Comparator.comparingLong(Alert::number).reversed())
@@ -84,8 +84,7 @@ public final class AccountAlerts {
     }
 
     /** Also gives how many alerts were searched. */
-    private void askNaming(
-            Reads reads, Name account, Inquiries.Moment moment, int format, ObjLongConsumer<Stream<Alert>> then) {
+    private void askNaming(Reads reads, Name account, Inquiries.Moment moment, ObjLongConsumer<Stream<Alert>> then) {
         int shards = archive.keys.shards();
         long through = moment.alerts();
         long kept = through - moment.cutoff().alerts();
@@ -95,10 +94,6 @@ public final class AccountAlerts {
                 new Naming(account, through - last, through),
                 parts -> then.accept(
                         Stream.concat(indexed, parts.stream().flatMap(part -> part.alerts().stream())), last));
-        if (format < Mentions.FORMAT) {
-            withTheLast.accept(Stream.empty());
-            return;
-        }
         reads.askEveryShard(shards, new Mentioning(account, through - kept, through), parts -> {
             var indexed = parts.stream().flatMap(part -> part.alerts.stream());
             if (parts.stream().allMatch(Mentioned::coversAll)) {

@@ -260,9 +260,7 @@ public final class Casework {
         return after(
                 around(new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account), null),
                 around -> inquiries.ofShards(
-                        ledger -> ledger.format(),
-                        format -> (moment, reads, done) ->
-                                readers.accountAlerts.find(reads, around, moment, format, found(done))));
+                        (moment, reads, done) -> readers.accountAlerts.find(reads, around, moment, found(done))));
     }
 
     public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {

@@ -93,7 +93,7 @@ public final class ConflictQueries {
             case Event.Flagged _ -> "this flag";
             case Event.HighRisk _ -> "this country";
             case Event.Numbered _ -> "this numbering";
-            default -> "this row";
+            case Event.Payment _, Event.Setting _, Event.Access _, Event.Handling _, Event.Upkeep _ -> "this row";
         };
     }
 }

@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.KnownBug;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
@@ -45,14 +44,13 @@ class OldAlertsTest {
         assertThat(StrengthSentence.of(exhibit, Currency.getInstance("EUR"))).contains(expected);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void aStrongRingThroughAnAccountIsFoundBehindAMillionAlerts(int format) {
+    @Test
+    void aStrongRingThroughAnAccountIsFoundBehindAMillionAlerts() {
         var leg = office.timeout("leg", "A", "MIDDLE");
         office.ring("MIDDLE", leg);
         office.alerts += 1_000_000;
 
-        assertThat(alertsOfPayee(leg, Cutoff.NONE, format).exhibits()).hasSize(1);
+        assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
     }
 
     @Test
@@ -105,16 +103,12 @@ class OldAlertsTest {
     }
 
     private AccountAlerts.Page alertsOfPayee(Name id, Cutoff cutoff) {
-        return alertsOfPayee(id, cutoff, 5);
-    }
-
-    private AccountAlerts.Page alertsOfPayee(Name id, Cutoff cutoff, int format) {
         var file = fileOf(id);
         var payer = new Surroundings.Neighbour(account(file.transfer().payer()), Count.of(1), false, file);
         var paidBy = new Surroundings.Group(Surroundings.Tie.PAID_BY, Count.of(1), List.of(payer));
         var around = new Surroundings(account(file.transfer().payee()), null, List.of(paidBy));
         var moment = new Inquiries.Moment(office.position, office.position, 0, false, office.alerts, cutoff);
-        return office.await(done -> office.readers.accountAlerts.find(office.reads, around, moment, format, done));
+        return office.await(done -> office.readers.accountAlerts.find(office.reads, around, moment, done));
     }
 
     private static Surroundings.Thing account(Name name) {
