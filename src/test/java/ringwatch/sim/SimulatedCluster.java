@@ -102,7 +102,6 @@ final class SimulatedCluster {
                     saved -> onSeen(new Seen.Sent(List.of(RefusedIsNotSaved.asSent(saved.event())), null)));
         }
         start();
-        KnownBug.MustFail.checkAfterwards(this::healAndCheckSafety);
     }
 
     /** As between the start of an upgrade and its finish. Format 4 is only for what it leaves behind: see {@link LogOfFormat4}. */
@@ -144,10 +143,12 @@ final class SimulatedCluster {
     }
 
     void runFor(Duration duration) {
+        KnownBug.MustFail.checkAfterwards(this::healAndCheckSafety);
         scheduler.runFor(duration.toNanos());
     }
 
     void runUntil(String what, BooleanSupplier condition) {
+        KnownBug.MustFail.checkAfterwards(this::healAndCheckSafety);
         if (!scheduler.runUntil(condition, Nanos.millis(1), PATIENCE.toNanos())) {
             var statuses = hosts.stream().map(host -> "\n" + host.logMember.state() + " " + host.status());
             expect(false, "In the end " + what, witness.placement().copies(), statuses.toList());

@@ -186,11 +186,6 @@ public final class LocalCluster implements AutoCloseable {
         return client(settingsOf(node).withRetryFor(Duration.ZERO));
     }
 
-    /** Likewise, but it sends again what the node refuses, as any node may after a pause. */
-    public RingwatchClient patientClientOf(int node) {
-        return client(settingsOf(node));
-    }
-
     ClientSettings settingsOf(int node) {
         return ClientSettings.of(folder).withNodes(List.of(folder.url(folder.member(node))));
     }
