@@ -358,7 +358,7 @@ final class Parts {
         var archiveDesk = new ArchiveDesk(new ArchiveDesk.Node(
                 config.id().toString(), front, keepLoop, ledger, machine.log(), machine.disk(), inquiries, proposer));
         roomMaker = new RoomMaker(id, ledger, presence, checkpointer.eraser(), proposer);
-        operations = new OperationReporter(front, ledger, keyring, proposer);
+        operations = new OperationReporter(front, machine.disk(), keepLoop, ledger, keyring, proposer);
         controls = new NodeControls(
                 config,
                 keyring,

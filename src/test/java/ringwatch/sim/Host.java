@@ -111,6 +111,9 @@ final class Host {
     private SimulatedMachine machine;
     private @Nullable Node service;
 
+    /** The cluster's folder keeps it, so each start reads it. */
+    private @Nullable FolderSecrets rotated;
+
     Host(int id, Scheduler scheduler, Shape shape, ClusterConfig config, SimulatedNetwork network, SimulatedLog log) {
         this.id = id;
         this.scheduler = scheduler;
@@ -147,6 +150,7 @@ final class Host {
                                 this::spendOnAnswer,
                                 this::endCheck,
                                 seen -> observer.accept(seen)));
+                Optional.ofNullable(rotated).ifPresent(node::setFolderSecrets);
                 node.introduce(shape.added());
                 machine.handOnLate(starterStallNanos, node::start);
                 service = node;
@@ -249,7 +253,8 @@ final class Host {
     }
 
     void rotateAdminToken(String hash, long writtenMicros) {
-        Objects.requireNonNull(service).setFolderSecrets(new FolderSecrets(hash, writtenMicros, null));
+        rotated = new FolderSecrets(hash, writtenMicros, null);
+        Objects.requireNonNull(service).setFolderSecrets(rotated);
     }
 
     Optional<NodeStatus> status() {

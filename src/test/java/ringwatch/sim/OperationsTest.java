@@ -28,7 +28,6 @@ class OperationsTest {
     }
 
     @Test
-    @KnownBug("A loss is not listed if all nodes that were told of it stop before the log is back")
     void soTheyAreIfAllNodesRestartBeforeThat() {
         assertThat(authorsAfterAnOutage(true)).containsExactlyInAnyOrder("admin", "ada");
     }
