@@ -31,6 +31,11 @@ public record FollowUps(RingwatchClient client) {
                 object().put("outcome", "returned").put("id", returnId).put("amount", amount));
     }
 
+    /** Takes a return back. */
+    public CompletableFuture<Reply> returnRejected(String transfer, String returnId) {
+        return outcome(transfer, object().put("outcome", "return_rejected").put("id", returnId));
+    }
+
     /** NDJSON, or a pacs.002, pacs.004 or camt.056. The reply has a line for each, and one with 429 or 504 is to be sent again. */
     public CompletableFuture<Reply> outcomes(String contentType, byte[] body) {
         return client.call(Call.post("/v1/outcomes", contentType, body).asRepeatable());

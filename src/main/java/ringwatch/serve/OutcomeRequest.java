@@ -182,7 +182,7 @@ public final class OutcomeRequest {
                     .map(TransferFile::transfer)
                     .toList();
             if (known.isEmpty()) {
-                return Optional.of(new Fate.Unmatched("none is saved under that id"));
+                return Optional.of(new Fate.Unmatched(Sought.Choice.None.UNKNOWN.cause()));
             }
             return switch (line.sought.among(known, aliases)) {
                 case Sought.Choice.None(var cause) -> Optional.of(new Fate.Unmatched(cause));
@@ -208,6 +208,10 @@ public final class OutcomeRequest {
             return switch (verdict) {
                 case OutcomeRules.Verdict.Resent(var first) -> new Fate.Saved(first);
                 case OutcomeRules.Verdict.Contradicts(var cause) -> new Fate.Refused(cause);
+                case OutcomeRules.Verdict.NoSuchReturn _ -> new Fate.Unmatched("the payment has no such return");
+                case OutcomeRules.Verdict.New(var asTold)
+                when asTold.kind() == PaymentOutcome.Kind.RETURN_REJECTED && service.format() < 6 ->
+                    new Fate.Refused("a return can be taken back only after `upgrade --finish`");
                 case OutcomeRules.Verdict.New(var asTold) -> {
                     long paysMinor = paysMinor(asTold, file, history);
                     if (service.format() < 6

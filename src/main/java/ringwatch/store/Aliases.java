@@ -9,6 +9,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
@@ -58,6 +59,18 @@ public final class Aliases {
                         .map(digest -> factOf(keys, saved, ofOrigin(digest)));
     }
 
+    /** That by which a status finds the payment of a return that came in a pacs.004, from format 6. */
+    public static Optional<FactStore.Fact> factOfReturn(Keys keys, long position, PaymentOutcome outcome) {
+        return outcome.kind() == PaymentOutcome.Kind.RETURNED && outcome.message() != 0
+                ? Optional.of(
+                        factOf(keys, position, outcome.transfer(), ofReturn(outcome.message(), outcome.returnId())))
+                : Optional.empty();
+    }
+
+    public static Name ofReturn(long message, String returnId) {
+        return ofOrigin(Fingerprint.longDigest(message + "\nRtrId " + returnId));
+    }
+
     /** For one of the digests of a {@link Fingerprint.Origin}. */
     public static Name ofOrigin(long digest) {
         return ofDigest(" ", digest);
@@ -69,9 +82,15 @@ public final class Aliases {
     }
 
     public static FactStore.Fact factOf(Keys keys, Saved payment, Name alias) {
-        var id = ((Event.Payment) payment.event()).transfer().id();
-        return new FactStore.Fact(
-                keys.shard(alias), Table.ALIASES, FactKey.of(stem(alias), payment.position()), id.packed());
+        return factOf(
+                keys,
+                payment.position(),
+                ((Event.Payment) payment.event()).transfer().id(),
+                alias);
+    }
+
+    private static FactStore.Fact factOf(Keys keys, long position, Name id, Name alias) {
+        return new FactStore.Fact(keys.shard(alias), Table.ALIASES, FactKey.of(stem(alias), position), id.packed());
     }
 
     /** Leads to some of the payments, the newest among them, that an earlier release may have saved under their UETRs. It kept no {@code TxId}. */
@@ -92,10 +111,14 @@ public final class Aliases {
 
     /** The oldest first. */
     public static List<Name> of(Facts facts, int shard, Name alias, long through) {
+        return of(facts, shard, alias, through, MAX_IDS);
+    }
+
+    public static List<Name> of(Facts facts, int shard, Name alias, long through, int limit) {
         var ids = new LinkedHashSet<Name>();
         facts.scanNumbers(shard, Table.ALIASES, stem(alias), 0, through, (_, id) -> {
             ids.add(new Name(id));
-            return ids.size() < MAX_IDS;
+            return ids.size() < limit;
         });
         return List.copyOf(ids);
     }

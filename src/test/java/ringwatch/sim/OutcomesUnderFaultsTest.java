@@ -33,11 +33,13 @@ class OutcomesUnderFaultsTest {
     private static final List<Wish> WISHES = List.of(
             Wish.of(Kind.SETTLED),
             Wish.of(Kind.REJECTED),
-            new Wish(Kind.RETURNED, "all", 0, 0, ""),
-            new Wish(Kind.RETURNED, "a", 50_000, 0, ""),
-            new Wish(Kind.RETURNED, "b", 50_000, 0, ""),
-            new Wish(Kind.RETURNED, "b", 1, 0, ""),
-            new Wish(Kind.RETURNED, "c", 50_000, 0, ""));
+            new Wish(Kind.RETURNED, "all", 0, "", false),
+            new Wish(Kind.RETURNED, "a", 50_000, "", false),
+            new Wish(Kind.RETURNED, "b", 50_000, "", false),
+            new Wish(Kind.RETURNED, "b", 1, "", false),
+            new Wish(Kind.RETURNED, "c", 50_000, "", false),
+            new Wish(Kind.RETURN_REJECTED, "all", 0, "", false),
+            new Wish(Kind.RETURN_REJECTED, "a", 0, "", false));
 
     /** A longer search sets {@code -Dseeds}. */
     static LongStream seeds() {
@@ -78,8 +80,10 @@ class OutcomesUnderFaultsTest {
                     .doesNotHaveDuplicates();
             assertThat(outcomes.size() == 1 || outcomes.stream().noneMatch(it -> it.kind() == Kind.REJECTED))
                     .isTrue();
-            assertThat(outcomes.stream().mapToLong(PaymentOutcome::amountMinor).sum())
-                    .isLessThanOrEqualTo(100_000);
+            assertThat(outcomes.stream()
+                            .mapToLong(PaymentOutcome::returnedMinor)
+                            .sum())
+                    .isBetween(0L, 100_000L);
         }
     }
 
@@ -102,6 +106,27 @@ class OutcomesUnderFaultsTest {
 
         assertThat(decisions)
                 .containsExactly(Decision.HOLD, Decision.APPROVE, Decision.APPROVE, Decision.HOLD, Decision.APPROVE);
+        cluster.healAndCheck();
+    }
+
+    @Test
+    void itIsStrongAgainWhileAReturnThatMadeItWholeIsTakenBack() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+
+        var decisions = Stream.of(List.of(2, 7), List.of(3, 4, 8), List.of(3, 4, 8, 6), List.of(2, 8))
+                .map(chosen -> {
+                    var ring = cluster.openRing(3);
+                    tell(
+                            staff,
+                            ring.legs().getFirst(),
+                            chosen.stream().map(WISHES::get).toList(),
+                            _ -> {});
+                    cluster.runUntil("it is answered", staff::isIdle);
+                    return cluster.decide(cluster.leader(), ring.closingLeg()).decision();
+                });
+
+        assertThat(decisions).containsExactly(Decision.HOLD, Decision.HOLD, Decision.APPROVE, Decision.APPROVE);
         cluster.healAndCheck();
     }
 

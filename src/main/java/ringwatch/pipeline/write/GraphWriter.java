@@ -234,6 +234,7 @@ public final class GraphWriter {
             save(saved.position(), action);
         } else if (saved.event() instanceof Event.OutcomeTold(var outcome)) {
             OutcomeSink.factsOf(keys, saved.position(), outcome).forEach(this::addIfHeld);
+            Aliases.factOfReturn(keys, saved.position(), outcome).ifPresent(this::addIfHeld);
         } else {
             ReferenceData.addFacts(keys, saved, holdings::holds, batch);
         }

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import java.io.ByteArrayInputStream;
 import java.util.Currency;
 import java.util.List;
 import java.util.Objects;
@@ -23,11 +22,12 @@ import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.OutcomeRequest.Fate;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.Duplicates;
 import ringwatch.serve.casework.OutcomeRules;
 import ringwatch.serve.casework.Sought;
 import ringwatch.serve.iso.FollowUp;
-import ringwatch.serve.iso.FollowUpReader;
 import ringwatch.serve.iso.IdSpaces;
+import ringwatch.serve.iso.Totals;
 import ringwatch.store.Aliases;
 
 /** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
@@ -38,7 +38,7 @@ final class OutcomeRoutes {
     private static final int LINE_BYTES = 1024;
 
     /** A line, and why it is ignored if it is neither an outcome nor a report. */
-    private record Statement(OutcomeRequest.Line line, String whyIgnored) {}
+    record Statement(OutcomeRequest.Line line, String whyIgnored) {}
 
     private final Service service;
     private final EventParser parser;
@@ -74,24 +74,33 @@ final class OutcomeRoutes {
             if (named != null && !named.equals(id)) {
                 throw new BadInput("transfer", named, "the one in the path, or none");
             }
-            return fromJson(call, id, row);
+            return fromJson(call, id, row, duplicates());
         }));
     }
 
     private CompletionStage<Reply> ofMany(Call call) {
         if (call.body().type() != BodyType.XML) {
+            var duplicates = duplicates();
             return save(
-                    call, RequestRows.read(call, declared(), row -> fromJson(call, required(row, "transfer"), row)));
+                    call,
+                    RequestRows.read(
+                            call, declared(), row -> fromJson(call, required(row, "transfer"), row, duplicates)));
         }
         var document = call.body().take();
         return idPrefixes(call)
                 .thenCompose(prefixes -> idSpaces(call, prefixes))
                 .thenCompose(spaces -> {
-                    var rows = RequestRows.<Statement>ofValues();
-                    FollowUpReader.read(
-                            new ByteArrayInputStream(document), each -> rows.addValue(() -> fromXml(each, spaces)));
-                    return save(call, rows);
+                    var context =
+                            new FollowUp.Context(spaces, currency, parser.zone(), duplicates(), service.format() >= 6);
+                    var read = new FollowUpDocument(service, call, context, document);
+                    return read.rows()
+                            .thenCompose(rows -> save(call, rows))
+                            .thenApply(reply -> reply.with(Totals.header(read.mismatches())));
                 });
+    }
+
+    private Duplicates duplicates() {
+        return DuplicateCodes.in(service.rules());
     }
 
     private Declarations declared() {
@@ -141,15 +150,16 @@ final class OutcomeRoutes {
                 });
     }
 
-    private Statement fromJson(Call call, String transfer, Fields row) {
+    private Statement fromJson(Call call, String transfer, Fields row, Duplicates duplicates) {
         var kind = Choices.one("outcome", row.get("outcome"), List.of(PaymentOutcome.Kind.values()));
         long amountMinor = parser.amountIfAny(row);
         var reason = Objects.requireNonNullElse(row.get("reason"), "");
         if (reason.length() > MAX_REASON_CHARS || !BadInput.shown(reason).equals(reason)) {
             throw new BadInput("reason", reason, "a code of up to " + MAX_REASON_CHARS + " characters");
         }
-        var returnId = kind == PaymentOutcome.Kind.RETURNED ? Names.id("id", required(row, "id")) : "";
-        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, 0, reason);
+        boolean isOfReturn = kind == PaymentOutcome.Kind.RETURNED || kind == PaymentOutcome.Kind.RETURN_REJECTED;
+        var returnId = isOfReturn ? Names.id("id", required(row, "id")) : "";
+        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, reason, duplicates.areMeantBy(reason));
         var sought = new Sought.ById(Name.of(call.idPrefix() + transfer), account(row, "payer"), account(row, "payee"));
         return new Statement(new OutcomeRequest.Line(sought, wish, null), "");
     }
@@ -159,20 +169,7 @@ final class OutcomeRoutes {
         return text == null || text.isBlank() || NonValues.isNone(text) ? null : Name.of(Names.anyAccount(field, text));
     }
 
-    private Statement fromXml(FollowUp source, IdSpaces spaces) {
-        source.obstacle().ifPresent(cause -> {
-            throw unmatched(cause);
-        });
-        var wish = source.outcome(currency).orElse(null);
-        var report = source.fraudReason()
-                .map(code -> "Recalled with the reason " + code)
-                .orElse(null);
-        return new Statement(
-                new OutcomeRequest.Line(source.soughtIn(spaces, currency), wish, report),
-                wish == null ? source.whyNoOutcome() : "");
-    }
-
-    private static Problem unmatched(String cause) {
+    static Problem unmatched(String cause) {
         return new Problem(404, "transfer: none matches, because " + cause);
     }
 

@@ -142,9 +142,19 @@ final class RequestRows<T> {
         add(_ -> null, parse);
     }
 
+    void addFault(Problem fault) {
+        addValue(() -> {
+            throw fault;
+        });
+    }
+
+    static Problem tooMany() {
+        return new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several requests");
+    }
+
     private void add(Fields asFarAsRead, Supplier<T> parse) {
         if (lines.size() == Intake.MAX_EVENTS) {
-            throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several requests");
+            throw tooMany();
         }
         Problem fault = null;
         try {

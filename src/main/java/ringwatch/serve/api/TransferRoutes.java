@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -27,6 +28,7 @@ import ringwatch.serve.Service;
 import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Pacs008Reader;
+import ringwatch.serve.iso.Totals;
 
 /** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
 final class TransferRoutes {
@@ -68,7 +70,7 @@ final class TransferRoutes {
         var parse = new OldResends(parser, "", false, 0);
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
             inJson(RequestRows.read(BodyType.JSON, json, Schema.TRANSFER, Declarations.NONE, parse), outcomes, "");
-            var _ = readXml(xml, RequestRows.of(parse)).apply(outcomes);
+            var _ = readXml(xml, RequestRows.of(parse), null).apply(outcomes);
         }
     }
 
@@ -96,12 +98,11 @@ final class TransferRoutes {
         var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), fieldNames.position());
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(resends);
-            var inXml = readXml(call.body().take(), batch);
-            return decide(
-                    call,
-                    resends,
+            var reply = readXml(
+                    call.body().take(),
                     batch,
-                    wantsXml(call) ? inXml : outcomes -> inJson(batch, outcomes, call.idPrefix()));
+                    wantsXml(call) ? null : outcomes -> inJson(batch, outcomes, call.idPrefix()));
+            return decide(call, resends, batch, reply);
         }
         var batch = RequestRows.read(call, declarations.of(fieldNames), resends);
         return decide(call, resends, batch, outcomes -> inJson(batch, outcomes, call.idPrefix()));
@@ -167,22 +168,28 @@ final class TransferRoutes {
                                 .isPresent());
     }
 
-    /** Adds the message's transactions to the batch, and returns the way to answer them with a pacs.002. */
-    private Function<List<Outcome>, Reply> readXml(byte[] message, RequestRows<Transfer> batch) {
+    /** Adds the message's transactions to the batch, and returns the way to answer them: with a pacs.002, unless one for JSON is given. */
+    private Function<List<Outcome>, Reply> readXml(
+            byte[] message, RequestRows<Transfer> batch, @Nullable Function<List<Outcome>, Reply> inJson) {
         var items = new ArrayList<Item>();
-        int version = Pacs008Reader.read(new ByteArrayInputStream(message), parser, item -> {
+        var summary = Pacs008Reader.read(new ByteArrayInputStream(message), parser, item -> {
             items.add(item);
             batch.add(item);
         });
-        return outcomes -> {
+        Function<List<Outcome>, Reply> inXml = outcomes -> {
             var id = Pacs002Writer.newId();
             long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
             var statuses =
                     batch.results(outcomes.stream().map(OutcomeViews::status).toList(), OutcomeViews::status);
             var out = new ByteArrayOutputStream();
-            Pacs002Writer.write(new Pacs002Writer.Report(id, nowMicros, version, items), statuses, out);
+            Pacs002Writer.write(
+                    new Pacs002Writer.Report(id, nowMicros, summary.version(), items, summary.mismatches()),
+                    statuses,
+                    out);
             return Reply.ok(Reply.XML, out.toByteArray());
         };
+        return Objects.requireNonNullElse(inJson, inXml)
+                .andThen(reply -> reply.with(Totals.header(summary.mismatches())));
     }
 
     private static boolean wantsXml(Call call) {

@@ -55,6 +55,7 @@ public final class Readers {
         accountAlerts.serve(answers);
         CaseStatus.serve(archive, answers);
         Oversight.serve(archive, answers);
+        Bulks.serve(archive, answers);
         OutcomeFeed.serve(archive, answers);
         DueTransfers.serve(archive, answers);
         CaseFile.serve(archive, answers);

@@ -25,6 +25,8 @@ public interface Sought {
         record Several(List<Name> ids) implements Choice {}
 
         record None(String cause) implements Choice {
+            public static final None UNKNOWN = new None("none is saved under that id");
+
             public static None hasAnother(String fact) {
                 return new None("the one with that id has another " + fact);
             }

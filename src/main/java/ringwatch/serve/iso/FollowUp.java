@@ -1,20 +1,28 @@
 package ringwatch.serve.iso;
 
+import java.math.BigDecimal;
+import java.time.ZoneId;
 import java.util.Currency;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
+import ringwatch.base.input.NonValues;
+import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Transfer;
+import ringwatch.serve.casework.Duplicates;
 import ringwatch.serve.casework.OutcomeRules;
 import ringwatch.serve.casework.Sought;
+import ringwatch.store.Aliases;
 
-/** One transaction of a status report, a return or a recall. Asking for what it does not say rightly throws {@link BadInput}. */
+/** One transaction or group of a status report, a return or a recall. Asking for what it does not say rightly throws {@link BadInput}. */
 public final class FollowUp {
     /** The kinds of message. */
     public enum Kind {
@@ -39,6 +47,14 @@ public final class FollowUp {
         }
     }
 
+    /**
+     * Who sent it, and to what cluster.
+     *
+     * @param keepsMessages the format in force saves which message a return came in
+     */
+    public record Context(
+            IdSpaces spaces, Currency currency, ZoneId zone, Duplicates duplicates, boolean keepsMessages) {}
+
     /** Of a header, a group or a transaction. */
     static final List<String> PATHS = Stream.of(
                     Stream.of(
@@ -48,7 +64,13 @@ public final class FollowUp {
                             "TtlRtrdIntrBkSttlmAmt",
                             "OrgnlMsgId",
                             "OrgnlMsgNmId",
+                            "OrgnlCreDtTm",
+                            "OrgnlNbOfTxs",
+                            "OrgnlCtrlSum",
+                            "NbOfTxsPerSts/DtldNbOfTxs",
+                            "NbOfTxsPerSts/DtldSts",
                             "GrpSts",
+                            "OrgnlInstrId",
                             "OrgnlGrpInf/OrgnlMsgId",
                             "OrgnlGrpInf/OrgnlMsgNmId",
                             "OrgnlUETR",
@@ -70,6 +92,9 @@ public final class FollowUp {
     /** An MT103 with any other ending may be a return. */
     private static final Pattern PAYMENT = Pattern.compile("(?i)pacs\\.?008.*|MT ?103\\W?(STP|REMIT)?");
 
+    private static final Pattern RETURN = Pattern.compile("(?i)pacs\\.?004.*");
+    private static final List<String> SETTLEMENTS = List.of("ACSC", "ACCC");
+
     /** With these, a node's own report rejects a message. The transfer that has its id, if any, stands. */
     private static final Set<String> OWN_REFUSALS = Set.of("conflict", "refused", "invalid");
 
@@ -82,34 +107,111 @@ public final class FollowUp {
     private final Elements own;
     private final int number;
 
+    /** For a group, the transactions that may belong to it. */
+    private final List<FollowUp> listed;
+
     FollowUp(Kind kind, String element, Elements header, List<Elements> groups, Elements own, int number) {
+        this(kind, element, header, groups, own, number, List.of());
+    }
+
+    private FollowUp(
+            Kind kind,
+            String element,
+            Elements header,
+            List<Elements> groups,
+            Elements own,
+            int number,
+            List<FollowUp> listed) {
         this.kind = kind;
         this.element = element;
         this.header = header;
         this.groups = groups;
         this.own = own;
         this.number = number;
+        this.listed = listed;
     }
 
-    /** Why it can be about no saved payment, whatever ids those have. */
-    public Optional<String> obstacle() {
-        if (kind == Kind.UNREAD) {
-            throw new BadInput(BadInput.shown(element) + ": not read, expected " + FollowUpReader.A_MESSAGE);
+    /** Empty if the group says nothing that the lines of its report's transactions do not answer. */
+    static Optional<FollowUp> ofGroup(
+            Kind kind, String element, Elements header, Elements group, List<FollowUp> transactions) {
+        var listed = transactions.stream().filter(it -> it.mayBelongTo(group)).toList();
+        var it = new FollowUp(kind, element, header, List.of(group), Elements.NONE, 1, listed);
+        var status = Objects.requireNonNullElse(group.first("GrpSts"), "");
+        boolean isFinal = status.equals("RJCT") || SETTLEMENTS.contains(status);
+        boolean onlyHeadsOthers = kind == Kind.STATUS && status.isEmpty() && !transactions.isEmpty();
+        return Optional.of(it)
+                .filter(_ -> isFinal || it.hasUnlistedRejections() || (listed.isEmpty() && !onlyHeadsOthers));
+    }
+
+    private boolean mayBelongTo(Elements group) {
+        var message = own.first("OrgnlGrpInf/OrgnlMsgId");
+        return message == null || NonValues.isNone(message) || message.equals(group.first("OrgnlMsgId"));
+    }
+
+    /** By the numbers that a group which is not rejected whole gives for each status. */
+    private boolean hasUnlistedRejections() {
+        var statuses = groups.getFirst().readable("NbOfTxsPerSts/DtldSts");
+        var numbers = groups.getFirst().readable("NbOfTxsPerSts/DtldNbOfTxs");
+        long rejected = listed.stream()
+                .filter(it -> "RJCT".equals(it.own.first("TxSts")))
+                .count();
+        return !"RJCT".equals(groups.getFirst().first("GrpSts"))
+                && IntStream.range(0, Math.min(statuses.size(), numbers.size()))
+                        .filter(i -> statuses.get(i).text().equals("RJCT"))
+                        .mapToObj(i -> Totals.number(numbers.get(i).text()).orElse(BigDecimal.ZERO))
+                        .anyMatch(stated -> stated.compareTo(BigDecimal.valueOf(rejected)) > 0);
+    }
+
+    /** For a group whose one status holds for all of a message's payments that are not listed. */
+    public Optional<Bulk> bulk(Context context) {
+        if (kind != Kind.STATUS || own != Elements.NONE || groups.isEmpty()) {
+            return Optional.empty();
         }
-        return messageKinds()
-                .filter(name -> !PAYMENT.matcher(name).matches())
-                .findFirst()
+        var group = groups.getFirst();
+        var message = group.id("OrgnlMsgId");
+        boolean isKnown = message.isPresent() && otherKind().isEmpty();
+        if (List.of("", "PART").contains(status()) || hasUnlistedRejections() || (!isKnown && listed.isEmpty())) {
+            return Optional.empty();
+        }
+        return Optional.of(new Bulk(
+                message.filter(_ -> isKnown),
+                Identity.seconds(group.first("OrgnlCreDtTm"), context.zone),
+                Totals.number(group.first("OrgnlNbOfTxs")),
+                Totals.number(group.first("OrgnlCtrlSum"))
+                        .map(sum -> sum.movePointRight(context.currency.getDefaultFractionDigits())),
+                listed,
+                listed.stream()
+                        .anyMatch(
+                                it -> !status().equals("RJCT") || it.ownGroups().size() == 1),
+                context.spaces));
+    }
+
+    /** Why it is {@linkplain #soughtIn sought} nowhere. */
+    public String obstacle() {
+        var messages = messages();
+        if (own == Elements.NONE && !groups.isEmpty() && hasUnlistedRejections()) {
+            return "its NbOfTxsPerSts has rejections that the report does not list";
+        }
+        return otherKind()
+                .filter(_ -> !rejectsAReturn())
                 .map(name -> "it is about a " + BadInput.shown(name) + ", and not about a pacs.008")
-                .or(this::lackOfIds);
+                .orElse("it has neither OrgnlUETR nor OrgnlTxId, and no other id finds a transfer"
+                        + (messages.size() == 1 ? " of the message " + BadInput.shown(messages.getFirst()) : ""));
     }
 
-    private boolean hasId() {
-        return own.id("OrgnlUETR").isPresent() || own.id("OrgnlTxId").isPresent();
+    private Optional<String> otherKind() {
+        return messageKinds().filter(name -> !PAYMENT.matcher(name).matches()).findFirst();
     }
 
-    /** Payers reuse an end-to-end id, so it takes the amount too. */
-    private boolean hasOnlyPlace() {
-        return !hasId() && messages().size() == 1 && endToEnd().isPresent() && amount().isPresent();
+    private boolean isAboutAReturn() {
+        var kinds = messageKinds().toList();
+        return kinds.isEmpty()
+                ? own.id("OrgnlInstrId").filter(EndToEndSearch::isOfPixReturn).isPresent()
+                : kinds.stream().allMatch(RETURN.asMatchPredicate());
+    }
+
+    private boolean rejectsAReturn() {
+        return kind == Kind.STATUS && isAboutAReturn() && isRejection();
     }
 
     /** Translation from MT cuts an id short, and ends it with a plus. */
@@ -121,27 +223,70 @@ public final class FollowUp {
         return own.one("OrgnlIntrBkSttlmAmt").or(() -> own.one("OrgnlTxRef/IntrBkSttlmAmt"));
     }
 
-    private Optional<String> lackOfIds() {
-        if (hasId() || hasOnlyPlace()) {
+    /** Its payment. Empty if it can be about no saved one, whatever ids those have. */
+    public Optional<Sought> soughtIn(Context context) {
+        if (kind == Kind.UNREAD) {
+            throw new BadInput(BadInput.shown(element) + ": not read, expected " + FollowUpReader.A_MESSAGE);
+        } else if (rejectsAReturn()) {
+            return soughtByReturn(context);
+        } else if (otherKind().isPresent()) {
             return Optional.empty();
         }
-        var messages = messages();
-        return Optional.of("it has neither OrgnlUETR nor OrgnlTxId, and no other id finds a transfer"
-                + (messages.size() == 1 ? " of the message " + BadInput.shown(messages.getFirst()) : ""));
-    }
-
-    /** Its payment, for a sender with these id spaces. */
-    public Sought soughtIn(IdSpaces spaces, Currency currency) {
         var original = new Original(
                 own.id("OrgnlUETR"),
                 own.id("OrgnlTxId"),
                 endToEnd(),
                 messages(),
-                amount().map(stated -> isIn(currency, stated) ? Amounts.parse(stated.text(), currency) : 0),
+                amountMinor(context.currency),
                 StatedAccount.of(Party.PAYER, own),
                 StatedAccount.of(Party.PAYEE, own),
                 stake());
-        return hasOnlyPlace() ? new PlaceSearch(original, spaces) : new OriginalSearch(original, spaces);
+        return search(original, own.id("OrgnlInstrId"), context.spaces);
+    }
+
+    /** Its message, amount and accounts are the return's, and so may be its {@code TxId} and {@code InstrId}. */
+    private Optional<Sought> soughtByReturn(Context context) {
+        var uetr = own.id("OrgnlUETR");
+        var original = new Original(
+                uetr,
+                own.id("OrgnlTxId").filter(_ -> uetr.isEmpty()),
+                endToEnd(),
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Original.Stake.LEAVES_IT_STANDING);
+        var ofPayment = search(original, Optional.empty(), context.spaces);
+        var aliases = returnIds().stream()
+                .map(id -> Aliases.ofReturn(messageOfReturn(), id))
+                .toList();
+        return aliases.isEmpty()
+                ? ofPayment
+                : Optional.of(new ReturnSearch(aliases, ofPayment, original, context.spaces));
+    }
+
+    private static Optional<Sought> search(Original original, Optional<String> instruction, IdSpaces spaces) {
+        return original.ids().isEmpty()
+                ? EndToEndSearch.of(original, instruction, spaces)
+                : Optional.of(new OriginalSearch(original, spaces));
+    }
+
+    /** 0 if it is in another currency. */
+    private Optional<Long> amountMinor(Currency currency) {
+        return amount().map(stated -> isIn(currency, stated) ? Amounts.parse(stated.text(), currency) : 0);
+    }
+
+    private List<String> returnIds() {
+        return Stream.of("OrgnlTxId", "OrgnlInstrId")
+                .flatMap(path -> own.id(path).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Of a status. 0 if it names none or several. */
+    private long messageOfReturn() {
+        var messages = messages();
+        return messages.size() == 1 ? Fingerprint.longDigest(messages.getFirst()) : 0;
     }
 
     private Original.Stake stake() {
@@ -184,12 +329,13 @@ public final class FollowUp {
     }
 
     /** Nothing if it tells of none. */
-    public Optional<OutcomeRules.Wish> outcome(Currency currency) {
-        var reason = Stream.concat(
-                        reasons().filter(OutcomeRules::meansDuplicate),
-                        explanations().filter(OutcomeRules::tellsOfDuplicate))
-                .findFirst()
-                .or(() -> reasons().findFirst().filter(code -> code.length() <= MAX_REASON_CHARS))
+    public Optional<OutcomeRules.Wish> outcome(Context context) {
+        var currency = context.currency;
+        // A copy of a whole message may be turned away for its first transaction.
+        var ofCopy = Stream.concat(Stream.of(this), listed.stream().filter(_ -> isRejection()))
+                .flatMap(it -> it.reasonsOfACopy(context.duplicates))
+                .findFirst();
+        var reason = ofCopy.or(() -> reasons().findFirst().filter(code -> code.length() <= MAX_REASON_CHARS))
                 .orElse("");
         if (kind == Kind.RETURN) {
             var returned = own.one("RtrdIntrBkSttlmAmt")
@@ -203,18 +349,36 @@ public final class FollowUp {
             long kept = sum("ChrgsInf/Amt", currency) - sum("CompstnAmt", currency);
             return Optional.of(new OutcomeRules.Wish(
                     PaymentOutcome.Kind.RETURNED,
-                    returnId(),
+                    List.of(returnId()),
                     Amounts.parse(returned.text(), currency),
                     kept,
                     reason,
+                    ofCopy.isPresent(),
                     own.id("RtrId").isEmpty(),
-                    null));
+                    header.id("MsgId")
+                            .filter(_ -> context.keepsMessages)
+                            .map(Fingerprint::longDigest)
+                            .orElse(0L)));
+        } else if (rejectsAReturn()) {
+            return Optional.of(new OutcomeRules.Wish(
+                    PaymentOutcome.Kind.RETURN_REJECTED,
+                    returnIds(),
+                    amountMinor(currency).orElse(0L),
+                    0,
+                    reason,
+                    ofCopy.isPresent(),
+                    !messages().isEmpty(),
+                    messageOfReturn()));
+        } else if (isRejection()) {
+            return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, reason, ofCopy.isPresent()));
         }
-        if (isRejection()) {
-            return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, 0, reason));
-        }
-        return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.SETTLED, "", 0, 0, reason))
-                .filter(_ -> List.of("ACSC", "ACCC").contains(status()));
+        return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.SETTLED, "", 0, reason, false))
+                .filter(_ -> SETTLEMENTS.contains(status()));
+    }
+
+    private Stream<String> reasonsOfACopy(Duplicates duplicates) {
+        return Stream.concat(
+                reasons().filter(duplicates::areMeantBy), explanations().filter(Duplicates::areToldOfIn));
     }
 
     /** For a recall, the first of its reasons that means fraud. */
@@ -277,20 +441,6 @@ public final class FollowUp {
                                 .filter(it -> it.text().equals(status))
                                 .isPresent());
         return Stream.concat(Stream.of(own), alike);
-    }
-
-    /** Those of the groups that need no line of their own beside this transaction's. A rejection needs one unless it is surely this one's. */
-    List<Elements> groupsAnswered() {
-        try {
-            var candidates = ownGroups();
-            return candidates.stream()
-                    .filter(group -> candidates.size() == 1
-                            || group.all("GrpSts").stream()
-                                    .noneMatch(it -> it.text().equals("RJCT")))
-                    .toList();
-        } catch (BadInput _) {
-            return List.of(); // Its own line gives the fault.
-        }
     }
 
     /** All that it could belong to. */

@@ -2,7 +2,6 @@ package ringwatch.serve.iso;
 
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,7 +31,7 @@ public final class FollowUpReader {
     }
 
     /**
-     * Hands over the transactions in order. A message or a group that lists none counts as one, and so does any other message. A later part of the document
+     * Hands over the transactions in order. A message that lists none, or a group that says more than they do, counts as one, and so does any other message. A later part of the document
      * may still turn out bad, so act on them only after this returns.
      *
      * @throws BadInput if the document is not well formed, or holds no such message
@@ -73,7 +72,7 @@ public final class FollowUpReader {
             throws XMLStreamException {
         var header = Elements.NONE;
         var groups = new ArrayList<Elements>();
-        var answered = new HashSet<Elements>();
+        var transactions = new ArrayList<FollowUp>();
         int number = 0;
         while (xml.nextChild()) {
             switch (xml.getLocalName()) {
@@ -89,7 +88,7 @@ public final class FollowUpReader {
                     var own = Elements.read(xml, FollowUp.PATHS);
                     totals.add(own.first(kind == FollowUp.Kind.RETURN ? "RtrdIntrBkSttlmAmt" : "OrgnlIntrBkSttlmAmt"));
                     var listed = new FollowUp(kind, name, header, groups, own, ++number);
-                    answered.addAll(listed.groupsAnswered());
+                    transactions.add(listed);
                     each.accept(listed);
                 }
                 case "Undrlyg" -> {
@@ -100,12 +99,7 @@ public final class FollowUpReader {
             }
         }
         for (var group : groups) {
-            boolean saysNothing = kind == FollowUp.Kind.STATUS
-                    && number > 0
-                    && group.all("GrpSts").isEmpty();
-            if (!answered.contains(group) && !saysNothing) {
-                each.accept(new FollowUp(kind, name, header, List.of(group), Elements.NONE, 1));
-            }
+            FollowUp.ofGroup(kind, name, header, group, transactions).ifPresent(each);
         }
         if (number == 0 && groups.isEmpty()) {
             each.accept(new FollowUp(kind, name, header, groups, Elements.NONE, 1));

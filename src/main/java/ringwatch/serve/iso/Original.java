@@ -63,6 +63,14 @@ record Original(
         return Optional.of("TxId").filter(_ -> hasAnotherTxId(saved, id) && !mayBeOfACopy);
     }
 
+    /** For a transfer that its return has led to. */
+    Optional<String> differenceFromReturned(Transfer saved) {
+        var id = saved.id().toString();
+        boolean differs =
+                uetr.isPresent() && saved.print().isOfUetr() && !hasUetr(id.substring(id.lastIndexOf(':') + 1));
+        return Optional.of("UETR").filter(_ -> differs);
+    }
+
     /**
      * Whether enough agrees, of a transfer in which nothing differs.
      *

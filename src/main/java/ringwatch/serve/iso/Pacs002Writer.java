@@ -27,8 +27,14 @@ public final class Pacs002Writer {
      * The report's own header, and what it answers.
      *
      * @param version that of the pacs.008
+     * @param mismatches of its header. A report on several messages has no place for them
      */
-    public record Report(String id, long createdMicros, int version, List<Item> items) {
+    public record Report(
+            String id, long createdMicros, int version, List<Item> items, List<Totals.Mismatch> mismatches) {
+        public Report(String id, long createdMicros, int version, List<Item> items) {
+            this(id, createdMicros, version, items, List.of());
+        }
+
         /** For a transfer of which only the id is known. That is its UETR if it can be one, and else its {@code TxId}. */
         public static Report onSaved(String id, long createdMicros, String transferId) {
             var part = UETR.matcher(References.uetr(transferId)).matches() ? Part.UETR : Part.TRANSACTION_ID;
@@ -93,12 +99,17 @@ public final class Pacs002Writer {
         boolean isOfOneMessage = report.isOfOneMessage();
         if (isOfOneMessage) {
             original("OrgnlGrpInfAndSts", report.items().getFirst().message());
+            for (var mismatch : report.mismatches()) {
+                reason("Cd", mismatch.isOfCount() ? "AM18" : "AM10", mismatch.text());
+            }
+            xml.writeEndElement();
         }
         for (int i = 0; i < statuses.size(); i++) {
             var item = report.items().get(i);
             xml.writeStartElement("TxInfAndSts");
             if (!isOfOneMessage) {
                 original("OrgnlGrpInf", item.message());
+                xml.writeEndElement();
             }
             if (item instanceof Transaction transaction) {
                 references(transaction.parts());
@@ -110,11 +121,11 @@ public final class Pacs002Writer {
         xml.close();
     }
 
+    /** Leaves the element open. */
     private void original(String name, Message message) throws XMLStreamException {
         xml.writeStartElement(name);
         element("OrgnlMsgId", Objects.requireNonNullElse(reference(message.id()), "NOTPROVIDED"));
         element("OrgnlMsgNmId", Objects.requireNonNullElse(reference(message.type()), "NOTPROVIDED"));
-        xml.writeEndElement();
     }
 
     private void references(Parts parts) throws XMLStreamException {
@@ -129,11 +140,15 @@ public final class Pacs002Writer {
 
     private void status(Status status) throws XMLStreamException {
         element("TxSts", status.code().name());
+        reason("Prtry", status.reason(), status.details());
+    }
+
+    private void reason(String kind, String code, String details) throws XMLStreamException {
         xml.writeStartElement("StsRsnInf");
         xml.writeStartElement("Rsn");
-        element("Prtry", status.reason());
+        element(kind, code);
         xml.writeEndElement();
-        details(status.details());
+        details(details);
         xml.writeEndElement();
     }
 

@@ -53,8 +53,8 @@ public final class Pacs008Reader {
      * @param parser says which transactions are equal, however they are spelled
      * @throws BadInput if the document is not well formed, or holds no pacs.008 with a transaction
      */
-    public static int read(InputStream document, EventParser parser, Consumer<Item> each) {
-        return read(document, parser, _ -> true, each).version;
+    public static Summary read(InputStream document, EventParser parser, Consumer<Item> each) {
+        return read(document, parser, _ -> true, each);
     }
 
     /**

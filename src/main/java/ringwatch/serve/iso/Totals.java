@@ -1,19 +1,20 @@
 package ringwatch.serve.iso;
 
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.input.BadInput;
 
 /** Counts and adds up one message's transactions, to compare them with what a header states. */
 public final class Totals {
     /** The reply's header that tells of a mismatch. */
-    public static final String HEADER = "Ringwatch-Totals";
-
-    /** How that header begins if transactions may be missing. */
-    public static final String SHORT = "short";
+    private static final String HEADER = "Ringwatch-Totals";
 
     private static final Pattern NUMBER = Pattern.compile("\\+?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})");
 
@@ -24,16 +25,16 @@ public final class Totals {
      */
     public record Mismatch(int line, String element, boolean isShort, String stated, String found) {
         /** For {@link #HEADER}: the first that is short, or else the first. */
-        public static Optional<Mismatch> worstOf(List<Mismatch> all) {
+        static Optional<Mismatch> worstOf(List<Mismatch> all) {
             return all.stream().min(Comparator.comparing(it -> !it.isShort));
         }
 
-        public boolean isOfCount() {
+        boolean isOfCount() {
             return element.endsWith("NbOfTxs");
         }
 
         public String text() {
-            return (isShort ? SHORT : "wrong") + "; the message at line " + line + " has " + element + " " + stated
+            return (isShort ? "short" : "wrong") + "; the message at line " + line + " has " + element + " " + stated
                     + ", and its transactions come to " + found;
         }
     }
@@ -47,6 +48,19 @@ public final class Totals {
     /** For the message that starts at this line. */
     Totals(int line) {
         this.line = line;
+    }
+
+    /** For a reply. Empty if all totals are right. */
+    public static Map<String, String> header(List<Mismatch> all) {
+        return Mismatch.worstOf(all).map(it -> Map.of(HEADER, it.text())).orElse(Map.of());
+    }
+
+    /** For a command that has sent a file. It notes each, and then throws {@link BadInput} if transactions may be missing. */
+    public static void report(Path file, List<Mismatch> all, Consumer<String> notes) {
+        all.forEach(it -> notes.accept(file + ": totals " + it.text()));
+        if (all.stream().anyMatch(Mismatch::isShort)) {
+            throw new BadInput(file + " may lack transactions. All that it holds were sent");
+        }
     }
 
     static Optional<BigDecimal> number(@Nullable String text) {

@@ -1,24 +1,20 @@
 package ringwatch.tools.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import ringwatch.client.Call;
 import ringwatch.client.FollowUps;
+import ringwatch.serve.iso.Totals;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.dataset.OutcomeFile;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -26,7 +22,6 @@ import tools.jackson.databind.JsonNode;
         description =
                 "Sends what became of payments, and prints one JSON line for each. Sending a file again is harmless.")
 final class OutcomesCommand extends Printing implements Callable<Integer> {
-    private static final int LINES_PER_CALL = 2000;
     private static final int MAX_TRIES = 10;
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -39,7 +34,7 @@ final class OutcomesCommand extends Printing implements Callable<Integer> {
             description = "Holds a bank's token. Default: the admin token in DIR.")
     private @Nullable Path tokenFile;
 
-    @Parameters(paramLabel = "FILE", description = "NDJSON, or with the ending .xml a pacs.002, pacs.004 or camt.056.")
+    @Parameters(paramLabel = "FILE", description = "NDJSON, or pacs.002, pacs.004 or camt.056. Plain or .gz.")
     private Path file = Path.of("");
 
     private boolean anyFailed;
@@ -48,18 +43,8 @@ final class OutcomesCommand extends Printing implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (var client = dir.connectAs(tokenFile)) {
             var calls = new FollowUps(client);
-            if (file.toString().toLowerCase(Locale.ROOT).endsWith(".xml")) {
-                send(calls, Call.XML, Files.readAllBytes(file));
-            } else {
-                // The bytes stay as they are, for the node to judge line by line.
-                try (var lines = Files.lines(file, ISO_8859_1)) {
-                    for (var parts = lines.gather(Gatherers.windowFixed(LINES_PER_CALL))
-                                    .iterator();
-                            parts.hasNext(); ) {
-                        send(calls, Call.NDJSON, String.join("\n", parts.next()).getBytes(ISO_8859_1));
-                    }
-                }
-            }
+            var mismatches = OutcomeFile.send(file, (type, body) -> send(calls, type, body));
+            Totals.report(file, mismatches, err()::println);
         }
         return anyFailed ? 1 : 0;
     }

@@ -19,6 +19,7 @@ import ringwatch.base.input.Names;
 import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs008Reader;
 import ringwatch.serve.iso.Relayed;
+import ringwatch.serve.iso.Totals;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads a file of live transfers as JSON: CSV, NDJSON or pacs.008, told apart by its name or first character. */
@@ -181,12 +182,13 @@ final class TransferReader {
         }
         var numbers = new AtomicLong();
         try (var in = file.open()) {
-            Pacs008Reader.read(
+            var summary = Pacs008Reader.read(
                     in,
                     parser,
                     mayRecur,
                     item -> each.accept(
                             relayed(file.path() + ": transaction " + numbers.incrementAndGet() + ": ", item)));
+            Totals.report(file.path(), summary.mismatches(), notes);
         }
     }
 

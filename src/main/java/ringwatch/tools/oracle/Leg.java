@@ -48,7 +48,8 @@ final class Leg implements Step {
 
     /** It adds the returns up itself, and does not take the event's word that it undoes the transfer. */
     void conclude(long at, PaymentOutcome outcome) {
-        returned += outcome.amountMinor();
+        returned +=
+                outcome.kind() == PaymentOutcome.Kind.RETURN_REJECTED ? -outcome.amountMinor() : outcome.amountMinor();
         wasRejectedByABank |= outcome.kind() == PaymentOutcome.Kind.REJECTED;
         if (outcomes == null) {
             outcomes = new TreeMap<>();

@@ -86,9 +86,10 @@ final class WaysInBenchmark {
         var batch = RequestRows.of(new OldResends(PARSER, "BANK:", false, 0));
         var items = new ArrayList<Item>();
         int version = Pacs008Reader.read(new ByteArrayInputStream(body), PARSER, item -> {
-            items.add(item);
-            batch.add(item);
-        });
+                    items.add(item);
+                    batch.add(item);
+                })
+                .version();
         var out = new ByteArrayOutputStream();
         var statuses = outcomes(batch).map(OutcomeViews::status).toList();
         Pacs002Writer.write(new Pacs002Writer.Report("R", 0, version, items), statuses, out);

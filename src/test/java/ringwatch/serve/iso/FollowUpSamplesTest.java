@@ -45,9 +45,8 @@ class FollowUpSamplesTest {
                 parser,
                 item -> saved.add(((Transaction) item).identify(parser.transfer(item), parser, "")));
         var id = saved.getFirst().id();
-        var sought = followUp.soughtIn(new IdSpaces(List.of(""), List.of()), currency);
+        var sought = followUp.soughtIn(Messages.context(List.of(""), currency)).orElseThrow();
 
-        assertThat(followUp.obstacle()).isEmpty();
         assertThat(sought.ids().contains(id)
                         && sought.among(saved.subList(0, 1), Map.of()).equals(new Sought.Choice.One(id)))
                 .isEqualTo(matches);
@@ -67,7 +66,7 @@ class FollowUpSamplesTest {
     })
     void tellsItsOutcome(String name, Currency currency, @Nullable String expected) throws IOException {
         assertThat(read(name)
-                        .outcome(currency)
+                        .outcome(Messages.context(List.of(""), currency))
                         .map(wish -> (wish.kind() + " " + wish.amountMinor() + " " + wish.reason()).strip()))
                 .isEqualTo(Optional.ofNullable(expected));
     }
@@ -75,7 +74,11 @@ class FollowUpSamplesTest {
     @ParameterizedTest
     @ValueSource(strings = {"pacs002-v03-group-reject-cdata", "camt056-v11-end-to-end-only"})
     void findsNothingByAMessagesIdOrAnEndToEndId(String name) throws IOException {
-        assertThat(read(name).obstacle()).get().asString().contains("neither OrgnlUETR nor OrgnlTxId");
+        var context = Messages.context(List.of(""), Currency.getInstance("EUR"));
+
+        assertThat(read(name).soughtIn(context)).isEmpty();
+        assertThat(read(name).bulk(context)).isEmpty();
+        assertThat(read(name).obstacle()).contains("neither OrgnlUETR nor OrgnlTxId");
     }
 
     private static FollowUp read(String name) throws IOException {

@@ -24,13 +24,12 @@ class FollowUpTest {
         var read = new ArrayList<FollowUp>();
         FollowUpReader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), read::add);
         var banks = IntStream.range(0, 100_000).mapToObj(i -> "bank" + i + ":").toList();
-        var spaces = new IdSpaces(banks, List.of());
-        var euro = Currency.getInstance("EUR");
+        var context = Messages.context(banks, Currency.getInstance("EUR"));
         var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        assertThat(read.getFirst().soughtIn(spaces, euro).ids()).hasSize(2 * banks.size());
+        assertThat(read.getFirst().soughtIn(context).orElseThrow().ids()).hasSize(2 * banks.size());
 
         long before = thread.getCurrentThreadAllocatedBytes();
-        var _ = read.getFirst().soughtIn(spaces, euro);
+        var _ = read.getFirst().soughtIn(context);
 
         assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(banks.size());
     }
@@ -49,7 +48,8 @@ class FollowUpTest {
         FollowUpReader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), read::add);
 
         assertThat(read.getFirst()
-                        .soughtIn(new IdSpaces(List.of(""), List.of()), Currency.getInstance("EUR"))
+                        .soughtIn(Messages.context(List.of(""), Currency.getInstance("EUR")))
+                        .orElseThrow()
                         .among(List.of(old), Map.of()))
                 .isEqualTo(agrees ? new Sought.Choice.One(old.id()) : Sought.Choice.None.hasAnother("end-to-end id"));
     }

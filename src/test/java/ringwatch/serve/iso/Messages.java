@@ -9,6 +9,7 @@ import java.util.Currency;
 import java.util.List;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Transfer;
+import ringwatch.serve.casework.Duplicates;
 
 /** Builds small pacs.008 messages. */
 public final class Messages {
@@ -34,6 +35,11 @@ public final class Messages {
 
     private static Transfer transfer(String idPrefix, Item item) {
         return ((Transaction) item).identify(PARSER.transfer(item, idPrefix), PARSER, idPrefix);
+    }
+
+    static FollowUp.Context context(List<String> idPrefixes, Currency currency) {
+        return new FollowUp.Context(
+                new IdSpaces(idPrefixes, List.of()), currency, ZoneOffset.UTC, new Duplicates(List.of()), true);
     }
 
     /** To a number at the usual agent. */

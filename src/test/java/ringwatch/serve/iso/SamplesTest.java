@@ -105,7 +105,8 @@ class SamplesTest {
     static Pacs002Writer.Report read(byte[] xml) {
         var transactions = new ArrayList<Item>();
         var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
-        int version = Pacs008Reader.read(new ByteArrayInputStream(xml), parser, transactions::add);
+        int version = Pacs008Reader.read(new ByteArrayInputStream(xml), parser, transactions::add)
+                .version();
         return new Pacs002Writer.Report("R1", 0, version, transactions);
     }
 
