@@ -175,13 +175,6 @@ record Caller(HttpClient client, URI node, String token, boolean isStrict) {
         return post("/v1/transfers", Reply.NDJSON, String.join("\n", lines));
     }
 
-    /** Makes transfers from a tag, requires that all are approved, and gives that tag. */
-    String approved(Function<String, List<String>> transfers) {
-        assertThat(submitLines(transfers.apply("-0").toArray(String[]::new)).lines())
-                .allSatisfy(row -> assertThat(row.get("decision").asString()).isEqualTo("approve"));
-        return "-0";
-    }
-
     /** For so many lines that a real cluster takes long to let them in. */
     Got submitPaced(String... lines) {
         return send(
