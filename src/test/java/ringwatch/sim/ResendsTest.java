@@ -51,7 +51,7 @@ class ResendsTest {
     }
 
     @Test
-    @KnownBug("A true resend with only a TxId and a new MsgId gets 409")
+    @KnownBug(value = "A true resend with only a TxId and a new MsgId gets 409", failsWith = "PossibleDuplicate")
     void aResendWithOnlyATxIdGetsItsRowUnderANewMsgId() {
         var transaction = Messages.transaction("T1", "5");
         var first = Messages.transfers(Messages.document("M1", transaction)).getFirst();

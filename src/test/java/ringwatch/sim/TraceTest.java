@@ -160,7 +160,10 @@ class TraceTest {
     }
 
     @Test
-    @KnownBug("In format 4, a trace does not notice that a retention has forgotten a payment that was dated ahead")
+    @KnownBug(
+            value =
+                    "In format 4, a trace does not notice that a retention has forgotten a payment that was dated ahead",
+            failsWith = "whether the trace is complete")
     void soItIsInFormat4() {
         assertThatAPaymentDatedAheadIsMissed(SimulatedCluster.inFormat(4, 1));
     }
@@ -173,7 +176,9 @@ class TraceTest {
         var origin = transfer("in", "V", "A", 100, cluster.leader().wallMicros());
         load(cluster, List.of(origin));
 
-        assertThat(trace(new Staff(cluster), origin, 5, WEEK_MICROS).complete()).isFalse();
+        assertThat(trace(new Staff(cluster), origin, 5, WEEK_MICROS).complete())
+                .as("whether the trace is complete")
+                .isFalse();
     }
 
     @Test

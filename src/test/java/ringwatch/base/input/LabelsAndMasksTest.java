@@ -164,15 +164,19 @@ class LabelsAndMasksTest {
 
     /** A ledger's own number has the same form, and {@link #anOrdinaryIdStays} keeps it. */
     @Test
-    @KnownBug("A short mask is taken for an account")
+    @KnownBug(value = "A short mask is taken for an account", failsWith = "Expecting code to raise a throwable")
     void norDoesAShortMask() {
         assertNamesNobody("X4417", "masked");
     }
 
     @Test
-    @KnownBug("Two accounts that differ only by a currency beside their IBAN are taken for one")
+    @KnownBug(
+            value = "Two accounts that differ only by a currency beside their IBAN are taken for one",
+            failsWith = "the account in euros")
     void theCurrenciesOfOneIbanAreTwoAccounts() {
-        assertThat(Names.account("payee", IBAN + "EUR")).isNotEqualTo(Names.account("payee", IBAN + "USD"));
+        assertThat(Names.account("payee", IBAN + "EUR"))
+                .as("the account in euros")
+                .isNotEqualTo(Names.account("payee", IBAN + "USD"));
     }
 
     @Test
@@ -327,9 +331,11 @@ class LabelsAndMasksTest {
     }
 
     @Test
-    @KnownBug("a real phone number of one repeated digit is refused as a filler")
+    @KnownBug(
+            value = "a real phone number of one repeated digit is refused as a filler",
+            failsWith = "whether it links")
     void aRealNumberOfOneDigitLinks() {
-        assertThat(Names.links("phone:+96522222222")).isTrue();
+        assertThat(Names.links("phone:+96522222222")).as("whether it links").isTrue();
     }
 
     private static String afterUpgrade(String given) {

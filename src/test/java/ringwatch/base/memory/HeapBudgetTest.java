@@ -42,15 +42,21 @@ class HeapBudgetTest {
     }
 
     @Test
-    @KnownBug("A heap of 3 GiB has too little room for the mule filter at full size")
+    @KnownBug(
+            value = "A heap of 3 GiB has too little room for the mule filter at full size",
+            failsWith = "bytes of the mule filter")
     void threeGibibytesAreEnoughForFullSize() {
-        assertThat(HeapBudget.muleBytes(3072 * MIB)).isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
+        assertThat(HeapBudget.muleBytes(3072 * MIB))
+                .as("bytes of the mule filter")
+                .isGreaterThan(FULL_SIZE_MULE_BYTES * 2 / 3);
     }
 
     @Test
-    @KnownBug("The mule filter gets its most only from a heap of 8 GiB")
+    @KnownBug(value = "The mule filter gets its most only from a heap of 8 GiB", failsWith = "bytes of the mule filter")
     void sixGibibytesGiveTheTableAndAFilterTheirMost() {
-        assertThat(HeapBudget.muleBytes(6144 * MIB)).isEqualTo(1024 * MIB);
+        assertThat(HeapBudget.muleBytes(6144 * MIB))
+                .as("bytes of the mule filter")
+                .isEqualTo(1024 * MIB);
     }
 
     @Test

@@ -44,9 +44,12 @@ class TwoNamesIT extends CaseworkStory {
     }
 
     @Test
-    @KnownBug("Under second approvals, an admin's token alone can weaken a finding by adding transfers")
+    @KnownBug(
+            value = "Under second approvals, an admin's token alone can weaken a finding by adding transfers",
+            failsWith = "status of the padding")
     void oneAdminPadsNoAccount() {
         assertThat(eve.submit(Caller.transfer("padding", "P", "Q", "50")).status())
+                .as("status of the padding")
                 .isEqualTo(403);
     }
 

@@ -177,11 +177,14 @@ class QueuesTest {
     }
 
     @Test
-    @KnownBug("After a start, a queue behind very many closed cases needs several queries to be complete")
+    @KnownBug(
+            value = "After a start, a queue behind very many closed cases needs several queries to be complete",
+            failsWith = "cases on the first page")
     void theFirstQueryFindsACaseBehindAnyNumberOfClosedOnes() {
         assertThat(behindVeryManyClosedCases()
                         .queue(View.LARGEST, Office.ALL, 0, 50)
                         .items())
+                .as("cases on the first page")
                 .hasSize(1);
     }
 
@@ -217,7 +220,9 @@ class QueuesTest {
     }
 
     @Test
-    @KnownBug("A page of timeouts reads every case that cites its rows, and gets 503 if they are very many")
+    @KnownBug(
+            value = "A page of timeouts reads every case that cites its rows, and gets 503 if they are very many",
+            failsWith = "questions for the page")
     void aPageOfMuchCitedTimeoutsDoesBoundedWork() {
         var office = new Office(1, 4, new MemoryFacts());
         var legs =
@@ -226,7 +231,7 @@ class QueuesTest {
 
         office.timeouts(List.of(TimeoutQueue.LateCheck.values()), office.position, legs.size());
 
-        assertThat(office.reads.questions()).isLessThan(3L * CitingCases.BUDGET);
+        assertThat(office.reads.questions()).as("questions for the page").isLessThan(3L * CitingCases.BUDGET);
     }
 
     @Test

@@ -52,13 +52,15 @@ final class RingCheckTest {
     }
 
     @Test
-    @KnownBug("Two accounts of a ring that share a key hide it")
+    @KnownBug(value = "Two accounts of a ring that share a key hide it", failsWith = "the ring under two keys")
     void ringIsFoundThoughItsAccountsShareAKey() {
         var twoKeys = new Bank(new Keys(1, 2, 1), Integer.MAX_VALUE, 1, Bank.LIMITS, DeadEnds.Limits.DEFAULT);
         twoKeys.pay("A", "B", 100, 1);
         twoKeys.pay("B", "C", 100, 2);
 
-        assertThat(twoKeys.ring(twoKeys.pay("C", "A", 100, 3))).isPresent();
+        assertThat(twoKeys.ring(twoKeys.pay("C", "A", 100, 3)))
+                .as("the ring under two keys")
+                .isPresent();
     }
 
     @Test
