@@ -33,7 +33,8 @@ public enum FileKind {
     private static final Pattern ANY = Pattern.compile(".+");
     private static final Pattern KEYWORD = Pattern.compile("(?i)\"?(mule|exempt|phone|email|address|device)\"?");
     private static final Pattern TWO_LETTERS = Pattern.compile("\\p{Alpha}{2}");
-    private static final Pattern NUMBER = Pattern.compile("[(+.\\u2212\\u2013-]?\\d[\\d\\h.,'\\u2019eE)+-]*");
+    private static final Pattern NUMBER =
+            Pattern.compile("[(+.\\u2212\\u2013-]?\\d[\\d\\h.,'\\u2019eE)+-]*(?i:DR|CR)?");
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<String> required, columns;
