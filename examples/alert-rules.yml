@@ -112,7 +112,12 @@ groups:
         expr: ringwatch_memory_hours_left < 72
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: "The edges of {{ $labels.instance }} outgrow its memory within three days"}
+        annotations: {summary: "{{ $labels.instance }} refuses transfers for lack of memory within three days"}
+      - alert: RingwatchEdgesGoingCold
+        expr: ringwatch_memory_hours_until_cold < 72 and ringwatch_cold_edge_bytes == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The edges of {{ $labels.instance }} outgrow its memory within three days, and checks then slow down"}
       - alert: RingwatchCertificateEnds
         expr: ringwatch_certificate_end_timestamp_seconds - time() < 21 * 86400
         labels: {severity: ticket}

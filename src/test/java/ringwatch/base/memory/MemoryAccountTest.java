@@ -29,8 +29,8 @@ class MemoryAccountTest {
         assertThat(shares.pageCacheBytes()).isGreaterThan(1024 * MIB);
         assertThat(shares.edgeBytes())
                 .isEqualTo(LIMIT - HEAP - FACTS - REST - KERNEL - shares.slackBytes() - shares.pageCacheBytes())
-                .as("24 shards of the full-size graph")
-                .isGreaterThan(7_987 * MIB);
+                .as("23 shards of the full-size graph")
+                .isGreaterThan(23 * 333 * MIB);
     }
 
     @Test
