@@ -3,6 +3,9 @@ package ringwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import ringwatch.serve.casework.ResolutionRules;
+import ringwatch.serve.casework.Ruling;
+import ringwatch.serve.casework.Viewpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -324,6 +327,24 @@ class SecondApprovalsTest {
                 .isInstanceOf(Receipt.Outdated.class);
         staff.answer(staff.hire("eve", Grant.Role.ADMIN), request, false);
         assertThat(standingOf(small).objections()).isEmpty();
+    }
+
+    @Test
+    void aRejectionThatIsSentAgainIsTheObjectionThatAReleaseHasOverruled() {
+        var large = hold("large", 1000);
+        long position = standingOf(large).file().position();
+        var rejection = new Event.OutcomeTold(
+                new PaymentOutcome(large.id(), position, PaymentOutcome.Kind.REJECTED, "", 0, "", true, "ada", 1));
+        ask(ada, rejection);
+        var wish = ((Event.Acted) staff.resolution(ana, Action.Verb.RELEASE, large)).action();
+        var view = Viewpoint.ofAll("ana");
+        var objected = (Ruling.Objected) ResolutionRules.forOne(wish, view, 0, standingOf(large));
+        var allowed = (Ruling.Allowed) ResolutionRules.forOne(wish, view, objected.needed().despite(), standingOf(large));
+        var request = ask(ana, new Event.Acted(allowed.action()));
+
+        ask(ada, rejection);
+
+        assertThat(staff.answer(ben, request, true)).isInstanceOf(Fate.Counted.class);
     }
 
     @Test

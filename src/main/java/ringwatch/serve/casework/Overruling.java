@@ -47,7 +47,8 @@ public record Overruling(List<Objection> objections, int format) {
     }
 
     private static String identity(Objection objection) {
-        return objection.position() + " " + objection.ground() + " " + objection.subject();
+        var named = objection.asOverruled();
+        return named.position() + " " + named.ground() + " " + named.subject();
     }
 
     private long digest(Function<Objection, String> name) {

@@ -37,7 +37,7 @@ public record Standing(
     /**
      * One reason not to release it. Its text is only for people.
      *
-     * @param subject the case or account that it comes from, or empty
+     * @param subject the case, account or request that it comes from, or empty
      * @param position tells it from an earlier one on the same ground, which has ended. It does not order objections: alerts have no positions
      */
     public record Objection(Ground ground, String subject, long position, String text) {
@@ -47,8 +47,9 @@ public record Standing(
                             !subject.isEmpty() && (ground == Ground.CONFIRMED_FRAUD || ground == Ground.OPEN_CASE));
         }
 
+        /** A request keeps its id when it is sent again, but not its position. */
         Action.Overruled asOverruled() {
-            return new Action.Overruled(ground, subject, position);
+            return new Action.Overruled(ground, subject, ground == Ground.UNDONE ? 0 : position);
         }
     }
 
