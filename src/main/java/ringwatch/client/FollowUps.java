@@ -50,9 +50,14 @@ public record FollowUps(RingwatchClient client) {
         return client.get("/v1/transfers/" + Call.encode(transfer) + "/trace?hops=" + hops + "&within=" + within);
     }
 
-    /** Approves or declines another name's request. */
+    /** Approves or declines another name's request, or withdraws one's own. */
     public CompletableFuture<Reply> answer(String requestId, boolean approve) {
-        return post("/v1/approvals/" + Call.encode(requestId), object().put("approve", approve));
+        return answer(requestId, approve, null);
+    }
+
+    /** With the {@code seen} of the request as it was read, which an approval needs if there is a warning in its standing. */
+    public CompletableFuture<Reply> answer(String requestId, boolean approve, @Nullable String seen) {
+        return post("/v1/approvals/" + Call.encode(requestId), object().put("approve", approve).put("seen", seen));
     }
 
     /** Those that a row with this {@code rules_version} was decided by. */

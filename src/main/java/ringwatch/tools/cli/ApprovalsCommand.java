@@ -1,5 +1,6 @@
 package ringwatch.tools.cli;
 
+import ringwatch.client.Call;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import ringwatch.client.FollowUps;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 
-@Command(name = "approvals", description = "Lists, approves and declines the changes that wait for a second name.")
+@Command(name = "approvals", description = "Lists, shows, approves and declines the changes that wait for a second name.")
 final class ApprovalsCommand extends Printing {
     private static final int PAGE = 1000;
 
@@ -29,9 +30,9 @@ final class ApprovalsCommand extends Printing {
         @Parameters(paramLabel = "ID", description = "As `approvals list` shows.")
         private String id = "";
 
-        void answer(boolean approve) throws IOException {
+        void answer(boolean approve, @Nullable String seen) throws IOException {
             try (var client = dir.connectAs(tokenFile)) {
-                new FollowUps(client).answer(id, approve).join().orThrow();
+                new FollowUps(client).answer(id, approve, seen).join().orThrow();
             }
         }
     }
@@ -58,15 +59,22 @@ final class ApprovalsCommand extends Printing {
         }
     }
 
+    @Command(name = "show", description = "Prints a request as JSON, with all that bears on it.")
+    void show(@Mixin DirOption dir, @Parameters(paramLabel = "ID", description = "As `approvals list` shows.") String id) {
+        try (var client = dir.connect()) {
+            out().println(client.get("/v1/approvals/" + Call.encode(id)).join().orThrow().json().toPrettyString());
+        }
+    }
+
     @Command(name = "approve", description = "Lets another name's change count.")
-    void approve(@Mixin Answerer answerer) throws IOException {
-        answerer.answer(true);
+    void approve(@Mixin Answerer answerer, @Option(names = "--seen", paramLabel = "SEEN", description = "From `approvals show`. Without it, any warning that you may have missed stops the approval.") @Nullable String seen) throws IOException {
+        answerer.answer(true, seen);
         out().println("Approved " + answerer.id);
     }
 
-    @Command(name = "decline", description = "Ends another name's request, and changes nothing.")
+    @Command(name = "decline", description = "Ends another name's request, or withdraws your own.")
     void decline(@Mixin Answerer answerer) throws IOException {
-        answerer.answer(false);
+        answerer.answer(false, null);
         out().println("Declined " + answerer.id);
     }
 }
