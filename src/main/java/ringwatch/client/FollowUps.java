@@ -57,7 +57,9 @@ public record FollowUps(RingwatchClient client) {
 
     /** With the {@code seen} of the request as it was read, which an approval needs if there is a warning in its standing. */
     public CompletableFuture<Reply> answer(String requestId, boolean approve, @Nullable String seen) {
-        return post("/v1/approvals/" + Call.encode(requestId), object().put("approve", approve).put("seen", seen));
+        return post(
+                "/v1/approvals/" + Call.encode(requestId),
+                object().put("approve", approve).put("seen", seen));
     }
 
     /** Those that a row with this {@code rules_version} was decided by. */

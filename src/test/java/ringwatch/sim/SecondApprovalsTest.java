@@ -3,9 +3,6 @@ package ringwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import ringwatch.serve.casework.ResolutionRules;
-import ringwatch.serve.casework.Ruling;
-import ringwatch.serve.casework.Viewpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -32,7 +29,10 @@ import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.ApprovalAnswer.Fate;
+import ringwatch.serve.casework.ResolutionRules;
+import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
+import ringwatch.serve.casework.Viewpoint;
 
 class SecondApprovalsTest {
     private static final Name MULE = Name.of("MULE");
@@ -339,7 +339,8 @@ class SecondApprovalsTest {
         var wish = ((Event.Acted) staff.resolution(ana, Action.Verb.RELEASE, large)).action();
         var view = Viewpoint.ofAll("ana");
         var objected = (Ruling.Objected) ResolutionRules.forOne(wish, view, 0, standingOf(large));
-        var allowed = (Ruling.Allowed) ResolutionRules.forOne(wish, view, objected.needed().despite(), standingOf(large));
+        var allowed = (Ruling.Allowed)
+                ResolutionRules.forOne(wish, view, objected.needed().despite(), standingOf(large));
         var request = ask(ana, new Event.Acted(allowed.action()));
 
         ask(ada, rejection);

@@ -304,7 +304,8 @@ final class Standings {
                 && outcome.undoes()) {
             var how = outcome.kind() == PaymentOutcome.Kind.REJECTED ? "rejected" : "returned in full";
             var text = outcome.by() + " has reported it as " + how + ", which waits for a second approval";
-            objections.add(new Objection(Ground.UNDONE, entry.request().id(), entry.request().position(), text));
+            objections.add(new Objection(
+                    Ground.UNDONE, entry.request().id(), entry.request().position(), text));
         }
     }
 

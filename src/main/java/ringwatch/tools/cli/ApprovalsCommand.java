@@ -1,6 +1,5 @@
 package ringwatch.tools.cli;
 
-import ringwatch.client.Call;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +7,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import ringwatch.client.Call;
 import ringwatch.client.FollowUps;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 
-@Command(name = "approvals", description = "Lists, shows, approves and declines the changes that wait for a second name.")
+@Command(
+        name = "approvals",
+        description = "Lists, shows, approves and declines the changes that wait for a second name.")
 final class ApprovalsCommand extends Printing {
     private static final int PAGE = 1000;
 
@@ -60,14 +62,29 @@ final class ApprovalsCommand extends Printing {
     }
 
     @Command(name = "show", description = "Prints a request as JSON, with all that bears on it.")
-    void show(@Mixin DirOption dir, @Parameters(paramLabel = "ID", description = "As `approvals list` shows.") String id) {
+    void show(
+            @Mixin DirOption dir,
+            @Parameters(paramLabel = "ID", description = "As `approvals list` shows.") String id) {
         try (var client = dir.connect()) {
-            out().println(client.get("/v1/approvals/" + Call.encode(id)).join().orThrow().json().toPrettyString());
+            out().println(client.get("/v1/approvals/" + Call.encode(id))
+                    .join()
+                    .orThrow()
+                    .json()
+                    .toPrettyString());
         }
     }
 
     @Command(name = "approve", description = "Lets another name's change count.")
-    void approve(@Mixin Answerer answerer, @Option(names = "--seen", paramLabel = "SEEN", description = "From `approvals show`. Without it, any warning that you may have missed stops the approval.") @Nullable String seen) throws IOException {
+    void approve(
+            @Mixin Answerer answerer,
+            @Option(
+                            names = "--seen",
+                            paramLabel = "SEEN",
+                            description =
+                                    "From `approvals show`. Without it, any warning that you may have missed stops the approval.")
+                    @Nullable
+                    String seen)
+            throws IOException {
         answerer.answer(true, seen);
         out().println("Approved " + answerer.id);
     }

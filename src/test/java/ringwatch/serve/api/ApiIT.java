@@ -147,13 +147,14 @@ class ApiIT {
     void aChangeToTheRulesShowsOnEveryNodeAndInLaterRows() {
         admin.post("/v1/high-risk", "{'country':'kp'}").ok();
         var version = admin.post("/v1/rules", "{'flow_window':'PT36H'}").ok().get("position");
+        var seen = admin.get("/v1/rules").ok().required("seen");
         for (var node : nodes) {
             assertThat(node.get("/v1/rules").ok()).isEqualTo(tree("""
                     {'version':%s,'ring_window':null,'flow_window':'PT36H','flow_min_legs':2,
                      'ring_skips_exempt':false,'policy':'graded','strong_min_amount':null,'busy_limit':5,
                      'busy_window':'PT2160H','recent_window':'PT168H','mule_money':'1000.00',
                      'second_approval_from':null,'hold_for':null,'on_expiry':null,'field_names':{},
-                     'high_risk_countries':['KP']}""".formatted(version)));
+                     'duplicate_codes':[],'high_risk_countries':['KP'],'seen':%s}""".formatted(version, seen)));
         }
         assertThat(admin.submit(transfer("under-new-rules")).ok().get("rules_version"))
                 .isEqualTo(version);

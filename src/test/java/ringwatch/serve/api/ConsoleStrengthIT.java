@@ -131,9 +131,14 @@ class ConsoleStrengthIT extends ConsoleStory {
     void anAnalystReadsEverySettingAndChangesNone() {
         browser.press("Rules");
 
-        browser.sees("Only an admin can change them");
+        browser.sees(
+                "Only an admin can change them",
+                "HIGH-RISK COUNTRIES",
+                "FURTHER NAMES OF FIELDS",
+                "CODES FOR A DUPLICATE");
         assertThat(ana.get("/v1/rules").ok().propertyNames())
-                .filteredOn(name -> !List.of("version", "high_risk_countries").contains(name))
+                .filteredOn(name -> !List.of("version", "seen", "high_risk_countries", "field_names", "duplicate_codes")
+                        .contains(name))
                 .allSatisfy(name ->
                         assertThat(browser.valueOf("#" + name + ":disabled")).isNotNull());
         assertThat(List.of(
@@ -153,7 +158,6 @@ class ConsoleStrengthIT extends ConsoleStory {
     @Test
     void anAdminSavesJustWhatSheChangedAndIsToldOfABadValue() throws Exception {
         openRulesAsAdmin();
-        changeRules("{'busy_limit':7}");
 
         browser.fill("#recent_window", "1.5");
         browser.fill("#mule_money", "");
@@ -166,10 +170,8 @@ class ConsoleStrengthIT extends ConsoleStory {
 
         browser.sees("The rules are changed");
         browser.until("hours", () -> browser.valueOf("#recent_window").equals("36"));
-        assertThat(admin.get("/v1/rules").ok().properties())
-                .containsAll(Caller.tree(
-                                "{'busy_limit':7,'recent_window':'PT36H','mule_money':null,'strong_min_amount':'250.00'}")
-                        .properties());
+        assertThat(admin.get("/v1/changes?newest_first=true&limit=1").ok().at("/items/0/what"))
+                .isEqualTo(Caller.tree("{'recent_window':'PT36H','mule_money':null,'strong_min_amount':'250.00'}"));
     }
 
     @Test
@@ -180,7 +182,7 @@ class ConsoleStrengthIT extends ConsoleStory {
         browser.fill("#busy_limit", "3");
         browser.press("Save changes");
 
-        browser.sees("Not saved: someone has changed");
+        browser.sees("Not done: someone has changed the rules since");
         browser.press("Reload");
         browser.until(
                 "the colleague's value", () -> browser.valueOf("#busy_limit").equals("7"));

@@ -112,13 +112,16 @@ class StandingIT extends CaseworkStory {
 
         ana.post(request, "{'approve':true}").isProblem(409, "Keep the flag");
         var asked = request.replace("/v1/approvals/", "");
-        assertThat(cluster.run("approvals approve", asked, "--token-file", tokenFile(ana)).err()).contains("Keep the flag");
+        assertThat(cluster.run("approvals approve", asked, "--token-file", tokenFile(ana))
+                        .err())
+                .contains("Keep the flag");
         assertThat(ana.get("/v1/accounts/RM").ok().get("flags")).isEqualTo(tree("['mule']"));
 
         var shown = cluster.run("approvals show", asked).succeeded().out();
         assertThat(shown).contains("Keep the flag");
         var seen = Caller.JSON.readTree(shown).get("seen").asString();
-        cluster.run("approvals approve", asked, "--token-file", tokenFile(ana), "--seen", seen).succeeded();
+        cluster.run("approvals approve", asked, "--token-file", tokenFile(ana), "--seen", seen)
+                .succeeded();
         assertThat(ana.get("/v1/accounts/RM").ok().get("flags")).isEmpty();
     }
 
