@@ -1,13 +1,14 @@
 package ringwatch.serve.api;
 
+import java.util.function.BiConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import ringwatch.base.model.Name;
@@ -35,11 +36,15 @@ final class BulkLookup {
 
     /** Most messages are small, so all are first asked for together. */
     CompletionStage<Void> read(List<Name> aliases) {
+        var large = new ArrayList<Name>();
         return inParts(aliases, (alias, ids) -> {
-            if (ids.size() < Aliases.MAX_IDS && ids.size() <= room) {
-                keep(alias, ids);
-            }
-        });
+                    if (ids.size() >= Aliases.MAX_IDS) {
+                        large.add(alias);
+                    } else if (ids.size() <= room) {
+                        keep(alias, ids);
+                    }
+                })
+                .thenCompose(_ -> inTurn(large, this::readLarge));
     }
 
     /** Empty if they are too many for one request. */
@@ -53,6 +58,18 @@ final class BulkLookup {
                         .toList());
     }
 
+    private CompletionStage<Void> readLarge(Name alias) {
+        return room < Aliases.MAX_IDS
+                ? completedFuture(null)
+                : call.read(casework.idsOfBulk(alias, room + 1), ids -> ids).thenCompose(ids -> {
+                    if (ids.size() > room) {
+                        return completedFuture(null);
+                    }
+                    keep(alias, ids);
+                    return inParts(ids, (_, _) -> {});
+                });
+    }
+
     private void keep(Name alias, List<Name> ids) {
         room -= ids.size();
         idsByAlias.put(alias, ids);
@@ -60,21 +77,14 @@ final class BulkLookup {
 
     private CompletionStage<Void> inParts(List<Name> names, BiConsumer<Name, List<Name>> onAlias) {
         return inTurn(
-                names.stream()
-                        .distinct()
-                        .gather(Gatherers.windowFixed(NAMES_OF_A_READ))
-                        .toList(),
-                some -> call.read(casework.filesWithAliases(some), found -> found)
-                        .thenAccept(found -> {
-                            found.items()
-                                    .forEach(file ->
-                                            transfers.put(file.transfer().id(), file.transfer()));
-                            some.forEach(
-                                    name -> onAlias.accept(name, found.aliases().getOrDefault(name, List.of())));
-                            if (transfers.size() > 2 * Intake.MAX_EVENTS) {
-                                throw RequestRows.tooMany();
-                            }
-                        }));
+                names.stream().distinct().gather(Gatherers.windowFixed(NAMES_OF_A_READ)).toList(),
+                some -> call.read(casework.filesWithAliases(some), found -> found).thenAccept(found -> {
+                    found.items().forEach(file -> transfers.put(file.transfer().id(), file.transfer()));
+                    some.forEach(name -> onAlias.accept(name, found.aliases().getOrDefault(name, List.of())));
+                    if (transfers.size() > 2 * Intake.MAX_EVENTS) {
+                        throw RequestRows.tooMany();
+                    }
+                }));
     }
 
     private static <T> CompletionStage<Void> inTurn(List<T> items, Function<T, CompletionStage<Void>> step) {

@@ -40,6 +40,7 @@ final class ImportRoutes {
     private static final Map<String, String> REST = Map.of("retry-after", "3");
 
     private final Service service;
+    private final AccountPatterns.Latest patterns = new AccountPatterns.Latest();
     private final FormerNames names;
 
     ImportRoutes(Service service, FormerNames names) {
@@ -150,7 +151,14 @@ final class ImportRoutes {
                 digest(call),
                 Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")),
                 fileName(call));
-        return names.ofEvents(call, eventsOf(call), stored -> sift(call, chunk, stored));
+        var events = eventsOf(call);
+        var inForce = patterns.in(service.rules());
+        if (!inForce.byBank().isEmpty()) {
+            events.stream()
+                    .flatMap(event -> event instanceof Event.History(var transfer) ? Stream.of(transfer) : Stream.empty())
+                    .forEach(inForce::require);
+        }
+        return names.ofEvents(call, events, stored -> sift(call, chunk, stored));
     }
 
     /** The ledger saves what is left only if nothing has contradicted it since the shards were read. */

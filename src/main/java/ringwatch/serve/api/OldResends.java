@@ -28,7 +28,7 @@ import ringwatch.serve.query.Read;
 
 /**
  * Reads one request's transfers. A row may be refused or read otherwise today, although an earlier release saved it, or this one
- * did under other declared names. Then it must get its row, and not a 400 or 409, which say "not saved".
+ * did under other declared names or patterns. Then it must get its row, and not a 400 or 409, which say "not saved".
  */
 final class OldResends implements RequestRows.Parser<Transfer> {
     /** Of one request, so that bad input cannot crowd out the readers. */
@@ -38,6 +38,7 @@ final class OldResends implements RequestRows.Parser<Transfer> {
     private final String idPrefix;
     private final boolean mayHaveAny;
     private final long namedAt;
+    private final AccountPatterns patterns;
 
     /** The rows that may be such resends, by the values that stand for them in the batch. */
     private Map<Transfer, Fields> doubts = Map.of();
@@ -45,9 +46,10 @@ final class OldResends implements RequestRows.Parser<Transfer> {
     private Map<Transfer, Problem> faults = Map.of();
 
     /** Takes whether an earlier release may have saved anything, and the position of the rule {@code field_names}. */
-    OldResends(EventParser parser, String idPrefix, boolean mayHaveOld, long namedAt) {
-        this.mayHaveAny = mayHaveOld || namedAt > 0;
-        this.namedAt = namedAt;
+    OldResends(EventParser parser, String idPrefix, boolean mayHaveOld, long namedAt, AccountPatterns patterns) {
+        this.namedAt = Math.max(namedAt, patterns.position());
+        this.mayHaveAny = mayHaveOld || this.namedAt > 0;
+        this.patterns = patterns;
         this.parser = parser;
         this.idPrefix = idPrefix;
     }
@@ -56,6 +58,7 @@ final class OldResends implements RequestRows.Parser<Transfer> {
     public Transfer parse(Fields line) {
         var row = Relayed.orItself(line);
         var transfer = identified(row, parser.transfer(row, idPrefix));
+        patterns.require(transfer);
         if (mayHaveAny && row instanceof JsonRow json && (json.further() != null || json.has(EventParser.TIME_ZONE))) {
             doubt(transfer, row);
         }

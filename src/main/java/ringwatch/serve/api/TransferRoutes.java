@@ -48,6 +48,7 @@ final class TransferRoutes {
     private final FormerNames names;
     private final Currency currency;
     private final Declarations.Latest declarations = new Declarations.Latest(Declarations.Scope.TRANSFER);
+    private final AccountPatterns.Latest patterns = new AccountPatterns.Latest();
     private volatile @Nullable Refusal lastRefusal;
 
     TransferRoutes(Service service, EventParser parser, FormerNames names, Currency currency) {
@@ -67,7 +68,7 @@ final class TransferRoutes {
         var json = SAMPLE_JSON.getBytes(UTF_8);
         var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
         List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
-        var parse = new OldResends(parser, "", false, 0);
+        var parse = new OldResends(parser, "", false, 0, AccountPatterns.NONE);
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
             inJson(RequestRows.read(BodyType.JSON, json, Schema.TRANSFER, Declarations.NONE, parse), outcomes, "");
             var _ = readXml(xml, RequestRows.of(parse), null).apply(outcomes);
@@ -95,7 +96,7 @@ final class TransferRoutes {
             return refusal(cause).now();
         }
         var fieldNames = service.fieldNames();
-        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), fieldNames.position());
+        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), fieldNames.position(), patterns.in(service.rules()));
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(resends);
             var reply = readXml(

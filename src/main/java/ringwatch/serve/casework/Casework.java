@@ -138,6 +138,11 @@ public final class Casework {
                                 new Files(items, aliases, moment.lastPosition(), moment.announcedThrough()))))));
     }
 
+    /** The first of the transfers that a message's alias leads to. */
+    public CompletableFuture<Read<List<Name>>> idsOfBulk(Name alias, int limit) {
+        return inquiries.ofShards(Bulks.idsOf(readers.archive, alias, limit));
+    }
+
     /** Those that lead to a transfer from before format 4. A restore by 0.2.0 wrongly gave them to later ones too. */
     public CompletableFuture<Read<List<Name>>> aliasesInUse(List<Name> aliases) {
         return inquiries.<Long, List<Name>>ofShards(

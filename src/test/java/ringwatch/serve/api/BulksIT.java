@@ -54,13 +54,13 @@ class BulksIT {
 
     @Test
     void aGroupsStatusHoldsForAllThatHaveNoneOfTheirOwn() {
-        pay(north, bulk("L", 12));
+        pay(north, bulk("L", 1200));
         var lines = told(send(north, report(group("L", "ACSC", ""), listed("L-7", "RJCT", ""))));
 
-        assertThat(lines).hasSize(12).startsWith("L-7 rejected", "L-0 settled");
-        assertThat(lines).filteredOn(line -> line.endsWith(" settled")).hasSize(11);
+        assertThat(lines).hasSize(1200).startsWith("L-7 rejected", "L-0 settled");
+        assertThat(lines).filteredOn(line -> line.endsWith(" settled")).hasSize(1199);
         assertThat(send(north, report(group("L", "ACCP", ""))).statuses())
-                .hasSize(12)
+                .hasSize(1200)
                 .containsOnly(200);
     }
 
@@ -203,6 +203,25 @@ class BulksIT {
                 .containsExactly("409", "C-1 rejected");
         north.post("/v1/transfers/C-0/outcome", "{'outcome':'rejected','reason':'E004'}")
                 .isProblem(409, "copy");
+    }
+
+    @Test
+    void aBanksPatternsTellItsMasksFromItsNumbers(@TempDir Path scratch) throws Exception {
+        var masked = Caller.transfer("m1", "A", "COBADEFF:X4417", "5");
+        var row = north.submit(masked).ok();
+        admin.overwrite("/v1/rules", "{'account_patterns':{'COBADEFF':'#'}}").isProblem(400, "account_patterns");
+        admin.overwrite("/v1/rules", "{'account_patterns':{'cobadeffxxx':['########','K@?']}}").ok();
+
+        assertThat(north.submit(masked).ok()).isEqualTo(row);
+        north.submit(masked.replace("m1", "m2")).isProblem(400, "account_patterns");
+        assertThat(Stream.of("COBADEFF:12344417", "cobadeff:ka1", "COBADEFF:K11", "DEUTDEFF:X4417", "X4417")
+                        .map(payer -> north.submit(Caller.transfer(payer, payer, "B", "5")).status()))
+                .containsExactly(200, 200, 400, 200, 200);
+        Files.writeString(
+                scratch.resolve("history.csv"), "id,payer,payee,amount,time\nh,A,COBADEFF:X4417,5,2027-01-01T00:00:00Z\n");
+        var result = cluster.run("import", scratch);
+        assertThat(result.status()).isEqualTo(1);
+        assertThat(result.err()).contains("COBADEFF:X4417", "account_patterns");
     }
 
     @Test

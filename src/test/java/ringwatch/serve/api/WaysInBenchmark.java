@@ -78,12 +78,12 @@ final class WaysInBenchmark {
 
     private static Reply json(BodyType type, byte[] body) {
         var batch = RequestRows.read(
-                type, body, Schema.TRANSFER, Declarations.NONE, new OldResends(PARSER, "BANK:", false, 0));
+                type, body, Schema.TRANSFER, Declarations.NONE, new OldResends(PARSER, "BANK:", false, 0, AccountPatterns.NONE));
         return batch.reply(outcomes(batch).map(OutcomeViews::answer).toList());
     }
 
     private static Reply xml(byte[] body) {
-        var batch = RequestRows.of(new OldResends(PARSER, "BANK:", false, 0));
+        var batch = RequestRows.of(new OldResends(PARSER, "BANK:", false, 0, AccountPatterns.NONE));
         var items = new ArrayList<Item>();
         int version = Pacs008Reader.read(new ByteArrayInputStream(body), PARSER, item -> {
                     items.add(item);
