@@ -1,6 +1,6 @@
 # A wrong `Issr` in a payment to an account gets that account's own payments refused
 
-**Found by** an independent tester (a model), on real nodes. It is not fixed.
+**Found by** an independent tester (a model), on real nodes. It was [fixed later](who-may-claim-a-name.md).
 
 **How it shows.** A bank pays `BNPAFRPP:A100` with the issuer South, which [claims the name](../../who-has-a-name.md). The account's own bank then sends a payment from it with the issuer North, and gets 400.
 
