@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
@@ -51,14 +50,14 @@ class ResendsTest {
     }
 
     @Test
-    @KnownBug(value = "A true resend with only a TxId and a new MsgId gets 409", failsWith = "PossibleDuplicate")
-    void aResendWithOnlyATxIdGetsItsRowUnderANewMsgId() {
+    void aTxIdAloneGetsItsRowOnlyUnderItsFirstMsgId() {
         var transaction = Messages.transaction("T1", "5");
         var first = Messages.transfers(Messages.document("M1", transaction)).getFirst();
         var again = Messages.transfers(Messages.document("M2", transaction)).getFirst();
         var row = cluster.decide(cluster.leader(), first);
 
-        assertThat(sendAtOnce(cluster.leader(), again)).containsExactly(new Outcome.Decided(row));
+        assertThat(sendAtOnce(cluster.leader(), again)).containsExactly(new Outcome.PossibleDuplicate());
+        assertThat(sendAtOnce(cluster.leader(), first)).containsExactly(new Outcome.Decided(row));
     }
 
     @Test

@@ -91,8 +91,15 @@ record AccountPatterns(Map<String, List<String>> byBank, long position) {
                     : NumberingParser.bankOf(Names.anyAccount(LABEL, bank.getKey() + ":1"));
             if (!patterns.isArray()
                     || patterns.size() > MAX_OF_A_BANK
-                    || !patterns.valueStream().allMatch(it -> it.isString() && ONE.matcher(it.asString()).matches())
-                    || byBank.put(id, patterns.valueStream().map(JsonNode::asString).toList()) != null) {
+                    || !patterns.valueStream()
+                            .allMatch(it ->
+                                    it.isString() && ONE.matcher(it.asString()).matches())
+                    || byBank.put(
+                                    id,
+                                    patterns.valueStream()
+                                            .map(JsonNode::asString)
+                                            .toList())
+                            != null) {
                 throw refusal(bank.getKey() + ": " + patterns);
             }
         }

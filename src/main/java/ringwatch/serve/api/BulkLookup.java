@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import java.util.function.BiConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import ringwatch.base.model.Name;
@@ -77,14 +77,21 @@ final class BulkLookup {
 
     private CompletionStage<Void> inParts(List<Name> names, BiConsumer<Name, List<Name>> onAlias) {
         return inTurn(
-                names.stream().distinct().gather(Gatherers.windowFixed(NAMES_OF_A_READ)).toList(),
-                some -> call.read(casework.filesWithAliases(some), found -> found).thenAccept(found -> {
-                    found.items().forEach(file -> transfers.put(file.transfer().id(), file.transfer()));
-                    some.forEach(name -> onAlias.accept(name, found.aliases().getOrDefault(name, List.of())));
-                    if (transfers.size() > 2 * Intake.MAX_EVENTS) {
-                        throw RequestRows.tooMany();
-                    }
-                }));
+                names.stream()
+                        .distinct()
+                        .gather(Gatherers.windowFixed(NAMES_OF_A_READ))
+                        .toList(),
+                some -> call.read(casework.filesWithAliases(some), found -> found)
+                        .thenAccept(found -> {
+                            found.items()
+                                    .forEach(file ->
+                                            transfers.put(file.transfer().id(), file.transfer()));
+                            some.forEach(
+                                    name -> onAlias.accept(name, found.aliases().getOrDefault(name, List.of())));
+                            if (transfers.size() > 2 * Intake.MAX_EVENTS) {
+                                throw RequestRows.tooMany();
+                            }
+                        }));
     }
 
     private static <T> CompletionStage<Void> inTurn(List<T> items, Function<T, CompletionStage<Void>> step) {

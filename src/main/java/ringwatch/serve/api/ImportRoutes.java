@@ -155,7 +155,8 @@ final class ImportRoutes {
         var inForce = patterns.in(service.rules());
         if (!inForce.byBank().isEmpty()) {
             events.stream()
-                    .flatMap(event -> event instanceof Event.History(var transfer) ? Stream.of(transfer) : Stream.empty())
+                    .flatMap(event ->
+                            event instanceof Event.History(var transfer) ? Stream.of(transfer) : Stream.empty())
                     .forEach(inForce::require);
         }
         return names.ofEvents(call, events, stored -> sift(call, chunk, stored));

@@ -96,7 +96,8 @@ final class TransferRoutes {
             return refusal(cause).now();
         }
         var fieldNames = service.fieldNames();
-        var resends = new OldResends(parser, call.idPrefix(), names.mayHaveAny(), fieldNames.position(), patterns.in(service.rules()));
+        var resends = new OldResends(
+                parser, call.idPrefix(), names.mayHaveAny(), fieldNames.position(), patterns.in(service.rules()));
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(resends);
             var reply = readXml(

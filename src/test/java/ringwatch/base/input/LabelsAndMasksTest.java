@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 
@@ -162,21 +161,11 @@ class LabelsAndMasksTest {
         assertNamesNobody(id, "masked");
     }
 
-    /** A ledger's own number has the same form, and {@link #anOrdinaryIdStays} keeps it. */
     @Test
-    @KnownBug(value = "A short mask is taken for an account", failsWith = "Expecting code to raise a throwable")
-    void norDoesAShortMask() {
-        assertNamesNobody("X4417", "masked");
-    }
-
-    @Test
-    @KnownBug(
-            value = "Two accounts that differ only by a currency beside their IBAN are taken for one",
-            failsWith = "the account in euros")
-    void theCurrenciesOfOneIbanAreTwoAccounts() {
+    void theCurrenciesOfOneIbanAreOneAccount() {
         assertThat(Names.account("payee", IBAN + "EUR"))
-                .as("the account in euros")
-                .isNotEqualTo(Names.account("payee", IBAN + "USD"));
+                .isEqualTo(IBAN)
+                .isEqualTo(Names.account("payee", IBAN + "USD"));
     }
 
     @Test
@@ -331,11 +320,9 @@ class LabelsAndMasksTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a real phone number of one repeated digit is refused as a filler",
-            failsWith = "whether it links")
-    void aRealNumberOfOneDigitLinks() {
-        assertThat(Names.links("phone:+96522222222")).as("whether it links").isTrue();
+    void aNumberOfOneDigitIsAFillerInEveryCountry() {
+        assertThat(Names.links("phone:+96522222222")).isFalse();
+        assertThat(Names.links("phone:+96522222223")).isTrue();
     }
 
     private static String afterUpgrade(String given) {

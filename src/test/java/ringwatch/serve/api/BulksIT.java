@@ -210,15 +210,18 @@ class BulksIT {
         var masked = Caller.transfer("m1", "A", "COBADEFF:X4417", "5");
         var row = north.submit(masked).ok();
         admin.overwrite("/v1/rules", "{'account_patterns':{'COBADEFF':'#'}}").isProblem(400, "account_patterns");
-        admin.overwrite("/v1/rules", "{'account_patterns':{'cobadeffxxx':['########','K@?']}}").ok();
+        admin.overwrite("/v1/rules", "{'account_patterns':{'cobadeffxxx':['########','K@?']}}")
+                .ok();
 
         assertThat(north.submit(masked).ok()).isEqualTo(row);
         north.submit(masked.replace("m1", "m2")).isProblem(400, "account_patterns");
         assertThat(Stream.of("COBADEFF:12344417", "cobadeff:ka1", "COBADEFF:K11", "DEUTDEFF:X4417", "X4417")
-                        .map(payer -> north.submit(Caller.transfer(payer, payer, "B", "5")).status()))
+                        .map(payer -> north.submit(Caller.transfer(payer, payer, "B", "5"))
+                                .status()))
                 .containsExactly(200, 200, 400, 200, 200);
         Files.writeString(
-                scratch.resolve("history.csv"), "id,payer,payee,amount,time\nh,A,COBADEFF:X4417,5,2027-01-01T00:00:00Z\n");
+                scratch.resolve("history.csv"),
+                "id,payer,payee,amount,time\nh,A,COBADEFF:X4417,5,2027-01-01T00:00:00Z\n");
         var result = cluster.run("import", scratch);
         assertThat(result.status()).isEqualTo(1);
         assertThat(result.err()).contains("COBADEFF:X4417", "account_patterns");

@@ -78,7 +78,11 @@ final class WaysInBenchmark {
 
     private static Reply json(BodyType type, byte[] body) {
         var batch = RequestRows.read(
-                type, body, Schema.TRANSFER, Declarations.NONE, new OldResends(PARSER, "BANK:", false, 0, AccountPatterns.NONE));
+                type,
+                body,
+                Schema.TRANSFER,
+                Declarations.NONE,
+                new OldResends(PARSER, "BANK:", false, 0, AccountPatterns.NONE));
         return batch.reply(outcomes(batch).map(OutcomeViews::answer).toList());
     }
 
