@@ -165,7 +165,9 @@ final class Link {
     }
 
     private Future<Integer> statusOf(String path) {
-        return node.request(options(Call.get(path)).setIdleTimeout(PROBE_LIMIT_MILLIS))
+        // A node serves a connection apart from strangers only if its first request has a token.
+        var probe = options(Call.get(path)).putHeader(HttpHeaders.AUTHORIZATION, authorization(token));
+        return node.request(probe.setIdleTimeout(PROBE_LIMIT_MILLIS))
                 // Without handlers, Vert.x logs a broken connection.
                 .compose(request -> noted(request).exceptionHandler(_ -> {}).send())
                 .map(response -> response.exceptionHandler(_ -> {}).statusCode());

@@ -31,29 +31,33 @@ import ringwatch.serve.signin.RelyingParty;
 public final class ApiServer implements AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int EVENT_LOOPS = Math.clamp(Math.ceilDiv(CORES, 4), 1, 4);
+
+    /** As many again are for strangers: see {@link Porch}. */
+    private static final int LISTENERS = 2 * EVENT_LOOPS;
+
     private static final int WORKERS = Math.clamp(CORES / 2, 2, 4);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final int DRAIN_SECONDS = 3;
 
     /** Enough for a few connections to carry peak traffic through a stall of the cluster. */
-    private static final int STREAMS_PER_CONNECTION = 4096;
+    static final int STREAMS_PER_CONNECTION = 4096;
 
     /** The longest identifier takes over 6,000 characters in an address, where Vert.x would stop at 4,096. */
-    private static final int REQUEST_LINE_CHARS = 8192;
+    static final int REQUEST_LINE_CHARS = 8192;
 
     private final Doorway doorway;
-    private final Optional<Handshakes> handshakes;
+    private final Porch porch;
     private final Vertx vertx;
     private final Workers workers = new Workers(WORKERS);
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
-    private ApiServer(Optional<Credentials> tls, Limits limits) {
-        handshakes = tls.map(credentials -> new Handshakes(credentials, EVENT_LOOPS, limits.idle()));
+    private ApiServer(Optional<Credentials> tls, Limits limits, Authenticator authenticator) {
+        porch = new Porch(tls, EVENT_LOOPS, limits.idle(), authenticator::looksGood);
         doorway = new Doorway(limits.connections(), limits.strangers());
         vertx = Vertx.builder()
-                .withTransport(GuardedTransport.of(doorway, handshakes))
+                .withTransport(GuardedTransport.of(doorway, porch))
                 .with(new VertxOptions()
-                        .setEventLoopPoolSize(EVENT_LOOPS)
+                        .setEventLoopPoolSize(LISTENERS)
                         .setFileSystemOptions(new FileSystemOptions()
                                 .setClassPathResolvingEnabled(false)
                                 .setFileCachingEnabled(false)))
@@ -82,13 +86,14 @@ public final class ApiServer implements AutoCloseable {
         var options = options(self, tls, limits);
         var routes = routes(config, service, metrics);
         var budget = new Budget(limits.memoryBytes(), heap);
-        var server = new ApiServer(tls, limits);
+        var authenticator = new Authenticator(service);
+        var server = new ApiServer(tls, limits, authenticator);
         var shared = new Listener.Shared(
                 routes,
-                new Authenticator(service),
+                authenticator,
                 limits,
                 budget,
-                limits.overflowBytes() / EVENT_LOOPS,
+                limits.overflowBytes() / LISTENERS,
                 server.doorway,
                 server.workers,
                 new HttpMetrics(metrics, budget),
@@ -154,7 +159,7 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         doorway.close();
-        handshakes.ifPresent(Handshakes::close);
+        porch.close();
         vertx.close().toCompletionStage().toCompletableFuture().join();
         workers.close();
     }
@@ -165,7 +170,7 @@ public final class ApiServer implements AutoCloseable {
             listeners.add(listener);
             return listener;
         };
-        vertx.deployVerticle(next, new DeploymentOptions().setInstances(EVENT_LOOPS))
+        vertx.deployVerticle(next, new DeploymentOptions().setInstances(LISTENERS))
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();

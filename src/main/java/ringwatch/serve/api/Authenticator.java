@@ -47,6 +47,14 @@ final class Authenticator {
         return service.grant(tokenHash);
     }
 
+    /** As far as this node knows, even if it is out of touch. It admits nobody. */
+    boolean looksGood(String authorization) {
+        return anyTokenHash(authorization)
+                .filter(hash -> known(hash) instanceof Read.Found<Grant>
+                        || service.lastKnownGrant(hash).isPresent())
+                .isPresent();
+    }
+
     /** No log ends an expired token then, so the node's own time does. */
     boolean admitsOutOfTouch(String tokenHash, Access access) {
         return access == Access.ANALYST_AS_LAST_KNOWN

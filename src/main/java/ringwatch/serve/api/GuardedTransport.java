@@ -7,24 +7,23 @@ import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.TransportInternal;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
-import java.util.Optional;
 import ringwatch.base.net.Doorway;
 
 /**
- * Puts a {@link Doorway}, the {@link Handshakes} and the screen for {@link Upgrades} before Vert.x, which itself tells of a
+ * Puts a {@link Doorway}, the {@link Porch} and the screen for {@link Upgrades} before Vert.x, which itself tells of a
  * connection only once its first request has come.
  */
 final class GuardedTransport extends EpollTransport {
     private final Doorway doorway;
-    private final Optional<Handshakes> handshakes;
+    private final Porch porch;
 
-    private GuardedTransport(Doorway doorway, Optional<Handshakes> handshakes) {
+    private GuardedTransport(Doorway doorway, Porch porch) {
         this.doorway = doorway;
-        this.handshakes = handshakes;
+        this.porch = porch;
     }
 
-    static Transport of(Doorway doorway, Optional<Handshakes> handshakes) {
-        return new TransportInternal("epoll", true, null, new GuardedTransport(doorway, handshakes));
+    static Transport of(Doorway doorway, Porch porch) {
+        return new TransportInternal("epoll", true, null, new GuardedTransport(doorway, porch));
     }
 
     @Override
@@ -40,7 +39,7 @@ final class GuardedTransport extends EpollTransport {
             @Override
             protected void initChannel(Channel port) {
                 port.pipeline().addLast(doorway);
-                handshakes.ifPresent(tls -> port.pipeline().addLast(tls.acceptorFor(bootstrap.config())));
+                port.pipeline().addLast(porch.acceptorFor(bootstrap.config()));
             }
         }));
     }

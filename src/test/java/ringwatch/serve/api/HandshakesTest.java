@@ -10,13 +10,18 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -25,16 +30,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
-import ringwatch.KnownBug;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Transfer;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
 import ringwatch.pipeline.ingest.Outcome;
 
 /** Connections with TLS, up to their first request. */
 class HandshakesTest {
     private static final int PATIENCE_MILLIS = 20_000;
+
+    /** Frames of HTTP/2. The last ends the connection. */
+    private static final String SETTINGS = "000000040000000000";
+
+    private static final String GET = "000003010500000001828684";
+    private static final String CANCEL = "00000403000000000100000008";
+    private static final String BROKEN_PING = "00000106000000000000";
 
     private ClusterFolder folder;
     private SSLSocketFactory sockets;
@@ -163,9 +177,6 @@ class HandshakesTest {
 
     /** Of 16 connections, some land on the held thread however many threads there are. */
     @Test
-    @KnownBug(
-            value = "A stranger's malformed or abandoned request is read, unpaced, on a thread that serves banks",
-            failsWith = "Read timed out")
     void malformedRequestsTakeNoTurnOfTheThreadThatServesABank() throws IOException {
         var node = new HeldThread();
         try (var served = new Served(node, folder.credentials(0), Limits.DEFAULT);
@@ -185,6 +196,49 @@ class HandshakesTest {
             } finally {
                 node.released.complete(null);
             }
+        }
+    }
+
+    /** The client asks first whether the node is ready, and over HTTP/2 only once it has the server's settings. */
+    @ParameterizedTest
+    @EnumSource(
+            value = HttpVersion.class,
+            names = {"HTTP_1_1", "HTTP_2"})
+    void norDoAStrangersCancelledStreams(HttpVersion version) throws IOException {
+        var node = new HeldThread();
+        try (var served = new Served(node, Optional.empty(), Limits.DEFAULT);
+                var bank = new RingwatchClient(
+                        new ClientSettings(List.of(served.admin.node()), served.admin.token(), Optional.empty()),
+                        version)) {
+            var decided = bank.submit(transfer("T").getBytes(UTF_8));
+            node.holder.join();
+            try {
+                for (int stranger = 0; stranger < 16; stranger++) {
+                    try (var socket = new Socket(
+                            served.admin.node().getHost(), served.admin.node().getPort())) {
+                        socket.setSoTimeout(PATIENCE_MILLIS);
+                        socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+                        socket.getOutputStream().write(HexFormat.of().parseHex(SETTINGS + GET + CANCEL + BROKEN_PING));
+
+                        assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+                    }
+                }
+            } finally {
+                node.released.complete(null);
+            }
+            assertThat(decided.join().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aHeadThatComesSlowlyIsServed() throws Exception {
+        try (var served = new Served(new FakeService(), folder.credentials(0), Limits.DEFAULT);
+                var socket = connect(served)) {
+            send(served, socket, "GET /v1/me", "");
+            Thread.sleep(1500);
+            socket.getOutputStream().write("\r\n".getBytes(UTF_8));
+
+            assertThat(Served.replies(socket).readLine()).isEqualTo("HTTP/1.1 200 OK");
         }
     }
 
