@@ -48,7 +48,7 @@ Three of the marked bugs were about stored data, and would have outlived the mod
 | --- | --- |
 | A restore ended sessions with no item in the feed | Listed. Restores that 0.3.0 began are left alone, since all hosts must make the same ledger |
 | A forgotten opened case gave no 410 | Replay writes its trace in any format, and a start adds it to stored cases. One that was erased already stays untold |
-| An account's page searched only the last 1,000 old alerts | A start indexes them |
+| An account's page searched only the last 1,000 old alerts | A start indexes them, once its checkpoint is past format 4. The first draft did so at any start. But a reader takes an indexed oldest alert to mean that all are, and a node that went back to 0.3.0 in format 4 would have left a gap after it |
 | A trace misses a forgotten payment that was dated ahead | Stays. Format 4 noted no such payment, and doubting all of that time would make every trace incomplete for good |
 
 The simulator makes such data by relabelling a new cluster's entries as format 4.

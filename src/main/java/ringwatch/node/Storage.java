@@ -5,9 +5,11 @@ import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Keys;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.reads.Copies;
-import ringwatch.node.upgrade.EarlierCitations;
+import ringwatch.node.upgrade.EarlierIndexes;
 import ringwatch.pipeline.retention.Cutoffs;
+import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.GraphWriter;
 import ringwatch.pipeline.write.WriteQueue;
@@ -35,7 +37,12 @@ final class Storage {
         machine.closePortsTo(ledger.placement().left());
         machine.log().remember(ledger.term(), ledger.index(), ledger.placement().staying());
         var keys = new Keys(config.keySeed(), config.shards());
-        new EarlierCitations(keys, machine.facts()).addTo(restoredFrom.whole());
+        new EarlierIndexes(
+                        keys,
+                        machine.facts(),
+                        ledger.announcedCutoff().alerts(),
+                        FormatHistory.beginningOf(Mentions.FORMAT, ledger))
+                .addTo(restoredFrom.whole());
         stores = new GraphWriter.Stores(
                 keys, RunEdgeStore.open(disk, keys, restoredFrom.manifest()), machine.facts(), new Cutoffs());
         writeLoop = machine.loop("write");

@@ -164,7 +164,7 @@ class TraceTest {
             value =
                     "In format 4, a trace does not notice that a retention has forgotten a payment that was dated ahead",
             failsWith = "whether the trace is complete")
-    void soItIsInFormat4() {
+    void soItIsIfFormat4SavedIt() {
         assertThatAPaymentDatedAheadIsMissed(SimulatedCluster.inFormat(4, 1));
     }
 

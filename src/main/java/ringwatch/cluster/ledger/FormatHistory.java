@@ -31,6 +31,11 @@ public final class FormatHistory {
         return Math.max(new FormatHistory(state).inForce(), Formats.WRITTEN.oldest());
     }
 
+    /** The last position that was saved before a format came into force, or -1 if it has not yet. It must be 3 or later. */
+    public static long beginningOf(int format, LedgerState state) {
+        return new FormatHistory(state).savedBefore(format, -1);
+    }
+
     /** Whether a release of format 1 or 2 made the last entry in the state. */
     public static boolean isBeforeFormat3(LedgerState state) {
         return new FormatHistory(state).reached() < FIRST;

@@ -10,7 +10,7 @@ import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
 /**
- * The index from an account's key to the alerts that name it, from format 5 on. It stands beside each alert, so a reader asks every shard.
+ * The index from an account's key to the alerts that name it. Those of format 4 get it at a later start. It stands beside each alert, so a reader asks every shard.
  * It runs in blocks of alerts, so that neither compactions nor a retention's sweeps go through all of it.
  */
 public final class Mentions {

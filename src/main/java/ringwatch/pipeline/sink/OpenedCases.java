@@ -71,6 +71,13 @@ public final class OpenedCases {
         return new FactStore.Fact(AlertSink.shardOf(keys, PREFIX + alert), Table.WORKLISTS, key, FactKey.NONE);
     }
 
+    /** The traces of all cases that a shard has. */
+    public static List<FactStore.Fact> tracesOn(Keys keys, Facts facts, int shard) {
+        return openingsIn(facts, shard, Table.OPENED_ALERTS, FactKey.NONE, new Between(0, Long.MAX_VALUE, 0)).stream()
+                .map(opening -> traceOf(keys, opening.position, opening.alert))
+                .toList();
+    }
+
     static Openings between(Facts facts, int shard, Between ask) {
         var stored = openingsIn(facts, shard, Table.OPENED_ALERTS, FactKey.NONE, ask);
         // Read after the scan, so that it covers all that was erased before.

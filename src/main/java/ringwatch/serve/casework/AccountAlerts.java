@@ -22,7 +22,7 @@ import ringwatch.store.Table;
 
 /**
  * Finds an account's latest alerts: those in its {@link Mentions}, those of its own latest transfers, and the strong ones that cite those.
- * A copy that 0.3.0 wrote may lack that index for old alerts, and then those are searched only at the end of the feed.
+ * While a copy lacks that index for alerts of format 4, those are searched only at the end of the feed.
  */
 public final class AccountAlerts {
     private static final int MAX_LISTED = 20;

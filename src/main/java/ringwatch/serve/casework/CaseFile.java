@@ -5,8 +5,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
-import ringwatch.base.model.Reason;
-import ringwatch.base.model.Rules;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -34,13 +32,6 @@ public record CaseFile(CaseState state, List<Exhibit> exhibits, long alertsThrou
 
         boolean isWhole() {
             return legs.size() == alert.evidence().transfers().size();
-        }
-
-        /** The legs that its strength rests on. A chain is strong if its shortest end is, however far back it was traced. */
-        List<TransferFile> gradedLegs(Rules rules) {
-            return alert.evidence().kind() == Reason.HIGH_RISK_FLOW
-                    ? legs.subList(Math.max(0, legs.size() - rules.flowMinLegs()), legs.size())
-                    : legs;
         }
 
         /** Its own transfer, and then the others that it cites. */

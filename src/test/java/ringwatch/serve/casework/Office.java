@@ -55,7 +55,7 @@ final class Office {
     long position;
     long alerts;
 
-    private final FactStore facts;
+    final FactStore facts;
     private final AlertSink sink;
     private final RunEdgeStore edges;
     private long rows;
@@ -117,6 +117,7 @@ final class Office {
 
     void alertOfFormat4(Name leg, String account) {
         var alert = closeRing(account, true, leg);
+        edges.announce(position, new long[0]);
         facts.write(AlertSink.factsOfWeak(keys.shard(alert.transfer()), alert));
     }
 

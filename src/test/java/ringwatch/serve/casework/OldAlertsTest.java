@@ -3,19 +3,20 @@ package ringwatch.serve.casework;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Currency;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
+import ringwatch.node.upgrade.EarlierIndexes;
 import ringwatch.serve.casework.Surroundings.Count;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.store.MemoryFacts;
@@ -63,11 +64,14 @@ class OldAlertsTest {
     }
 
     @Test
-    @KnownBug("An account's page searches alerts from before format 5 only among each shard's last 1,000")
     void soIsAWeakOneOfFormat4() {
         var leg = office.timeout("leg", "B", "A");
         office.alertOfFormat4(leg, "A");
         office.alerts += 1_000_000;
+        var shards = new BitSet();
+        shards.set(0, office.keys.shards());
+
+        new EarlierIndexes(office.keys, office.facts, 0, Long.MAX_VALUE).addTo(shards);
 
         assertThat(alertsOfPayee(leg, Cutoff.NONE).exhibits()).hasSize(1);
     }
