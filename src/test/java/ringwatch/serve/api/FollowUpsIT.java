@@ -112,7 +112,7 @@ class FollowUpsIT extends ConsoleStory {
         }
         north.post(path, "{'outcome':'returned','id':'R','amount':1,'is_settled':false}")
                 .isProblem(400, "is_settled");
-        north.post(path, "{'outcome':'rejected','reason':'declined','is_settled':false,'vop_status':'failed'}")
+        north.post(path, "{'outcome':'rejected','reason':'declined','metadata':{'vop_status':'failed'}}")
                 .ok();
     }
 
@@ -379,9 +379,7 @@ class FollowUpsIT extends ConsoleStory {
         assertThat(send(north, report(status("plain", "ACSC", payer)).replace("<GrpSts>PART</GrpSts>", ""))
                         .statuses())
                 .containsExactly(200);
-        north.post(
-                        "/v1/transfers/plain/outcome",
-                        "{'outcome':'returned','id':'R','status':'completed','ccy':'EUR','note':null}")
+        north.post("/v1/transfers/plain/outcome", "{'outcome':'returned','id':'R','currency':'EUR','amount':null}")
                 .ok();
     }
 
@@ -439,19 +437,16 @@ class FollowUpsIT extends ConsoleStory {
         }
         for (var part : List.of("'30,00 EUR'", "{'value':30}", "[30]", "3000")) {
             north.post(path, "{'outcome':'returned','id':'R','amount':100,'refund':" + part + "}")
-                    .isProblem(409, "refund");
+                    .isProblem(400, "refund: unknown field");
         }
-        north.post(path, "{'outcome':'returned','id':'R','amount':30,'note':'call of 2027-01-05'}")
+        north.post(path, "{'outcome':'returned','id':'R','amount':30,'metadata':'call of 2027-01-05'}")
                 .ok();
     }
 
     @Test
-    void aFieldThatCannotBeThePartRefusesNoReturn() {
-        var extras = "'reference':'INV2027','date':'09.01.2027','exponent':2";
-        var returns = List.of(
-                "'amount':'30.00','fee':1," + extras,
-                "'amount':'100.00','fee':0,'original':{'amount':100},'created':1799143200," + extras,
-                extras);
+    void metadataRefusesNoReturn() {
+        var extras = "'metadata':{'reference':'INV2027','fee':1,'original':{'amount':100},'exponent':2}";
+        var returns = List.of("'amount':'30.00'," + extras, "'amount':'100.00'," + extras, extras);
 
         for (int i = 0; i < returns.size(); i++) {
             north.submit(transfer("sound" + i, "A", "B", "100")).ok();
