@@ -95,7 +95,8 @@ class MovementIT {
 
     private static void approve(Caller by, Caller.Got request) {
         var path = "/v1/approvals/" + request.json().get("id").asString();
-        by.post(path, "{'approve':true,'seen':%s}".formatted(by.get(path).ok().get("seen"))).ok();
+        by.post(path, "{'approve':true,'seen':%s}".formatted(by.get(path).ok().get("seen")))
+                .ok();
     }
 
     private static String moneyOf(Caller caller, String id) {
@@ -118,7 +119,8 @@ class MovementIT {
         }
 
         void play(Step... steps) {
-            caller.post("/v1/flags", "{'subject':'%sB','flag':'mule'}".formatted(tag)).ok();
+            caller.post("/v1/flags", "{'subject':'%sB','flag':'mule'}".formatted(tag))
+                    .ok();
             assertThat(pay("A", "B").get("decision").asString()).isEqualTo("hold");
             pay("B", "C");
             for (var step : steps) {
@@ -131,7 +133,10 @@ class MovementIT {
             boolean isPaid = oracle.isStrong(position, Reason.RING);
             var trace = caller.get("/v1/transfers/" + held + "/trace?hops=1").ok();
             var restsWith = trace.get("resting").findValuesAsString("account");
-            assertThat(List.of(reasons.contains("ring"), moneyOf(caller, held).equals("paid"), !restsWith.equals(List.of(tag + "A"))))
+            assertThat(List.of(
+                            reasons.contains("ring"),
+                            moneyOf(caller, held).equals("paid"),
+                            !restsWith.equals(List.of(tag + "A"))))
                     .as("held as a ring, shown as paid, and traced onward after %s", List.of(steps))
                     .containsOnly(isPaid);
         }
@@ -139,8 +144,10 @@ class MovementIT {
         private JsonNode pay(String payer, String payee) {
             var id = tag + payer + payee;
             position++;
-            oracle.add(new Saved(position, new Event.Live(new Transfer(
-                    Name.of(id), Name.of(tag + payer), Name.of(tag + payee), 100_00, position, false, null))));
+            oracle.add(new Saved(
+                    position,
+                    new Event.Live(new Transfer(
+                            Name.of(id), Name.of(tag + payer), Name.of(tag + payee), 100_00, position, false, null))));
             return caller.submit(transfer(id, tag + payer, tag + payee, "100")).ok();
         }
 
@@ -150,7 +157,8 @@ class MovementIT {
                 case REJECT -> resolve(Action.Verb.REJECT);
                 case SETTLED -> tell("'settled'", Kind.SETTLED, 0);
                 case REJECTED -> tell("'rejected'", Kind.REJECTED, 0);
-                case PART_RETURNED -> tell("'returned','id':'R%d','amount':50".formatted(position), Kind.RETURNED, 50_00);
+                case PART_RETURNED ->
+                    tell("'returned','id':'R%d','amount':50".formatted(position), Kind.RETURNED, 50_00);
                 case RETURNED -> tell("'returned','id':'R%d'".formatted(position), Kind.RETURNED, 100_00);
             }
             waits = false;
@@ -159,10 +167,14 @@ class MovementIT {
         private void resolve(Action.Verb verb) {
             var path = "/v1/transfers/" + held;
             var body = "{'action':'%s','why':'step %d','seen':%s"
-                    .formatted(verb.label(), position, caller.get(path + "/file").ok().get("seen"));
+                    .formatted(
+                            verb.label(),
+                            position,
+                            caller.get(path + "/file").ok().get("seen"));
             var got = caller.post(path + "/actions", body + "}");
             if (got.status() == 409 && got.json().has("despite")) {
-                got = caller.post(path + "/actions", body + ",'despite':" + got.json().get("despite") + "}");
+                got = caller.post(
+                        path + "/actions", body + ",'despite':" + got.json().get("despite") + "}");
             }
             assertThat(got.status()).as(got.body()).isEqualTo(waits ? 200 : 409);
             if (waits) {
@@ -173,7 +185,8 @@ class MovementIT {
 
         /** One that contradicts an earlier outcome is not saved. */
         private void tell(String fields, Kind kind, long returnedMinor) {
-            int status = caller.post("/v1/transfers/" + held + "/outcome", "{'outcome':" + fields + "}").status();
+            int status = caller.post("/v1/transfers/" + held + "/outcome", "{'outcome':" + fields + "}")
+                    .status();
             assertThat(status).isIn(waits ? List.of(200) : List.of(200, 409));
             if (status == 200) {
                 var outcome = new PaymentOutcome(Name.of(held), 1, kind, "", returnedMinor, "", false, "admin", 0);
