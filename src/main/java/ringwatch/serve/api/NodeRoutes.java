@@ -69,6 +69,7 @@ final class NodeRoutes {
             json.writeNumberProperty("free_memory_bytes", outlook.freeMemoryBytes());
             hours(json, "disk_hours_left", outlook.hoursToFullDisk());
             hours(json, "memory_hours_left", outlook.hoursToFullMemory());
+            hours(json, "memory_hours_until_cold", outlook.hoursToColdEdges());
             if (caller.role() == Grant.Role.ADMIN) {
                 Json.strings(json, "notes", service.notes(), note -> note);
             }

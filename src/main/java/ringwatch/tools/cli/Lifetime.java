@@ -75,6 +75,16 @@ final class Lifetime {
                         .formatted(span(end.hours), end.room, end.node));
     }
 
+    /** Empty while no node's edges have outgrown its memory, or are on their way to. */
+    static Optional<String> atFullSpeed(List<NodeReport> nodes) {
+        return nodes.stream()
+                .flatMap(node -> Stream.ofNullable(node.hoursUntilCold()).map(hours -> new End(node.id(), "memory", hours)))
+                .min(Comparator.comparingDouble(End::hours))
+                .map(end -> end.hours == 0
+                        ? "The edges of node %d have outgrown its memory. It reads some from disk, which is slower.".formatted(end.node)
+                        : "In %s the edges of node %d outgrow its memory. It then reads some from disk, which is slower.".formatted(span(end.hours), end.node));
+    }
+
     private static String span(double hours) {
         return hours < 72
                 ? String.format(Locale.ROOT, "%.1f hours", hours)

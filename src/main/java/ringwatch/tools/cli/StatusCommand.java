@@ -34,6 +34,7 @@ final class StatusCommand extends Printing implements Runnable {
         } else {
             print(overview.nodes(), out());
             Lifetime.measured(overview.nodes()).ifPresent(out()::println);
+            Lifetime.atFullSpeed(overview.nodes()).ifPresent(out()::println);
             overview.notes().forEach(out()::println);
         }
     }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param log {@code leader}, {@code follower}, or null if it has no seat in the log or does not answer
  * @param edges 0 if it does not answer
  * @param shards those that it holds whole, and {@code fetching} those that it was given and still lacks
- * @param diskHoursLeft at the last hour's pace; null if the disk is not filling or the node does not answer
+ * @param diskHoursLeft at the pace of live traffic; null if the disk is not filling or the node does not answer
+ * @param hoursUntilCold 0 once its edges do not all fit in memory
  * @param problem why it is not ready, or null
  */
 public record NodeReport(
@@ -31,6 +32,7 @@ public record NodeReport(
         boolean leaving,
         @JsonProperty("disk_hours_left") @Nullable Double diskHoursLeft,
         @JsonProperty("memory_hours_left") @Nullable Double memoryHoursLeft,
+        @JsonProperty("memory_hours_until_cold") @Nullable Double hoursUntilCold,
         @JsonProperty("hard_checks") List<HardChecks> hardChecks,
         @Nullable String problem) {
     /** The unfinished hard checks of one sender. */

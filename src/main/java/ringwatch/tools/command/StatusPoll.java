@@ -234,6 +234,7 @@ public final class StatusPoll {
                 answer.path("leaving").asBoolean(false),
                 hours(answer.path("disk_hours_left")),
                 hours(answer.path("memory_hours_left")),
+                hours(answer.path("memory_hours_until_cold")),
                 answer.path("hard_checks")
                         .valueStream()
                         .map(hard -> new NodeReport.HardChecks(
