@@ -22,13 +22,16 @@ class MemoryLimitIT {
     private static final String SCALE = "0.0002";
 
     /** Each is between two new accounts, whose directory stays in memory when their edges go cold. */
-    private static final int ROWS_IN_AN_IMPORT = 400_000;
+    private static final int MANY_ROWS = 400_000;
 
-    private static final int MOST_IMPORTS = 20;
+    /** A step that cannot lead from whole edges straight to refusals. */
+    private static final int FEW_ROWS = 200_000;
+
+    private static final int MOST_ROWS = 8_000_000;
 
     private LocalCluster cluster;
     private List<RingwatchClient> survivors;
-    private int imports;
+    private int importedRows;
 
     @Test
     void throughImportsARebuildAndGrowthUntilTheyRefuseNoNodePassesItsLimit(@TempDir Path scratch) throws Exception {
@@ -36,7 +39,8 @@ class MemoryLimitIT {
             cluster = reserved;
             startWithinTheLimit();
             cluster.run("generate", "--seed", SEED, "--scale", SCALE).succeeded();
-            importUntil(scratch, () -> sum("ringwatch_cold_edge_bytes") > 0);
+            // Little enough that the survivors have room for the copies, whatever their share.
+            startImport(scratch, MANY_ROWS).finish().succeeded();
 
             cluster.provoke();
             cluster.kill(LOST);
@@ -44,12 +48,14 @@ class MemoryLimitIT {
                     "the rebuild",
                     () -> sum("ringwatch_shards_held")
                             == 3.0 * cluster.folder().config().shards());
+            importUntil(scratch, FEW_ROWS, () -> sum("ringwatch_cold_edge_bytes") > 0);
             var bench = cluster.run(
                     "bench", "--seed", SEED, "--scale", SCALE, "--rate", 300, "--warm-up", 10, "--seconds", 5);
             assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings alerted", " wrong=0 ");
 
-            importUntil(scratch, this::allRefuse);
+            importUntil(scratch, MANY_ROWS, this::allRefuse);
 
+            assertThat(cluster.run("status").out()).contains("have outgrown its memory");
             assertThat(sum("ringwatch_memory_free_bytes")).isZero();
             assertThat(sum("ringwatch_failures_total")).isZero();
             assertThatNonePassedTheLimit();
@@ -80,22 +86,23 @@ class MemoryLimitIT {
         survivors = IntStream.range(0, LOST).mapToObj(cluster::clientOf).toList();
     }
 
-    private void importUntil(Path scratch, BooleanSupplier condition) throws IOException, InterruptedException {
+    private void importUntil(Path scratch, int rows, BooleanSupplier condition) throws IOException, InterruptedException {
         while (!condition.getAsBoolean()) {
-            assertThat(imports).isLessThan(MOST_IMPORTS);
-            var importing = startImport(scratch).process();
+            assertThat(importedRows).isLessThan(MOST_ROWS);
+            var importing = startImport(scratch, rows).process();
             cluster.await("the import's end, or refusals", () -> !importing.isAlive() || allRefuse());
             importing.destroyForcibly().waitFor();
             assertThatNonePassedTheLimit();
         }
     }
 
-    private LocalCluster.Running startImport(Path scratch) throws IOException {
-        int first = imports++ * ROWS_IN_AN_IMPORT;
+    private LocalCluster.Running startImport(Path scratch, int rows) throws IOException {
+        int first = importedRows;
+        importedRows += rows;
         var folder = Files.createDirectory(scratch.resolve("from-" + first));
         try (var file = Files.newBufferedWriter(folder.resolve("history.csv"))) {
             file.write("id,payer,payee,amount,time\n");
-            for (int row = first; row < first + ROWS_IN_AN_IMPORT; row++) {
+            for (int row = first; row < importedRows; row++) {
                 file.write("once-" + row + ",FROM" + row + ",TO" + row + ",25.00,2020-01-01T00:00:00Z\n");
             }
         }
