@@ -78,11 +78,14 @@ final class Lifetime {
     /** Empty while no node's edges have outgrown its memory, or are on their way to. */
     static Optional<String> atFullSpeed(List<NodeReport> nodes) {
         return nodes.stream()
-                .flatMap(node -> Stream.ofNullable(node.hoursUntilCold()).map(hours -> new End(node.id(), "memory", hours)))
+                .flatMap(node ->
+                        Stream.ofNullable(node.hoursUntilCold()).map(hours -> new End(node.id(), "memory", hours)))
                 .min(Comparator.comparingDouble(End::hours))
                 .map(end -> end.hours == 0
-                        ? "The edges of node %d have outgrown its memory. It reads some from disk, which is slower.".formatted(end.node)
-                        : "In %s the edges of node %d outgrow its memory. It then reads some from disk, which is slower.".formatted(span(end.hours), end.node));
+                        ? "The edges of node %d have outgrown its memory. It reads some from disk, which is slower."
+                                .formatted(end.node)
+                        : "In %s the edges of node %d outgrow its memory. It then reads some from disk, which is slower."
+                                .formatted(span(end.hours), end.node));
     }
 
     private static String span(double hours) {

@@ -86,7 +86,8 @@ class MemoryLimitIT {
         survivors = IntStream.range(0, LOST).mapToObj(cluster::clientOf).toList();
     }
 
-    private void importUntil(Path scratch, int rows, BooleanSupplier condition) throws IOException, InterruptedException {
+    private void importUntil(Path scratch, int rows, BooleanSupplier condition)
+            throws IOException, InterruptedException {
         while (!condition.getAsBoolean()) {
             assertThat(importedRows).isLessThan(MOST_ROWS);
             var importing = startImport(scratch, rows).process();

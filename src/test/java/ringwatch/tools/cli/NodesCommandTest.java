@@ -20,6 +20,7 @@ class NodesCommandTest {
     }
 
     private static NodeReport node(int id, @Nullable Long pid, boolean ready) {
-        return new NodeReport(id, "", null, null, pid, "", ready, null, 0, 0, 0, false, null, null, null, List.of(), null);
+        return new NodeReport(
+                id, "", null, null, pid, "", ready, null, 0, 0, 0, false, null, null, null, List.of(), null);
     }
 }
