@@ -25,7 +25,7 @@ public @interface KnownBug {
     String value();
 
     /** The {@code as(...)} of the assertion that fails, or words from its message that no other failure has. */
-    String failsWith() default "";
+    String failsWith();
 
     final class MustFail implements InvocationInterceptor {
         private static final ScopedValue<AtomicReference<Runnable>> LAST_CHECK = ScopedValue.newInstance();

@@ -87,7 +87,9 @@ class OperationsTest {
 
     /** The overview admits whom the node last knew. */
     @Test
-    @KnownBug("A token that is revoked while a node is cut off can still ask that node which nodes are not ready")
+    @KnownBug(
+            value = "A token that is revoked while a node is cut off can still ask that node which nodes are not ready",
+            failsWith = "the revoked grant")
     void aNodeThatIsCutOffHonoursNoRevokedToken() {
         var cluster = SimulatedCluster.withSeed(1);
         var staff = new Staff(cluster);
@@ -105,7 +107,7 @@ class OperationsTest {
                 node -> completedFuture(node.lastKnownGrant(ana.tokenHash())),
                 answer -> then.accept(answer.orElseThrow())));
 
-        assertThat(known).isEmpty();
+        assertThat(known).as("the revoked grant").isEmpty();
     }
 
     private static List<SignedChange> operationsIn(Staff staff) {
