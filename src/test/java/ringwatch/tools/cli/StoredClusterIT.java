@@ -27,6 +27,10 @@ import tools.jackson.databind.node.ObjectNode;
 @ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7", "0.2.0", "0.3.0"})
 class StoredClusterIT {
     private static final Set<String> WITH_WEAK_ALERTS = Set.of("0.2.0", "0.3.0");
+    private static final String STRONG_RING_THEN = "Strong, because at most one of its accounts had more than 5 other transfers"
+            + " of half that size or more between its two legs, and then those are within an hour.";
+    private static final String STRONG_RING_NOW = "Strong, because no account was busy between its two legs, or only one, which"
+            + " passed the money on within an hour. Busy means more than 5 other transfers of half that size or more.";
 
     @Parameter
     String format;
@@ -109,6 +113,9 @@ class StoredClusterIT {
             if (((ObjectNode) then).remove("seen") != null) {
                 assertThat(now.has("seen")).as(path).isTrue();
             }
+            then.findParents("why_strength").stream()
+                    .filter(alert -> alert.required("why_strength").asString().equals(STRONG_RING_THEN))
+                    .forEach(alert -> ((ObjectNode) alert).put("why_strength", STRONG_RING_NOW));
             // An account's transfers to itself have become a further group.
             if (!WITH_WEAK_ALERTS.contains(format) && path.startsWith("/v1/neighbours?kind=account")) {
                 then.withArrayProperty("groups").addObject().put("count", 0);
