@@ -27,10 +27,12 @@ import tools.jackson.databind.node.ObjectNode;
 @ValueSource(strings = {"0.1.0", "packs-v1", "fd837d6", "packs-v2", "842b30a7", "0.2.0", "0.3.0"})
 class StoredClusterIT {
     private static final Set<String> WITH_WEAK_ALERTS = Set.of("0.2.0", "0.3.0");
-    private static final String STRONG_RING_THEN = "Strong, because at most one of its accounts had more than 5 other transfers"
-            + " of half that size or more between its two legs, and then those are within an hour.";
-    private static final String STRONG_RING_NOW = "Strong, because no account was busy between its two legs, or only one, which"
-            + " passed the money on within an hour. Busy means more than 5 other transfers of half that size or more.";
+    private static final String STRONG_RING_THEN =
+            "Strong, because at most one of its accounts had more than 5 other transfers"
+                    + " of half that size or more between its two legs, and then those are within an hour.";
+    private static final String STRONG_RING_NOW =
+            "Strong, because no account was busy between its two legs, or only one, which"
+                    + " passed the money on within an hour. Busy means more than 5 other transfers of half that size or more.";
 
     @Parameter
     String format;
