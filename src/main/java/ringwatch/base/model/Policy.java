@@ -25,10 +25,13 @@ public record Policy(
         return settlementsStand || format < 6 ? this : new Policy(rules, highRiskCountries, cutoff, true);
     }
 
+    public Policy with(Rules other) {
+        return new Policy(other, highRiskCountries, cutoff, settlementsStand);
+    }
+
     public Policy after(Saved saved) {
         return switch (saved.event()) {
-            case Event.RulesChanged change ->
-                new Policy(rules.after(change, saved.position()), highRiskCountries, cutoff, settlementsStand);
+            case Event.RulesChanged change -> with(rules.after(change, saved.position()));
             case Event.Forgot(var next) -> new Policy(rules, highRiskCountries, next, settlementsStand);
             case Event.HighRisk(String country, boolean remove) -> {
                 var others = highRiskCountries.stream().filter(known -> !known.equals(country));

@@ -232,6 +232,12 @@ public record Rules(
         return Optional.empty();
     }
 
+    /** Without what a format's beginning has added since, so that a stored version never changes. */
+    public Rules asOfTheirVersion() {
+        var then = texts.stream().filter(text -> text.position() <= version).toList();
+        return new Rules(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, further, then);
+    }
+
     /** Each takes the place of any with its name. */
     public Rules with(List<TextRule> changed) {
         var byName = new TreeMap<String, TextRule>();

@@ -9,6 +9,7 @@ package ringwatch.base.model;
  */
 public record TextRule(String name, String json, long position, boolean fromFile) {
     public static final String FIELD_NAMES = "field_names";
+    public static final String SUBMITTERS = "submitters";
     public static final TextRule NO_FIELD_NAMES = new TextRule(FIELD_NAMES, "{}");
 
     public TextRule(String name, String json) {

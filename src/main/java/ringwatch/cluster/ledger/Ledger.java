@@ -171,6 +171,9 @@ public final class Ledger {
 
     private void enterFormatOf(Envelope.Opened entry) {
         int before = format;
+        if (format < 6 && entry.format() >= 6) {
+            policy = FirstSubmitters.in(policy, grants(), lastPosition + 1);
+        }
         formats.reach(entry.format(), lastPosition);
         format = formats.inForce();
         if (LogRule.SHARES_RECENT_ALERTS.beginsBetween(before, format)) {

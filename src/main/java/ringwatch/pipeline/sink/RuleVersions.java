@@ -25,7 +25,8 @@ public final class RuleVersions {
     }
 
     static FactStore.Fact factOfAny(Rules rules) {
-        return new FactStore.Fact(SHARD, Table.RULES, FactKey.of(rules.version()), RULES.encode(rules));
+        return new FactStore.Fact(
+                SHARD, Table.RULES, FactKey.of(rules.version()), RULES.encode(rules.asOfTheirVersion()));
     }
 
     /** Of a version that has raised an alert. Nothing if it was strict. */

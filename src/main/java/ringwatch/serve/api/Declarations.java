@@ -35,6 +35,10 @@ final class Declarations {
         Scope(Schema schema) {
             this.schema = schema;
         }
+
+        ParsedRule<Declarations> declarations() {
+            return new ParsedRule<>(json -> new Declarations(json, this));
+        }
     }
 
     /**
@@ -51,28 +55,6 @@ final class Declarations {
 
         boolean fits(Scope scope) {
             return field == null || scope.schema.has(field);
-        }
-    }
-
-    /** Gives the declarations in force, and works them out only when those change. Any thread may ask. */
-    static final class Latest {
-        private record Known(String json, Declarations declarations) {}
-
-        private final Scope scope;
-        private volatile @Nullable Known known;
-
-        Latest(Scope scope) {
-            this.scope = scope;
-        }
-
-        @SuppressWarnings("ReferenceEquality") // An equal text that is kept would be compared whole for each request.
-        Declarations of(TextRule fieldNames) {
-            var last = known;
-            if (last == null || last.json != fieldNames.json()) {
-                last = new Known(fieldNames.json(), new Declarations(fieldNames.json(), scope));
-                known = last;
-            }
-            return last.declarations;
         }
     }
 

@@ -40,11 +40,13 @@ final class ImportRoutes {
     private static final Map<String, String> REST = Map.of("retry-after", "3");
 
     private final Service service;
+    private final Submitters submitters;
     private final AccountPatterns.Latest patterns = new AccountPatterns.Latest();
     private final FormerNames names;
 
     ImportRoutes(Service service, FormerNames names) {
         this.service = service;
+        this.submitters = new Submitters(service);
         this.names = names;
     }
 
@@ -145,13 +147,16 @@ final class ImportRoutes {
     }
 
     private CompletionStage<Reply> load(Call call) {
-        TransferRoutes.refuseIfSupervised(service, call);
+        submitters.requireToken(call);
         // Every node's ledger keeps a bit for each number up to a file's highest, for ever.
         var chunk = new Chunk(
                 digest(call),
                 Integer.parseInt(matching(call, "chunk", "[0-9]{1,6}", "a number of 1 to 6 digits")),
                 fileName(call));
         var events = eventsOf(call);
+        if (!events.stream().allMatch(Event::isReferenceData)) {
+            submitters.require(call);
+        }
         var inForce = patterns.in(service.rules());
         if (!inForce.byBank().isEmpty()) {
             events.stream()

@@ -43,7 +43,7 @@ final class OutcomeRoutes {
     private final Service service;
     private final EventParser parser;
     private final Currency currency;
-    private final Declarations.Latest declarations = new Declarations.Latest(Declarations.Scope.OUTCOME);
+    private final ParsedRule<Declarations> declarations = Declarations.Scope.OUTCOME.declarations();
 
     OutcomeRoutes(Service service, EventParser parser, Currency currency) {
         this.parser = parser;
@@ -104,7 +104,7 @@ final class OutcomeRoutes {
     }
 
     private Declarations declared() {
-        return declarations.of(service.fieldNames());
+        return declarations.of(service.fieldNames().json());
     }
 
     /** A message does not say whose payment it is about, so for the hub every bank's could be meant. */

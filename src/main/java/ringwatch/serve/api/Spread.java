@@ -33,9 +33,9 @@ final class Spread {
     /** For a call that may set a {@link TextRule}. */
     Routes.Handler ofTextRules(Routes.Handler handler) {
         return call -> {
-            long before = lastText();
+            var before = service.rules().texts();
             return handler.handle(call)
-                    .thenCompose(reply -> lastText() == before
+                    .thenCompose(reply -> service.rules().texts().equals(before)
                             ? reply.now()
                             : past(lastText(), call).thenApply(_ -> reply));
         };

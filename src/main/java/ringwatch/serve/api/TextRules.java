@@ -11,6 +11,7 @@ import ringwatch.base.model.TextRule;
 /** The rules that are no numbers. A change gives such a rule whole, and null gives its default. */
 enum TextRules {
     FIELD_NAMES(TextRule.NO_FIELD_NAMES.json(), FieldNames::checked),
+    SUBMITTERS("[]", Submitters::checked),
     DUPLICATE_CODES("[]", DuplicateCodes::checked),
     ACCOUNT_PATTERNS("{}", AccountPatterns::checked);
 

@@ -18,7 +18,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.EventParser;
-import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
@@ -47,12 +46,14 @@ final class TransferRoutes {
     private final EventParser parser;
     private final FormerNames names;
     private final Currency currency;
-    private final Declarations.Latest declarations = new Declarations.Latest(Declarations.Scope.TRANSFER);
+    private final ParsedRule<Declarations> declarations = Declarations.Scope.TRANSFER.declarations();
+    private final Submitters submitters;
     private final AccountPatterns.Latest patterns = new AccountPatterns.Latest();
     private volatile @Nullable Refusal lastRefusal;
 
     TransferRoutes(Service service, EventParser parser, FormerNames names, Currency currency) {
         this.service = service;
+        this.submitters = new Submitters(service);
         this.parser = parser;
         this.names = names;
         this.currency = currency;
@@ -75,19 +76,8 @@ final class TransferRoutes {
         }
     }
 
-    /** Six made-up transfers make an account busy, and they cannot wait for a second name. An admin's token may be a hub's. */
-    static void refuseIfSupervised(Service service, Call call) {
-        if (call.caller().role() == Grant.Role.ADMIN
-                && call.caller().isSession()
-                && service.isSupervised(call.caller().tokenHash())) {
-            throw new Problem(
-                    403,
-                    "Authorization: under second approvals, transfers and imports need a token, and not a sign-in");
-        }
-    }
-
     private CompletionStage<Reply> submit(Call call) {
-        refuseIfSupervised(service, call);
+        submitters.require(call);
         // A large body may wait its turn instead.
         var cause = call.body().isSmall()
                 ? service.intake().refusal(call.caller().name(), call.body().fingerprint())
@@ -106,7 +96,7 @@ final class TransferRoutes {
                     wantsXml(call) ? null : outcomes -> inJson(batch, outcomes, call.idPrefix()));
             return decide(call, resends, batch, reply);
         }
-        var batch = RequestRows.read(call, declarations.of(fieldNames), resends);
+        var batch = RequestRows.read(call, declarations.of(fieldNames.json()), resends);
         return decide(call, resends, batch, outcomes -> inJson(batch, outcomes, call.idPrefix()));
     }
 

@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -9,7 +10,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
+import ringwatch.base.input.ImportChunk;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.Codec;
 
 class TwoNamesIT extends CaseworkStory {
     private static Caller eve;
@@ -44,13 +49,50 @@ class TwoNamesIT extends CaseworkStory {
     }
 
     @Test
-    @KnownBug(
-            value = "Under second approvals, an admin's token alone can weaken a finding by adding transfers",
-            failsWith = "status of the padding")
     void oneAdminPadsNoAccount() {
-        assertThat(eve.submit(Caller.transfer("padding", "P", "Q", "50")).status())
-                .as("status of the padding")
-                .isEqualTo(403);
+        eve.submit(Caller.transfer("padding", "P", "Q", "50")).isProblem(403, "submitters");
+        var history =
+                new Event.History(new Transfer(Name.of("past"), Name.of("P"), Name.of("Q"), 5000, 1, false, null));
+
+        eve.send(
+                        "PUT",
+                        "/v1/imports/" + "0".repeat(64) + "/0",
+                        Codec.of(ImportChunk.class).encode(new ImportChunk(List.of(history))),
+                        request -> request.header("Content-Type", "application/octet-stream"))
+                .isProblem(403, "submitters");
+
+        assertThat(eve.get("/v1/transfers/padding").status()).isEqualTo(404);
+        assertThat(eve.get("/v1/transfers/past").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aHubSubmitsOnEveryNodeOnceTwoNamesHaveListedIt() {
+        var hub = admin.as("admin", "hub");
+        var asked = hub.overwrite("/v1/rules", "{'submitters':['hub']}");
+        hub.submit(Caller.transfer("early")).isProblem(403, "submitters");
+
+        approve(asked).ok();
+
+        for (int node = 4; node >= 0; node--) {
+            var there = Caller.adminAt(cluster, node).with(hub.token());
+            there.submit(Caller.transfer("of the hub at " + node)).ok();
+        }
+        assertThat(eve.get("/v1/rules").ok().get("submitters")).hasToString("[\"hub\"]");
+    }
+
+    @Test
+    void oneAdminDeclaresNoFieldName() {
+        var withMemo = ClosedSchemaTest.transferWith("'memo':'rent'");
+        var asked = eve.overwrite("/v1/rules", "{'field_names':{'memo':null}}");
+        assertThat(asked.json().get("what")).isEqualTo(Caller.tree("{'field_names':{'memo':null}}"));
+        admin.submit(withMemo).isProblem(400, "memo");
+
+        approve(asked).ok();
+        var row = Caller.adminAt(cluster, 3).submit(withMemo).ok();
+        approve(eve.overwrite("/v1/rules", "{'field_names':null}")).ok();
+
+        assertThat(admin.submit(withMemo).ok()).isEqualTo(row);
+        admin.submit(withMemo.replace("\"T\"", "\"U\"")).isProblem(400, "memo");
     }
 
     @Test
@@ -83,7 +125,7 @@ class TwoNamesIT extends CaseworkStory {
 
     @Test
     void oneAdminUndoesNoLeg() throws InterruptedException {
-        save(eve, "leg");
+        save(admin, "leg");
 
         var asked = tell(eve, "leg", "rejected");
 
@@ -98,7 +140,7 @@ class TwoNamesIT extends CaseworkStory {
 
     @Test
     void anApprovalUndoesNoLegThatHasBeenSettledSince() throws InterruptedException {
-        save(eve, "paid");
+        save(admin, "paid");
         var asked = tell(eve, "paid", "rejected");
 
         tell(eve, "paid", "settled").ok();
@@ -108,7 +150,7 @@ class TwoNamesIT extends CaseworkStory {
 
     @Test
     void aRejectionThatOnlyWaitsBarsNoLaterLineOfItsRequest() throws InterruptedException {
-        save(eve, "both");
+        save(admin, "both");
 
         var answers = eve.post(
                 "/v1/outcomes",
