@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Name;
@@ -112,10 +111,16 @@ final class SecondJudgement {
                 .flatMap(alike -> alike.stream().gather(Gatherers.windowFixed(STEP_POSITIONS)))
                 .toList();
         var differing = new Faults();
-        int judged = effort.sum(
-                IntStream.range(0, steps.size()).boxed().toList(),
-                nodes.size(),
-                step -> backtest(nodes.get(step % nodes.size()), steps.get(step), differing));
+        // A node refuses a third step at once, and steps that go round in turn pile up on the slowest.
+        var idle = new ConcurrentLinkedQueue<>(nodes);
+        int judged = effort.sum(steps, nodes.size(), step -> {
+            var node = idle.remove();
+            try {
+                return backtest(node, step, differing);
+            } finally {
+                idle.add(node);
+            }
+        });
         return Finding.ofSome("A backtest finds the same reasons", judged, rows, "rows", differing);
     }
 
