@@ -35,6 +35,11 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
 | [certificates](certificates.md) | New certificates without a restart | Current |
 | [rolling-upgrades](rolling-upgrades.md) | The format in force, and testing against a release that does not exist | Current |
+| [leaving-format-4](leaving-format-4.md) | No node serves in format 4, and old logs still replay | Current |
+| [format-6](format-6.md) | What format 6 holds, and what is planned for it | Current |
+| [switches-without-defaults](switches-without-defaults.md) | An omitted event or reason does not compile | Current |
+| [losses-in-the-ledger](losses-in-the-ledger.md) | Only the ledger lifts the rule of sites | Current |
+| [giving-up-a-log](giving-up-a-log.md) | Whom a member waits for before it gives up its log | Current |
 | [passing-the-lead](passing-the-lead.md) | Draining before a hand-over | Replaced by where-the-lead-goes |
 | [strained-nodes](strained-nodes.md) | Taking checks from a slow node | Replaced by who-owns-a-deadline |
 | [arrears](arrears.md) | The checks that a stall leaves | Replaced by who-owns-a-deadline |
@@ -70,6 +75,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [grow-only-stores](grow-only-stores.md) | One mechanism for all recovery | Current |
 | [formats-that-grow](formats-that-grow.md) | Format tags against numbered fields, and what a new rule or check touches | Current |
 | [one-account-of-the-heap](one-account-of-the-heap.md) | Bounds that cannot add up to more than the heap | Current |
+| [one-account-of-a-nodes-memory](one-account-of-a-nodes-memory.md) | What lies outside the heap, and an account that measures it | Current |
+| [salvaging-shards](salvaging-shards.md) | A rotten block costs one shard | Current |
 | [fewer-cold-reads](fewer-cold-reads.md) | Joined reads, pooled caches, and why the first minute was bad | Current |
 | [mending-lost-edges](mending-lost-edges.md) | The upgrade counts each copy's edges against the transfers | Current |
 | [edge-storage](edge-storage.md) | Sorted runs under a recent part | Current |
@@ -82,6 +89,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [retention](retention.md) | Forgetting | Current |
 | [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |
 | [archive](archive.md) | Copying the log, and restoring on each host | Current |
+| [a-clone-of-an-archive](a-clone-of-an-archive.md) | Keeping the log for a clone's original | Current |
 | [a-full-cluster](a-full-cluster.md) | Forgetting edges before refusing | Current |
 | [aging-history](aging-history.md) | Imported history leaves by its own times | Current |
 | [copying-the-mule-filter](copying-the-mule-filter.md) | Copying and building at once | Current |
@@ -112,6 +120,10 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [who-has-a-name](who-has-a-name.md) | The first account keeps a name | Current |
 | [one-dialect](one-dialect.md) | `import` settles how to read a file, and stores that | Current |
 | [reading-csv](reading-csv.md) | CSV as people save it | Current, but amounts follow the whole file |
+| [closed-columns](closed-columns.md) | A file stops until every column is accounted for | Current |
+| [one-header-one-table](one-header-one-table.md) | Five ways to lose a row | Current |
+| [closed-json](closed-json.md) | Unknown fields are refused, and banks' names are declared | Current |
+| [history-and-id-spaces](history-and-id-spaces.md) | A payment that is both imported and sent | Current |
 | [feeding-files](feeding-files.md) | How fast `submit` and `import` send | Current for `submit`. For `import`, see import-depth |
 | [casework](casework.md) | Queues and actions on stores that only grow | Current |
 | [weak-alerts-in-casework](weak-alerts-in-casework.md) | Explaining strength, and finding an account's alerts without an index | Current |
@@ -119,8 +131,13 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [second-approvals-in-the-ledger](second-approvals-in-the-ledger.md) | The ledger, and no route, holds back what needs a second name | Current |
 | [holds-that-expire](holds-that-expire.md) | Expiry with no stored cursor | Current |
 | [outcomes](outcomes.md) | What became of a payment, with no guessed match | Current |
+| [whether-money-moved](whether-money-moved.md) | One rule for checks, traces, expiry and queues | Current |
+| [one-standing](one-standing.md) | All that bears on a payment, and one value for having seen it | Current |
+| [who-may-add-transfers](who-may-add-transfers.md) | The rule `submitters` | Current |
 | [following-the-money](following-the-money.md) | Reports of fraud, and traces | Current |
 | [signing-in](signing-in.md) | Sessions as tokens, and names that last | Current |
+| [codes-wait-their-turn](codes-wait-their-turn.md) | A flood of made-up codes | Current |
+| [threads-for-strangers](threads-for-strangers.md) | Callers with no token | Current |
 | [exports](exports.md) | Each result exactly once | Current |
 
 ## The process, tests and tools
@@ -133,6 +150,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [finding-node-processes](finding-node-processes.md) | Which process is a node | Current |
 | [packages](packages.md) | How the code is grouped | Current |
 | [simulator](simulator.md) | A whole cluster from a seed | Current |
+| [strict-tests](strict-tests.md) | One deadline, and tests that can see a timeout | Current |
+| [an-audit-that-judges-again](an-audit-that-judges-again.md) | Missed findings and late alerts | Current |
 | [promise-check](promise-check.md) | Checking the promises from outside | Current |
 | [a-suite-for-upkeep](a-suite-for-upkeep.md) | Bad files and an operator's work, on real processes | Current |
 | [tests-on-two-cores](tests-on-two-cores.md) | Tests that pass on a small machine | Current |

@@ -327,6 +327,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`submit` ignored its options for NDJSON and XML](files/submit-ignored-its-options.md)
 - [A file's time in the repeated hour was guessed](files/the-repeated-hour-was-guessed.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](files/title-taken-for-header.md)
+- [A rejected bulk partly stood, and a rejected return stood whole](files/a-rejected-bulk-partly-stood.md)
+- [One rule for envelopes, and totals that are told](files/one-rule-for-envelopes.md)
 
 ## Names and resends
 
@@ -358,6 +360,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Unicode forms, `(0)` in a phone, and padded customers](names/unicode-forms-trunk-zeros-and-padded-customers.md)
 - [Values that no rule can read rightly](names/values-that-read-two-ways.md)
 - [In version 13 of pacs.008, a payment's own time was not read](names/version-13-had-its-time-elsewhere.md)
+- [Where the same bytes need opposite answers](names/masks-need-a-pattern.md)
+- [Two branches' accounts were one](names/two-branches-were-one-account.md)
+- [Who may claim a name](names/who-may-claim-a-name.md)
 
 ## Overload and timeouts
 
