@@ -32,10 +32,12 @@ class ColdEdgesIT {
             }
             cluster.restart();
 
+            cluster.provoke();
             zeroRuns(Path.of(cluster.status().get(ROTTEN).data(), "graph", "edges"));
             var bench = cluster.run(
                     "bench", "--seed", SEED, "--scale", SCALE, "--rate", 300, "--warm-up", 10, "--seconds", 5);
             cluster.awaitReady(ROTTEN);
+            cluster.calm();
 
             assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings alerted", " wrong=0 ");
             var rotten = nodes.get(ROTTEN);
