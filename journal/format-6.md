@@ -15,7 +15,7 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `LogRule.REQUESTS_WRITE_THEIR_SUBJECT` | A release does not pass a request that it has not seen | The rule |
 | `Rules.texts` | Settings that are no number, such as `field_names` | `RuleRoutes`, `UpgradeRoutes` |
 | `Placement.lost` | Declared losses, known to every later leader | `PlacementController` |
-| `Numbering.Kind.BRANCH`, `Event.Numbered.witness`, `NameHolder.hearsay` and `isFlagged` | Whose word on an account's name counts | `Claims`, `Identification` |
+| `Numbering.Kind.BRANCH` | Two branches' accounts are told apart | `Identification` |
 | `Fingerprint.origin` | Finding a payment by its message or instruction | `Identification` |
 | `PaymentOutcome.message`, `PaymentOutcome.Kind.RETURN_REJECTED` | A return that is itself rejected | `OutcomeRequest`, `OutcomeRoutes` |
 | `Aging.State.historyEndMicros` | Sparing live transfers a look-up in the history | `HistoryEnd` |

@@ -1,6 +1,6 @@
 # A wrong `Issr` in a payment to an account gets that account's own payments refused
 
-**Found by** an independent tester (a model), on real nodes. It was [fixed later](who-may-claim-a-name.md).
+**Found by** an independent tester (a model), on real nodes. A later cure was [built and taken back](who-may-claim-a-name.md).
 
 **How it shows.** A bank pays `BNPAFRPP:A100` with the issuer South, which [claims the name](../../who-has-a-name.md). The account's own bank then sends a payment from it with the issuer North, and gets 400.
 
@@ -19,4 +19,4 @@ So only the refusal is right in both histories.
 **What changed.** We had said that the bank must wait for an admin. That was wrong: it knows which history is true, and can act at once. With no qualifiers it means the same account, and with a number of its own another.
 The 400 named only the second way, and now names both.
 
-**Tests.** `AccountNamesTest.aBankWhoseAccountWasPaidUnderAnotherIssuerGoesOnWithoutAnAdmin` passed with no change. `aWrongIssuerForAPayeeDoesNotStopItsOwnPayments` is still expected to fail.
+**Tests.** `AccountNamesTest.aHubsWordOnAPayeeStandsAndTheAccountsBankGoesOnWithoutAnAdmin`.

@@ -96,44 +96,21 @@ class AccountNamesTest {
                 .containsExactly("Decided", "Decided");
     }
 
-    @Test
-    void anotherBanksWordOnAPayeeYieldsToTheAccountsOwnBank() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<Issr>South</Issr>",
+                "<SchmeNm><Cd>BBAN</Cd></SchmeNm>",
+                "<SchmeNm><Cd>BBAN</Cd></SchmeNm><Issr>North</Issr>"
+            })
+    void anAccountThatHasOnlyBeenPaidKeepsItsNameAgainstAPayer(String qualifiers) {
         var cluster = SimulatedCluster.withSeed(1);
+        var paid = qualified("S1", qualifiers);
+        assertThat(sendAs("south", cluster, paid)).containsExactly("Decided");
 
-        assertThat(sendAs("south", cluster, toAccount("S1", "A100", "South"))).containsExactly("Decided");
-        assertThat(sendAs("north", cluster, fromNorth("A100", transaction("N1", "5"))))
-                .containsExactly("Decided");
-
-        assertThat(sendAs(
-                        "south",
-                        cluster,
-                        toAccount("S1", "A100", "South"),
-                        toAccount("S2", "A100", "South"),
-                        toAccount("S3", "A100", "North")))
-                .containsExactly("Decided", "NameTaken", "Decided");
-    }
-
-    @Test
-    void itYieldsNoMoreOnceThatBankHasConfirmedIt() {
-        var cluster = SimulatedCluster.withSeed(1);
-        var _ = sendAs("south", cluster, toAccount("S1", "A100", "North"));
-
-        assertThat(sendAs(
-                        "north",
-                        cluster,
-                        fromNorth("A100", transaction("N1", "5")),
-                        fromNorth("A100", transaction("N2", "5")).replace("North", "East")))
-                .containsExactly("Decided", "NameTaken");
-    }
-
-    @Test
-    void itYieldsNeitherToItsOwnSenderNorToAnotherWordOnAPayee() {
-        var cluster = SimulatedCluster.withSeed(1);
-        var _ = sendAs("south", cluster, toAccount("S1", "A100", "South"));
-
-        assertThat(sendAs("south", cluster, fromNorth("A100", transaction("S2", "5"))))
+        assertThat(sendAs("north", cluster, fromNorth("4711", toAccount("N1", "B1", "North"))))
                 .containsExactly("NameTaken");
-        assertThat(sendAs("east", cluster, toAccount("E1", "A100", "North"))).containsExactly("NameTaken");
+        assertThat(sendAs("south", cluster, paid.replace(">S1<", ">S2<"))).containsExactly("Decided");
     }
 
     @ParameterizedTest

@@ -79,31 +79,9 @@ public sealed interface Event {
     /** All of a file's chunks are saved, so its own changes need no longer be told from others. */
     record ImportEnded(String fileDigest) implements Event, Upkeep {}
 
-    /**
-     * Says which of the accounts that could have a name does have it.
-     *
-     * @param witness null for what an admin says, for a hub's word on a payee, and for a branch
-     */
+    /** Says which of the accounts that could have a name does have it. */
     @Since(4)
-    record Numbered(
-            Numbering numbering,
-            Verb verb,
-            @Since(6) @Nullable Witness witness) implements Event, Guarded.OfData {
-        /** Who makes a claim, in a payment from the account or to it. */
-        public record Witness(String sender, boolean isOfPayer) {}
-
-        public Numbered(Numbering numbering, Verb verb) {
-            this(numbering, verb, null);
-        }
-
-        boolean isOfPayer() {
-            return witness != null && witness.isOfPayer;
-        }
-
-        String sender() {
-            return witness == null ? "" : witness.sender;
-        }
-
+    record Numbered(Numbering numbering, Verb verb) implements Event, Guarded.OfData {
         /** The order is part of the stored format. */
         public enum Verb {
             /** By a transaction. It counts only if nothing before it contradicts it. */

@@ -67,18 +67,4 @@ public record Numbering(Name account, List<Qualifier> qualifiers) {
     public boolean contradicts(Numbering other) {
         return aspect() == other.aspect() && !equals(other);
     }
-
-    /** False if the two lead a payment to different agents. An account's own issuer and scheme only describe it. */
-    boolean mayBeAt(Numbering other) {
-        return aspect() == other.aspect()
-                && (ofAgent().isEmpty()
-                        || other.ofAgent().isEmpty()
-                        || ofAgent().equals(other.ofAgent()));
-    }
-
-    private List<Qualifier> ofAgent() {
-        return qualifiers.stream()
-                .filter(it -> it.kind != Kind.ISSUER && it.kind != Kind.SCHEME)
-                .toList();
-    }
 }

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
@@ -20,12 +19,6 @@ import ringwatch.base.model.Numbering;
 /** Knows who has the names that an {@link Inquiry} has looked up, and works out which of the free ones to claim. */
 final class Claims {
     private final Map<Name, NameHolder> holders = new HashMap<>();
-
-    private final boolean namesWitnesses;
-
-    Claims(int format) {
-        namesWitnesses = format >= 6;
-    }
 
     void onFound(Name account, NameHolder holder) {
         holders.put(account, holder);
@@ -38,17 +31,16 @@ final class Claims {
     /** Its payer's claims come first, so that its payee cannot be another account with the payer's name. */
     Optional<Outcome> refusalOf(Ticket ticket) {
         var earlier = new ArrayList<Numbering>();
-        for (var claim : claimsOf(ticket)) {
-            var given = claim.numbering();
+        for (var given : ticket.transfer.asRead().numberings()) {
             var ofPayer = new NameHolder(earlier.stream()
                     .filter(it -> it.account().equals(given.account()))
                     .toList());
             var holder = holderOf(given);
-            boolean isAccepted = holder.numberings().contains(given) && holder.hearsay() == null;
-            if (holder.refuses(claim) || (!isAccepted && ofPayer.excludes(given))) {
+            boolean isAccepted = holder.numberings().contains(given);
+            if (holder.excludes(given) || (!isAccepted && ofPayer.excludes(given))) {
                 return Optional.of(new Outcome.NameTaken(
                         given.account().equals(ticket.transfer.payee()),
-                        holder.refuses(claim) ? holder : ofPayer,
+                        holder.excludes(given) ? holder : ofPayer,
                         given));
             }
             earlier.add(given);
@@ -125,28 +117,12 @@ final class Claims {
         return Optional.of(match == Match.OTHER ? new Outcome.Conflict(false) : new Outcome.PossibleDuplicate());
     }
 
-    /** Those that would change who has a name, or how surely. */
     private List<Event.Numbered> newClaims(Ticket ticket) {
-        return claimsOf(ticket).stream()
-                .filter(claim -> !holderOf(claim.numbering()).after(claim).equals(holderOf(claim.numbering())))
-                .distinct()
-                .toList();
-    }
-
-    private List<Event.Numbered> claimsOf(Ticket ticket) {
         return ticket.transfer.asRead().numberings().stream()
-                .map(given -> new Event.Numbered(given, Event.Numbered.Verb.CLAIM, witness(ticket, given)))
+                .filter(given -> holderOf(given).rivalsOf(given).isEmpty())
+                .distinct()
+                .map(given -> new Event.Numbered(given, Event.Numbered.Verb.CLAIM))
                 .toList();
-    }
-
-    /** A hub answers for both sides, and can mend a claim itself. A bank's ids are in its own space. */
-    private Event.Numbered.@Nullable Witness witness(Ticket ticket, Numbering given) {
-        var sender = ticket.submission.sender.name;
-        boolean isOfPayer = given.account().equals(ticket.transfer.payer());
-        boolean isOfBank = ticket.transfer.id().toString().startsWith(sender + ":");
-        return namesWitnesses && given.aspect() == Numbering.Aspect.ORIGIN && (isOfPayer || isOfBank)
-                ? new Event.Numbered.Witness(sender, isOfPayer)
-                : null;
     }
 
     private NameHolder holderOf(Numbering given) {

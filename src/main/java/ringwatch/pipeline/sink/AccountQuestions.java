@@ -24,14 +24,7 @@ public final class AccountQuestions {
 
     public static void serve(Keys keys, Facts facts, Answers answers) {
         var reference = new ReferenceData(keys, facts);
-        answers.serve(NumberingOf.class, NameHolder.class, (_, q) -> {
-            var holder = Numberings.of(keys, facts, q.account, q.position);
-            if (holder.hearsay() == null) {
-                return holder;
-            }
-            var account = reference.account(q.account, Span.at(q.position));
-            return holder.flagged(account.mule().set() || account.exempt().set());
-        });
+        answers.serve(NumberingOf.class, NameHolder.class, (_, q) -> Numberings.of(keys, facts, q.account, q.position));
         answers.serve(
                 IsMule.class,
                 Boolean.class,

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.NameHolder;
-import ringwatch.base.wire.Formats;
 
 class ClaimsTest {
     @Test
@@ -25,7 +24,7 @@ class ClaimsTest {
         var message = transfers(document("M", transaction("T", "5"), toAccount("T", "A1", "North")));
         var submission = new Submission(new Sender("hub"), message, 0);
         submission.letInNext(0);
-        var claims = new Claims(Formats.NEWEST);
+        var claims = new Claims();
         claims.onFound(message.getLast().payee(), new NameHolder(List.of()));
 
         assertThat(claims.nextRound(
