@@ -6,6 +6,8 @@ A message that an envelope held as text got a line only if we recognised its cod
 
 Now any element of an envelope with over 256 characters gets a line, unless it lies in a header or a signature. That deletes 94 lines of guessing. In our public sample messages, the longest text outside a message has 91 characters, and the tests' message of two payments has over 700.
 
+At first only `AppHdr` and `Header` were headers. On real nodes, a token in a `FedNowTechnicalHeader` and a signature that was plain text each added a line with 400 to a sound payment. So a header is now known by the end of its name, and a `Signature`'s own text is free.
+
 **Cost.** A long token outside any header now gets a line. A message inside a header, or cut into many short elements, gets none.
 
 ## Counts and control sums

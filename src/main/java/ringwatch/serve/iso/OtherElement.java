@@ -33,8 +33,11 @@ final class OtherElement {
             Set.of("CdtTrfTxInf", "DrctDbtTxInf", "TxInf", "TxInfAndSts", "PmtInf", "Undrlyg");
 
     /** The headers and signatures of an envelope, whose tokens, certificates and signature values may have any length. */
-    private static final Set<String> CREDENTIALS =
-            Set.of("AppHdr", "Header", "Sgntr", "SignedInfo", "SignatureValue", "KeyInfo", "QualifyingProperties");
+    private static final Pattern CREDENTIALS =
+            Pattern.compile(".*(Hdr|Header)|Sgntr|SignedInfo|SignatureValue|KeyInfo|QualifyingProperties");
+
+    /** Its own text may have any length. Its children may hold what it signs. */
+    private static final String SIGNATURE = "Signature";
 
     /** Where an element stands. */
     record Parent(String name, boolean isInCredentials) {
@@ -61,7 +64,8 @@ final class OtherElement {
         boolean isTyped = parent.name.equals("Document") && !name.equals("AppHdr") && type.find();
         boolean isOther = MESSAGES.contains(name) || (isTyped && !type.group().startsWith("pacs.008"));
         boolean hasTransactions = false;
-        var self = new Parent(name, parent.isInCredentials || CREDENTIALS.contains(name));
+        var self = new Parent(
+                name, parent.isInCredentials || CREDENTIALS.matcher(name).matches());
         long before = found.getAsLong();
         Parts header = null;
         var text = new LongAdder();
@@ -82,7 +86,7 @@ final class OtherElement {
         var id = header == null ? null : header.first(Part.MESSAGE_ID);
         return isOther
                         || hasTransactions
-                        || (text.sum() > XmlEvents.MAX_VALUE_CHARS && !self.isInCredentials)
+                        || (text.sum() > XmlEvents.MAX_VALUE_CHARS && !self.isInCredentials && !name.equals(SIGNATURE))
                         || (header != null && found.getAsLong() == before)
                 ? Optional.of(new Message(isTyped ? type.group() : name, id))
                 : Optional.empty();

@@ -90,6 +90,9 @@ class ClearingFilesTest {
             <AppHdr><Sgntr>%s</Sgntr></AppHdr>                                        | 2
             <Signature><SignatureValue>%s</SignatureValue></Signature>                | 2
             <Signature><KeyInfo><X509Certificate>%s</X509Certificate></KeyInfo></Signature> | 2
+            <TechnicalHeader><Token>%s</Token></TechnicalHeader>                      | 2
+            <FileHdr><Certificate>%s</Certificate></FileHdr>                          | 2
+            <Signature>%s</Signature>                                                 | 2
             <Signature><Object>%s</Object></Signature>                                | 3
             <EncryptedData><CipherData><CipherValue>%s</CipherValue></CipherData></EncryptedData> | 3
             <Part content="%s"/>                                                      | 3
