@@ -25,6 +25,8 @@ Linking the tables whenever they verify would be quicker, but is a second path. 
 - The first guard against a loop was a flag: after one salvage that found nothing, the next damage cost all. But that next damage can come months later, from another cause. It now takes the same message twice in a row.
 - A node that the log has been trimmed past reports "damage" too, and its shards all read whole. It would have been salvaged in vain, so it has a type of its own.
 - RocksDB refuses to open if one table is missing. It opens without its paranoid checks, and we feared that it would then pass over the table in silence. It does not: every scan that needs the table fails. A test holds that.
+- At first a stop during a salvage cost all shards, as damage did before. But a node answers nothing while it salvages, which invites a restart, and most of all when several do so at once. A file `salvaging` now makes the next start begin again. Going by a missing checkpoint alone was weighed, and would delete facts that no salvage had put there.
+- At first a salvage learnt that it had no room by filling the volume, on which the log goes on writing. It now reckons first. This was found by reading.
 
 ## What is left
 

@@ -1,11 +1,14 @@
 package ringwatch.node.machine;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import ringwatch.base.files.Folders;
+import ringwatch.base.files.Volume;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.CheckpointFile;
 import ringwatch.store.Damaged;
@@ -20,11 +23,21 @@ final class GraphFiles {
 
     final GraphFolder folder;
     final SetAside aside;
+    private final Function<Path, Volume> volumeOf;
+
+    /** Is there during a salvage, so the stores then hold nothing but what that has copied or linked. */
+    private final Path salvaging;
 
     /** The last damage for which a salvage found no cause. If it shows again, it lies where no salvage looks. */
     private @Nullable String unexplained;
 
     GraphFiles(Path graph) throws IOException {
+        this(graph, Volume::of);
+    }
+
+    GraphFiles(Path graph, Function<Path, Volume> volumeOf) throws IOException {
+        this.volumeOf = volumeOf;
+        salvaging = graph.resolve("salvaging");
         folder = new GraphFolder(graph);
         aside = new SetAside(folder);
         aside.resume();
@@ -65,10 +78,41 @@ final class GraphFiles {
         }
     }
 
+    /** Before the stores are opened: does a salvage again that a stop has cut short. That may take minutes. */
+    void resumeSalvage() throws IOException {
+        if (Files.notExists(salvaging)) {
+            return;
+        }
+        int latest = aside.numbers().reversed().stream().findFirst().orElse(0);
+        if (latest > 0
+                && Files.notExists(folder.edges().resolve(Checkpoint.FILE))
+                && belongTogether(aside.edges(latest), aside.facts(latest))) {
+            LOG.warn("This node was stopped while it put its sound shards back, and begins that again");
+            aside.discardStores();
+            var _ = putSoundShardsBack(latest);
+        }
+        endSalvage();
+    }
+
     /** Tells whether every shard proved sound. */
     private boolean salvage(int number) throws IOException {
+        Files.createFile(salvaging);
+        Folders.force(folder.root());
+        boolean isSound = putSoundShardsBack(number);
+        endSalvage();
+        return isSound;
+    }
+
+    private void endSalvage() throws IOException {
+        Files.delete(salvaging);
+        Folders.force(folder.root());
+    }
+
+    /** Whatever makes it fail, the node can still fetch all. */
+    private boolean putSoundShardsBack(int number) throws IOException {
         try {
-            var result = new Salvage(aside.edges(number), aside.facts(number), folder).run();
+            var result =
+                    new Salvage(aside.edges(number), aside.facts(number), folder).run(volumeOf.apply(folder.facts()));
             if (!result.kept().isEmpty()) {
                 LOG.warn(
                         "{} of this node's shards are sound, and are put back. It fetches only {}",
@@ -76,8 +120,8 @@ final class GraphFiles {
                         result.lost());
                 return result.lost().isEmpty();
             }
-        } catch (Damaged | IOException | UncheckedIOException e) {
-            LOG.warn("No shard can be put back: {}", e.getMessage());
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("No shard can be put back: {}", e.toString());
         }
         aside.discardStores();
         return false;

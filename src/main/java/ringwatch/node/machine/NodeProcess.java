@@ -127,6 +127,7 @@ public final class NodeProcess {
             transport.shutOut(folder.left());
             ratis.shutOut(folder.left());
             ReplicatedLog log = config.restoredFrom() == null ? ratis : new RestoredLog(ratis);
+            graph.resumeSalvage();
             while (true) {
                 var aside = new AsideWatch(graph.aside, Volume::of, config.shards(), System.nanoTime());
                 var end = serve(aside, onFormat, onFailure -> {

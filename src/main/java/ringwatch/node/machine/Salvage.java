@@ -9,6 +9,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.files.Folders;
+import ringwatch.base.files.Volume;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.CheckpointFile;
@@ -21,8 +22,7 @@ import ringwatch.store.edges.RunSalvage;
 
 /**
  * Puts back, from stores that were set aside, every shard that still reads whole. So a rotten block costs the shard that it lies in,
- * and the node goes on serving the others. What is set aside stays: files are linked, and the checkpoint comes last. After a crash
- * in between, the next start finds the stores empty or damaged.
+ * and the node goes on serving the others. What is set aside stays: files are linked, and the checkpoint comes last.
  */
 final class Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
@@ -31,6 +31,9 @@ final class Salvage {
     private static final int OLDEST_FORMAT = 5;
 
     private static final long MEMORY_BYTES = 32 << 20;
+
+    /** The log goes on meanwhile, and may share the volume. A write that finds it full would end the node. */
+    private static final long SPARED_BYTES = Volume.RESERVE_BYTES / 4;
 
     /** Of the shards that the checkpoint had. */
     record Result(BitSet kept, BitSet lost) {}
@@ -51,7 +54,11 @@ final class Salvage {
     }
 
     /** Unless it keeps a shard, it may leave files in the stores that are of no use. So it may if it throws. */
-    Result run() throws IOException {
+    Result run(Volume ofFacts) throws IOException {
+        long neededBytes = FactSalvage.bytesToCopy(asideFacts) + SPARED_BYTES;
+        if (ofFacts.freeBytes() < neededBytes) {
+            throw new IOException("That needs " + neededBytes + " bytes free in " + into.facts());
+        }
         var disk = new FolderDisk(asideEdges);
         var found = new CheckpointFile(disk).read().filter(it -> FormatHistory.formatOf(it.ledger()) >= OLDEST_FORMAT);
         if (found.isPresent()) {

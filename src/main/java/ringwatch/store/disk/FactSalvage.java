@@ -44,6 +44,16 @@ public final class FactSalvage implements AutoCloseable {
         }
     }
 
+    /** About how much room the keys of all shards take again, with a quarter more since their copies may be packed less tightly. */
+    public static long bytesToCopy(Path from) {
+        long bytes = new FolderDisk(from)
+                .list().stream()
+                        .filter(name -> name.endsWith(".sst"))
+                        .mapToLong(name -> from.resolve(name).toFile().length())
+                        .sum();
+        return bytes + bytes / 4;
+    }
+
     /**
      * Copies a shard's keys, and gives the names of its segments, which the caller must put beside them. If it throws {@link Damaged},
      * some of its keys may have been copied, but no segment is missed.

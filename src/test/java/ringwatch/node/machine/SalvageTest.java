@@ -27,6 +27,7 @@ import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.files.Volume;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
@@ -152,6 +153,60 @@ class SalvageTest {
         graph.onDamaged(new Damaged("Another read failed"));
 
         assertThat(new FolderDisk(graph.folder.edges()).list()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"before its first file", "before its checkpoint", "after its checkpoint"})
+    void aSalvageThatIsCutShortStillCostsOneShard(String when) throws IOException {
+        rot(largest("edges/edges-2-*.run"), 0.5);
+        crashAsTheSalvageBegins();
+        if (!when.equals("before its first file")) {
+            var _ = new Salvage(graph.aside.edges(1), graph.aside.facts(1), graph.folder).run(Volume.of(root));
+        }
+        if (when.equals("before its checkpoint")) {
+            Files.delete(graph.folder.edges().resolve(Checkpoint.FILE));
+        }
+
+        graph = new GraphFiles(root);
+        graph.resumeSalvage();
+
+        assertThat(readWholeShards().stream()).containsExactly(0, 1, 3, 4, 5);
+        graph.aside.deleteAll();
+        rot(largest("edges/edges-3-*.run"), 0.5);
+        assertThat(lostAfterDamage().stream()).containsExactly(2, 3);
+    }
+
+    @Test
+    void filesThatWereMovedBackByHandAfterSuchAStopStay() throws IOException {
+        crashAsTheSalvageBegins();
+        graph.aside.putBack(1, 1);
+
+        graph = new GraphFiles(root);
+        graph.resumeSalvage();
+
+        assertThat(readWholeShards().cardinality()).isEqualTo(SHARDS);
+    }
+
+    @Test
+    void noSalvageBeginsThatWouldLeaveTheLogNoRoom() throws IOException {
+        long tableBytes = matching("facts/*.sst").stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+        graph = new GraphFiles(root, _ -> () -> tableBytes);
+
+        graph.onDamaged(new Damaged("As found"));
+
+        assertThat(new FolderDisk(graph.folder.facts()).list()).isEmpty();
+        graph.aside.putBack(1, 1);
+        assertThat(readWholeShards().cardinality()).isEqualTo(SHARDS);
+    }
+
+    private void crashAsTheSalvageBegins() throws IOException {
+        var crash = new Error("The process ends here");
+        var doomed = new GraphFiles(root, _ -> {
+            throw crash;
+        });
+        assertThatThrownBy(() -> doomed.onDamaged(new Damaged("As found"))).isSameAs(crash);
     }
 
     private BitSet lostAfterDamage() throws IOException {
