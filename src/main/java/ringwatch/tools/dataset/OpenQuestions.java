@@ -83,7 +83,7 @@ final class OpenQuestions {
             unknown.stream().flatMap(OpenQuestions::advice).distinct().forEach(lines::add);
             lines.add("If none of them changes what a row means, give --ignore-other-columns, or name them:");
             lines.add(unknown.stream()
-                    .flatMap(file -> file.unknown.keySet().stream().map(file::reference))
+                    .flatMap(file -> file.unknown.keySet().stream().map(file::referenceToIgnore))
                     .distinct()
                     .map(name -> "--ignore-column '" + name + "'")
                     .collect(Collectors.joining(" ", "  ", "")));
@@ -207,6 +207,17 @@ final class OpenQuestions {
     private String reference(int place) {
         var name = header.referenceTo(place).strip();
         return QUOTABLE.matcher(name).matches() ? name : "#" + (place + 1);
+    }
+
+    /** With its file, if it could otherwise also mean a history's zone or bank, which would then go unread. */
+    private String referenceToIgnore(int place) {
+        var name = reference(place);
+        boolean standsBesideHistory = !table.kind().hasValues() && table.kind() != FileKind.IDS;
+        boolean mayBeHistorys = name.startsWith("#")
+                || FileKind.HISTORY.columns().stream()
+                        .anyMatch(column ->
+                                FileKind.HISTORY.isRecent(column) && Header.spells(name, Header.normal(column)));
+        return standsBesideHistory && mayBeHistorys ? table.kind().fileName() + ":" + name : name;
     }
 
     private static String quoted(Set<String> values) {

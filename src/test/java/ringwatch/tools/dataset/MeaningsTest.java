@@ -58,8 +58,27 @@ class MeaningsTest extends ImportStory {
         assertThat(saved).hasSize(3).contains(new Event.Account(Name.of("A"), null, null, "DE"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Time Zone", "it's"})
+    void thePastedLineIgnoresNoColumnThatAnotherFileReads(String spare) throws IOException {
+        Files.writeString(dir.resolve("accounts.csv"), "account," + spare + "\nA,x\n");
+        Files.writeString(
+                dir.resolve("history.csv"),
+                "id,time_zone,payer,payee,amount,time\nH1,Asia/Tokyo,A,B,5,2026-06-01 09:00\n");
+        var message = catchThrowableOfType(BadInput.class, this::load).getMessage();
+        var mapping = Files.writeString(
+                dir.resolve("mapping.txt"), message.lines().toList().getLast());
+
+        assertThat(load("--mapping", mapping.toString())).isTrue();
+
+        saved.removeIf(Event.Account.class::isInstance);
+        assertThat(savedTransfers())
+                .map(Transfer::timeMicros)
+                .containsExactly(Times.parse("2026-06-01T00:00:00Z", ZoneId.of("UTC")));
+    }
+
     @Test
-    void soDoesAColumnThatIsMissing() throws IOException {
+    void aMissingColumnStopsTheWholeDataSet() throws IOException {
         Files.writeString(dir.resolve("accounts.csv"), "account\nA\n");
         Files.writeString(dir.resolve("flags.csv"), "iban,flag\nM,mule\n");
 
@@ -75,7 +94,7 @@ class MeaningsTest extends ImportStory {
 
         Files.writeString(dir.resolve("accounts.csv"), text + ",B,x,c,\n");
 
-        assertThatThrownBy(this::load).hasMessageEndingWith("\n  --ignore-column '#3'");
+        assertThatThrownBy(this::load).hasMessageEndingWith("\n  --ignore-column 'accounts.csv:#3'");
     }
 
     @Test
