@@ -28,13 +28,11 @@ final class ActionRoutes {
 
     private final Service service;
     private final FormerNames names;
-    private final SameHistory sameHistory;
     private final Actions actions;
     private final ResolutionRoutes resolutions;
     private final ChangeViews views;
 
-    ActionRoutes(Service service, FormerNames names, SameHistory history, ClusterConfig config) {
-        this.sameHistory = history;
+    ActionRoutes(Service service, FormerNames names, ClusterConfig config) {
         this.service = service;
         this.names = names;
         this.actions = new Actions(service);
@@ -43,8 +41,8 @@ final class ActionRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, sameHistory.guard(this::onCase));
-        routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, sameHistory.guard(this::onAccount));
+        routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, Seen.reading(service, this::onCase));
+        routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, Seen.reading(service, this::onAccount));
         resolutions.addTo(routes);
     }
 

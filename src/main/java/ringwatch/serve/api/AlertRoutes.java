@@ -25,14 +25,14 @@ final class AlertRoutes {
         this.views = new CaseViews(service, currency);
     }
 
-    void addTo(Routes routes, SameHistory sameHistory) {
+    void addTo(Routes routes) {
         routes.add("GET", "/v1/transfers/{id}/alerts", Access.ANALYST, this::ofTransfer);
         routes.add("GET", "/v1/accounts/{id}/alerts", Access.ANALYST, this::ofAccount);
         routes.add(
                 "POST",
                 "/v1/transfers/{id}/case",
                 Access.ANALYST,
-                sameHistory.guard((call, row, _) -> openCase(call, row, Actions.MAX_TRIES)));
+                Seen.reading(service, (call, row, _) -> openCase(call, row, Actions.MAX_TRIES)));
     }
 
     private CompletionStage<Reply> ofTransfer(Call call) {

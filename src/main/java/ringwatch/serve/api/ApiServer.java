@@ -131,10 +131,9 @@ public final class ApiServer implements AutoCloseable {
         new SignInRoutes(service, party).addTo(routes);
         new ImportRoutes(service, names).addTo(routes);
         new CaseRoutes(service, config.currency(), config.lineage()).addTo(routes);
-        var sameHistory = new SameHistory(service, config.id());
-        new AlertRoutes(service, names, config.currency()).addTo(routes, sameHistory);
-        new ActionRoutes(service, names, sameHistory, config).addTo(routes);
-        new OversightRoutes(service, config.currency(), config.lineage()).addTo(routes, sameHistory);
+        new AlertRoutes(service, names, config.currency()).addTo(routes);
+        new ActionRoutes(service, names, config).addTo(routes);
+        new OversightRoutes(service, config.currency(), config.lineage()).addTo(routes);
         new LookRoutes(service, names, config.currency()).addTo(routes);
         new ConsoleRoutes(service, config).addTo(routes);
         new BackupRoutes(service, config.lineage()).addTo(routes);

@@ -27,7 +27,7 @@ final class OversightRoutes {
         this.positions = new Paging(lineage, Lineage.Fork::positions);
     }
 
-    void addTo(Routes routes, SameHistory sameHistory) {
+    void addTo(Routes routes) {
         var forwards = positions.of((after, limit) -> oversight().changes(after, limit), views::change);
         var backwards = positions.of((before, limit) -> oversight().changesBefore(before, limit), views::change);
         routes.add(
@@ -46,7 +46,7 @@ final class OversightRoutes {
                 Access.ANALYST,
                 positions.of((after, limit) -> service.casework().outcomes(after, limit), this::outcome));
         routes.add("GET", "/v1/approvals/{id}", Access.ANALYST, this::show);
-        routes.add("POST", "/v1/approvals/{id}", Access.ANALYST, sameHistory.guard(this::answer));
+        routes.add("POST", "/v1/approvals/{id}", Access.ANALYST, Seen.reading(service, this::answer));
     }
 
     private Json.Members outcome(OutcomeSink.Told told) {
