@@ -25,7 +25,7 @@ final class GraphFiles {
     final SetAside aside;
     private final Function<Path, Volume> volumeOf;
 
-    /** Is there during a salvage, so the stores then hold nothing but what that has copied or linked. */
+    /** Is there from when the stores are set aside until all that can be is put back. */
     private final Path salvaging;
 
     /** The last damage for which a salvage found no cause. If it shows again, it lies where no salvage looks. */
@@ -60,6 +60,13 @@ final class GraphFiles {
      */
     void onDamaged(Damaged damage) throws IOException {
         int latest = aside.add();
+        Files.createFile(salvaging);
+        Folders.force(folder.root());
+        recover(latest, damage);
+        endSalvage();
+    }
+
+    private void recover(int latest, Damaged damage) throws IOException {
         LOG.warn(
                 "{}. This node's copies are set aside in {} and {}, until it has fetched them from the other nodes",
                 damage.getMessage(),
@@ -89,18 +96,9 @@ final class GraphFiles {
                 && belongTogether(aside.edges(latest), aside.facts(latest))) {
             LOG.warn("This node was stopped while it put its sound shards back, and begins that again");
             aside.discardStores();
-            var _ = putSoundShardsBack(latest);
+            var _ = salvage(latest);
         }
         endSalvage();
-    }
-
-    /** Tells whether every shard proved sound. */
-    private boolean salvage(int number) throws IOException {
-        Files.createFile(salvaging);
-        Folders.force(folder.root());
-        boolean isSound = putSoundShardsBack(number);
-        endSalvage();
-        return isSound;
     }
 
     private void endSalvage() throws IOException {
@@ -108,8 +106,8 @@ final class GraphFiles {
         Folders.force(folder.root());
     }
 
-    /** Whatever makes it fail, the node can still fetch all. */
-    private boolean putSoundShardsBack(int number) throws IOException {
+    /** Tells whether every shard proved sound. Whatever makes it fail, the node can still fetch all. */
+    private boolean salvage(int number) throws IOException {
         try {
             var result =
                     new Salvage(aside.edges(number), aside.facts(number), folder).run(volumeOf.apply(folder.facts()));
