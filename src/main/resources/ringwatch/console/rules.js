@@ -176,7 +176,7 @@ export const pauseNotice = (rules, ...more) =>
 
 /** @param {Visit} visit */
 export async function rulesPage(visit) {
-  /** @type {[Record<string, Value> & { high_risk_countries: string[], duplicate_codes?: string[], seen: string }, Page<Approval>]} */
+  /** @type {[Record<string, Value> & { high_risk_countries: string[], duplicate_codes?: string[], submitters?: string[], seen: string }, Page<Approval>]} */
   const [rules, requests] = await Promise.all([json("rules"), json(`approvals?limit=${MAX_REQUESTS}`)]);
   const mayChange = visit.me.role === "admin";
   const groups = Object.entries(SETTINGS).map(([title, group]) => ({
@@ -191,10 +191,19 @@ export async function rulesPage(visit) {
     ...groups.map(({ title, settings }) => card(title, ...settings.map(({ row }) => row))),
     card("High-risk countries", rules.high_risk_countries.join(", ") || "None."),
     card("Codes for a duplicate", rules.duplicate_codes?.join(", ") || "None."),
+    card("Admins who may add transfers under second approvals", rules.submitters?.join(", ") || "None."),
+    card(
+      "Patterns of account numbers",
+      Object.entries(rules.account_patterns ?? {})
+        .map(([bank, patterns]) => `${bank}: ${patterns}`)
+        .join("; ") || "None.",
+    ),
     card(
       "Further names of fields",
       Object.entries(rules.field_names ?? {})
-        .map(([name, known]) => (known ? `${name} (for ${known})` : `${name} (not read)`))
+        .map(([name, known]) =>
+          known ? `${name} (for ${typeof known === "string" ? known : JSON.stringify(known)})` : `${name} (not read)`,
+        )
         .join(", ") || "None.",
     ),
   );

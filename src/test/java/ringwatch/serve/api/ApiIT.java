@@ -154,7 +154,7 @@ class ApiIT {
                      'ring_skips_exempt':false,'policy':'graded','strong_min_amount':null,'busy_limit':5,
                      'busy_window':'PT2160H','recent_window':'PT168H','mule_money':'1000.00',
                      'second_approval_from':null,'hold_for':null,'on_expiry':null,'field_names':{},'submitters':[],
-                     'duplicate_codes':[],'high_risk_countries':['KP'],'seen':%s}""".formatted(version, seen)));
+                     'duplicate_codes':[],'account_patterns':{},'high_risk_countries':['KP'],'seen':%s}""".formatted(version, seen)));
         }
         assertThat(admin.submit(transfer("under-new-rules")).ok().get("rules_version"))
                 .isEqualTo(version);

@@ -135,9 +135,18 @@ class ConsoleStrengthIT extends ConsoleStory {
                 "Only an admin can change them",
                 "HIGH-RISK COUNTRIES",
                 "FURTHER NAMES OF FIELDS",
-                "CODES FOR A DUPLICATE");
+                "CODES FOR A DUPLICATE",
+                "PATTERNS OF ACCOUNT NUMBERS",
+                "ADMINS WHO MAY ADD TRANSFERS");
         assertThat(ana.get("/v1/rules").ok().propertyNames())
-                .filteredOn(name -> !List.of("version", "seen", "high_risk_countries", "field_names", "duplicate_codes")
+                .filteredOn(name -> !List.of(
+                                "version",
+                                "seen",
+                                "high_risk_countries",
+                                "field_names",
+                                "duplicate_codes",
+                                "account_patterns",
+                                "submitters")
                         .contains(name))
                 .allSatisfy(name ->
                         assertThat(browser.valueOf("#" + name + ":disabled")).isNotNull());
