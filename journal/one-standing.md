@@ -37,7 +37,8 @@ A bare position still serves as `seen`, since the header needs that form anyway.
 
 - **Fellow legs** are those of the alerts that have the transfer, at most eight each. All transfers of its cases would have been 100,000 for a busy mule.
 - **A case** has the transfers of its first 500 open alerts. No index leads from a case to the actions on its transfers. Scanning the feed of changes would have cost only what is new, but a bank's nightly rows would have kept every case from being closed.
-  The bound lets no money go, since no closing ends a note on a transfer.
+  No closing ends a note on a transfer. But a false alarm with `resolve` at first paid over any older note that the case's file lacked, such as one on a mule's payer: the case's `seen` reached it.
+  It now passes over such a transfer. The console has shown those notes in its preview, so it goes on to *Release all*.
 - **A later alert** does not outdate a closing. It stays open instead, or a busy mule's case could never be closed.
 - **A note must be able to end,** or one remark on a big merchant would keep all its timeouts from expiry for ever. It ends when someone who was shown it closes the case or clears the account.
 

@@ -77,14 +77,18 @@ export async function planAll(visit, file, action, closing) {
       const body = { action, why, seen: file.seen };
       /** @type {Record<string, number>} */
       const sums = {};
+      let closes = closing;
       for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
         /** @type {Record<string, number> & { next: string | null }} */
-        const page = await (closing && after === "0"
-          ? json(pathOf("case", file.id, "actions"), { ...body, ...closing(), resolve: true })
+        const page = await (closes
+          ? json(pathOf("case", file.id, "actions"), { ...body, ...closes(), resolve: true })
           : json(pathOf("case", file.id, "transfers", { after }), body));
-        for (const name of [...Object.keys(SPARED), "open_alert_count"])
-          sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
+        closes = undefined;
+        sums.open_alert_count ??= page.open_alert_count ?? 0;
         report(page.resolved ?? 0);
+        // A closing passes over warnings that are not in the case's file. The question showed those too.
+        if (page.changed_since) continue;
+        for (const name of Object.keys(SPARED)) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
         after = page.next;
       }
       return () => stillWaiting(sums) + (closing ? (sums.open_alert_count ? STAYS_OPEN : " The case is closed.") : "");

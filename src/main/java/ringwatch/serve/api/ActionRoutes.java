@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import ringwatch.serve.Service;
 import ringwatch.serve.casework.AccountStanding;
 import ringwatch.serve.casework.CaseStanding;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.Viewpoint;
 
@@ -49,11 +51,24 @@ final class ActionRoutes {
     private CompletionStage<Reply> onCase(Call call, JsonRow row, Seen seen) {
         var action = actions.parse(call, row, seen, Action.Target.CASE, Name.of(call.parameter("id")));
         var sequel = Sequel.of(row, action.verb());
-        return untilSaved(() -> tryOnCase(call, action, seen, sequel), MAX_TRIES)
-                .thenApply(effect -> effect.entries().getFirst())
-                .thenCompose(entry -> action.verb().closesCase()
-                        ? afterClosing(call, entry, seen, sequel)
-                        : Reply.ok(view(call, entry, seen)).now());
+        return unreadBy(call, action, sequel)
+                .thenCompose(isUnread -> untilSaved(() -> tryOnCase(call, action, seen, sequel), MAX_TRIES)
+                        .thenApply(effect -> effect.entries().getFirst())
+                        .thenCompose(entry -> action.verb().closesCase()
+                                ? afterClosing(call, entry, seen, sequel, isUnread)
+                                : Reply.ok(view(call, entry, seen)).now()));
+    }
+
+    /** A false alarm rests on the case's file, which shows less than the standings of the transfers that it releases. */
+    private CompletionStage<Predicate<Standing>> unreadBy(Call call, Action action, Sequel sequel) {
+        if (!sequel.resolves || action.verb() != Action.Verb.FALSE_ALARM) {
+            return CompletableFuture.completedFuture(_ -> false);
+        }
+        var id = action.subject().toString();
+        return call.read(
+                service.casework().caseStanding(id),
+                () -> CaseRoutes.missing("case", id),
+                shown -> transfer -> shown.hidesWarningIn(transfer, action.by()));
     }
 
     /** What a closing does besides. Each step knows a resend, so the same call again completes one that was cut short. */
@@ -116,7 +131,8 @@ final class ActionRoutes {
     }
 
     /** Its author must learn of alerts that keep the case open. Their transfers are not resolved with it. */
-    private CompletionStage<Reply> afterClosing(Call call, History.Entry entry, Seen seen, Sequel sequel) {
+    private CompletionStage<Reply> afterClosing(
+            Call call, History.Entry entry, Seen seen, Sequel sequel, Predicate<Standing> isUnread) {
         var closing = entry.action();
         var verb = closing.verb() == Action.Verb.CONFIRM ? Action.Verb.REJECT : Action.Verb.RELEASE;
         var closed = seen.upTo(closing.alertsThrough());
@@ -133,7 +149,7 @@ final class ActionRoutes {
                         json.writeNumberProperty("open_alert_count", open);
                     };
                     return sequel.resolves
-                            ? resolutions.resolveCase(call, verb, closing.why(), closed, answer)
+                            ? resolutions.resolveCase(call, verb, closing.why(), closed, isUnread, answer)
                             : Reply.ok(answer).now();
                 })
                 .exceptionallyCompose(failure -> CompletableFuture.failedStage(

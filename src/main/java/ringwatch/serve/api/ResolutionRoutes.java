@@ -165,20 +165,24 @@ final class ResolutionRoutes {
 
     private CompletionStage<Reply> resolveCase(Call call, JsonRow row, Seen seen) {
         var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
-        return resolveCase(call, verb, Actions.why(row, verb, BulkResolution.MAX_WHY_CHARS), seen, _ -> {});
+        return resolveCase(call, verb, Actions.why(row, verb, BulkResolution.MAX_WHY_CHARS), seen, _ -> false, _ -> {});
     }
 
-    /** Goes through the transfers that one page of a case's alerts cites. Its answer begins with {@code before}. */
-    CompletionStage<Reply> resolveCase(Call call, Action.Verb verb, String why, Seen seen, Json.Members before) {
+    /**
+     * Goes through the transfers that one page of a case's alerts cites. Its answer begins with {@code before}.
+     *
+     * @param isUnread those with a warning that her page did not show, although her view reaches it. They go on waiting
+     */
+    CompletionStage<Reply> resolveCase(
+            Call call, Action.Verb verb, String why, Seen seen, Predicate<Standing> isUnread, Json.Members before) {
         var id = call.parameter("id");
         var view = seen.of(call);
-        var bulk = new BulkResolution(
-                service,
-                call,
-                verb,
-                why,
-                seen,
-                (wish, standing) -> ResolutionRules.forAllOfCase(id, wish, view, standing));
+        var bulk = new BulkResolution(service, call, verb, why, seen, (wish, standing) -> {
+            var ruling = ResolutionRules.forAllOfCase(id, wish, view, standing);
+            return ruling instanceof Ruling.Allowed && isUnread.test(standing)
+                    ? new Ruling.Spared(Ruling.Cause.CHANGED_SINCE)
+                    : ruling;
+        });
         var page = service.casework().caseFile(id, Paging.after(call), CaseRoutes.MAX_ALERTS);
         return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {

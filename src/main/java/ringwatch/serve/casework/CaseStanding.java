@@ -67,6 +67,15 @@ public record CaseStanding(CaseState state, List<Alert> alerts, Remarks around, 
         return Precondition.at(read.position(), new Thing.CaseWork(id), new Thing.Actions(Action.Target.CASE, id));
     }
 
+    /** Whether a transfer has a colleague's warning against its release that the case's file does not show, as on a payer. */
+    public boolean hidesWarningIn(Standing transfer, String reader) {
+        var warnings = transfer.bearings()
+                .filter(each -> each.warning().isAgainst(Action.Verb.RELEASE)
+                        && !each.by().equals(reader));
+        return warnings.anyMatch(warning -> Stream.concat(state.history().entries().stream(), around.actions().stream())
+                .noneMatch(entry -> entry.position() == warning.position()));
+    }
+
     public boolean names(Name account) {
         return alerts.stream().anyMatch(alert -> alert.evidence().accounts().contains(account));
     }

@@ -178,6 +178,27 @@ class StandingIT extends CaseworkStory {
     }
 
     @Test
+    void aFalseAlarmPaysNothingOverANoteThatTheCasesFileDoesNotShow() throws Exception {
+        muleCase("HM", "h1", "10");
+        var path = "/v1/cases/" + muleCase("HM", "h2", "10");
+        ben.post("/v1/accounts/PAYER-h1/actions", "{'action':'note','why':'Coerced'}")
+                .ok();
+        ben.post("/v1/transfers/h2/actions", "{'action':'note','why':'She confirms it'}")
+                .ok();
+        var file = ana.get(path + "/file").ok();
+        assertThat(file.toString()).contains("She confirms it").doesNotContain("Coerced");
+        var closing = action("false_alarm", file.get("seen")).replace("}", ",'resolve':true}");
+
+        var first = ana.post(path + "/actions", closing).ok();
+        ana.post(path + "/actions", closing).ok();
+
+        assertThat(ids(ana.get("/v1/resolutions"))).contains("h2").doesNotContain("h1");
+        assertThat(first.get("changed_since").asInt()).isEqualTo(1);
+        ana.post("/v1/transfers/h1/actions", action("release", seen("/v1/transfers/h1/file")))
+                .ok();
+    }
+
+    @Test
     void noRuleAndNoRetentionIsChangedFromAPageThatLacksAnotherChange() {
         approve(admin.post("/v1/rules", "{'hold_for':'P30D','on_expiry':'release'}"));
         var page = admin.get("/v1/rules");
