@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -39,6 +40,7 @@ final class StoredRows {
     }
 
     private final RingwatchClient client;
+    private final Semaphore lookups = new Semaphore(AT_ONCE);
 
     StoredRows(RingwatchClient client) {
         this.client = client;
@@ -72,16 +74,22 @@ final class StoredRows {
                 .toList();
     }
 
-    /** Those whose ids are stored with the same accounts, amount and time. */
-    synchronized Set<Transfer> samePayments(List<Transfer> transfers) {
+    /** Those whose ids are stored with the same accounts, amount and time. Threads share one bound, so short lists overlap. */
+    Set<Transfer> samePayments(List<Transfer> transfers) {
         return transfers.stream()
                 .gather(Gatherers.mapConcurrent(
-                        AT_ONCE,
-                        transfer -> Optional.of(transfer)
-                                .filter(it -> isSamePayment(
-                                        it, client.transfer(it.id().toString()).join()))))
+                        AT_ONCE, transfer -> Optional.of(transfer).filter(it -> isSamePayment(it, lookUp(it.id())))))
                 .flatMap(Optional::stream)
                 .collect(Collectors.toSet());
+    }
+
+    private Reply lookUp(Name id) {
+        lookups.acquireUninterruptibly();
+        try {
+            return client.transfer(id.toString()).join();
+        } finally {
+            lookups.release();
+        }
     }
 
     /** For reference data, of which a read of an account does not show all. */

@@ -4,10 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
+import ringwatch.client.FakeNode;
+import ringwatch.client.RingwatchClient;
 import ringwatch.tools.dataset.Importer.Tally;
 
 /** A payment is saved once, whichever id space a history gives it. */
@@ -72,6 +80,31 @@ class IdSpacesTest extends ImportStory {
 
         assertThat(saved).hasSize(rows - 10);
         assertThat(problems).anyMatch(note -> note.contains("of 2000 rows, only the newest and oldest"));
+    }
+
+    @Test
+    void oneChunksLookUpsDoNotWaitForAnothers() {
+        var waiting = new ArrayList<FakeNode.Seen>();
+        try (var pairing = new FakeNode(call -> {
+                    waiting.add(call);
+                    if (waiting.size() == 2) {
+                        waiting.forEach(each -> each.answer(200, transfer("5.00")));
+                    }
+                });
+                var client = new RingwatchClient(FakeNode.settings(pairing))) {
+            var stored = new StoredRows(client);
+            var row = new Transfer(Name.of("H1"), Name.of("A"), Name.of("B"), 1, 1, false, null);
+            var answers = List.of(row, row.under(Name.of("H2"))).stream()
+                    .map(each -> CompletableFuture.supplyAsync(
+                            () -> stored.samePayments(List.of(each)), Thread::startVirtualThread))
+                    .toList();
+
+            answers.forEach(answer ->
+                    assertThat(answer).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(Set.of()));
+            assertThat(pairing.seen)
+                    .map(call -> call.request().path())
+                    .containsExactlyInAnyOrder("/v1/transfers/H1", "/v1/transfers/H2");
+        }
     }
 
     private void write(String history) throws IOException {
