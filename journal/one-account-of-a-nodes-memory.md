@@ -114,6 +114,11 @@ Release 0.3.0 had no cold edge then, and reported 1,406 MiB free. Its last milli
 
 With the account nothing was killed, and all 39 plants were caught, with no wrong answer. Version 2 was tested only on made-up files.
 
+## A neighbour must not cost edges
+
+With `shortest_edges`, three nodes without their margins make the cluster forget edges after one second. Once the share followed other programs, a short job on three machines was enough, and nothing brings edges back.
+Leaving others out for good would have the cluster refuse for ever beside a program that stays. So forgetting goes by the least that others held in the last 15 to 30 minutes, and all else by the present. The period is a judgement, not a measurement.
+
 ## The hours
 
 A forecast now forgets its readings after an import, a move or catching up, and keeps its last pace until it has three clean minutes.

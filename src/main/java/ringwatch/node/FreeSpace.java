@@ -136,7 +136,7 @@ final class FreeSpace {
 
     private void lookAtMargins(long nowNanos) {
         long spareMemory = memoryAboveMargin();
-        boolean tight = spareMemory < 0;
+        boolean lacksMargins = aboveMargin(machine.lastingEdgeMemoryBytes()) < 0;
         double growth = ratio(spareMemory, edges.leastMemoryBytes());
         for (int i = 0; i < volumes.size(); i++) {
             long room = volumes.get(i).roomBytes;
@@ -146,17 +146,17 @@ final class FreeSpace {
             long leastMargin = mostRoomBytes[i] / MARGIN_DIVISOR;
             boolean mayUseMargin = room < margin && isWorthATrim(room, margin);
             growth = Math.min(growth, ratio(room - (mayUseMargin ? leastMargin : margin), usedBytes));
-            tight = tight || room <= leastMargin || (room < margin && !mayUseMargin);
+            lacksMargins = lacksMargins || room <= leastMargin || (room < margin && !mayUseMargin);
         }
         if (stoppedAFetch) {
             stoppedAFetch = false;
             nextTryNanos = nowNanos
                     + CHECKPOINTS_BEFORE_NEXT_TRY * machine.checkpointEvery().toNanos();
         }
-        isTight = tight;
+        isTight = lacksMargins || spareMemory < 0;
         roomToGrow = growth;
-        takesCopies = !tight && nowNanos - nextTryNanos >= 0;
-        pausesCopies = !tight && !takesCopies;
+        takesCopies = !isTight && nowNanos - nextTryNanos >= 0;
+        pausesCopies = !lacksMargins && !takesCopies;
     }
 
     /** A lost copy pins the log. The trim that follows its rebuild would give the margin back, or at least double the room. */
@@ -215,7 +215,10 @@ final class FreeSpace {
     }
 
     private long memoryAboveMargin() {
-        long all = machine.edgeMemoryBytes();
-        return all - edges.leastMemoryBytes() - all / marginDivisor;
+        return aboveMargin(machine.edgeMemoryBytes());
+    }
+
+    private long aboveMargin(long memoryBytes) {
+        return memoryBytes - edges.leastMemoryBytes() - memoryBytes / marginDivisor;
     }
 }

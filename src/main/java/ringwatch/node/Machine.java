@@ -113,6 +113,11 @@ public interface Machine {
         return disk().memoryBytes();
     }
 
+    /** The same, if other programs gave back what they took lately. */
+    default long lastingEdgeMemoryBytes() {
+        return edgeMemoryBytes();
+    }
+
     /** The memory of the facts' filters and indexes. As it grows, {@link #edgeMemoryBytes} shrinks. */
     default long factIndexBytes() {
         return 0;

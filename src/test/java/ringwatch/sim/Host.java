@@ -57,6 +57,10 @@ final class Host {
     int rushRate = Integer.MAX_VALUE;
 
     long edgeMemoryBytes = Long.MAX_VALUE;
+
+    /** Other programs took so much lately. It is not part of {@link #edgeMemoryBytes}. */
+    long lentMemoryBytes;
+
     long backlogBytes = Long.MAX_VALUE;
     ShardPages.Size pageSize = ShardPages.Size.USUAL;
     CacheLimits cacheLimits = CacheLimits.DEFAULT;

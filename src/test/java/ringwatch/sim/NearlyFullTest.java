@@ -84,6 +84,23 @@ class NearlyFullTest {
                 .isFalse();
     }
 
+    @Test
+    void memoryThatOtherProgramsTakeCostsNoEdgeUntilTheyKeepIt() {
+        cluster.retain(DOWN_TO_TWO_SECONDS);
+        for (var host : cluster.hosts.subList(0, 3)) {
+            host.edgeMemoryBytes = 1000;
+            host.lentMemoryBytes = 1 << 30;
+        }
+        cluster.onFlood(ofSeconds(10));
+        cluster.runFor(ofSeconds(10));
+        assertThat(cluster.hosts).allMatch(Host::isFull);
+        assertThat(cluster.witness.cutoff.edges()).isZero();
+
+        cluster.hosts.forEach(host -> host.lentMemoryBytes = 0);
+
+        cluster.runUntil("edges are forgotten", () -> cluster.witness.cutoff.edges() > 0);
+    }
+
     private Forgetting planOf(Retention wanted) {
         return cluster.ask(node -> node.controls().retention(_ -> wanted));
     }

@@ -86,6 +86,11 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
+    public long lastingEdgeMemoryBytes() {
+        return host.edgeMemoryBytes + host.lentMemoryBytes;
+    }
+
+    @Override
     public ShardPages.Size pageSize() {
         return host.pageSize;
     }

@@ -32,6 +32,9 @@ public final class MemoryAccount {
     /** Room that was lost counts as lost for so long, so that runs do not come and go with every checkpoint. */
     private static final long HOLD_NANOS = Nanos.seconds(30);
 
+    /** What other programs have held for a whole period of this length is not expected back. */
+    private static final long LASTING_NANOS = Nanos.seconds(15 * 60);
+
     /**
      * What is in memory at one moment.
      *
@@ -63,12 +66,19 @@ public final class MemoryAccount {
     private final long heapBytes;
     private final ArrayDeque<Noted> recent = new ArrayDeque<>();
     private volatile Shares shares;
+    private volatile long lastingEdgeBytes;
+
+    // The least that others held in the last period, and in this one. Before the start they count as having held
+    // nothing.
+    private long othersBeforeBytes;
+    private long othersSinceBytes = Long.MAX_VALUE;
+    private long periodNanos;
 
     /** It has nothing for edges until the first reading. */
     public MemoryAccount(long limitBytes, long heapBytes) {
         this.limitBytes = limitBytes;
         this.heapBytes = heapBytes;
-        shares = sharesAt(new Reading(limitBytes, 0, 0, 0, 0));
+        shares = sharesAt(new Reading(limitBytes, 0, 0, 0, 0), 0);
     }
 
     /** For RocksDB's unflushed facts and cached blocks. It follows the heap, where its write buffers lie. */
@@ -77,8 +87,10 @@ public final class MemoryAccount {
     }
 
     public void note(long nowNanos, Reading reading) {
+        long others = Math.max(0, limitBytes - reading.residentBytes - Math.min(limitBytes, reading.availableBytes));
+        lastingEdgeBytes = sharesAt(reading, lastingPartOf(others, nowNanos)).edgeBytes;
         recent.removeIf(noted -> nowNanos - noted.nanos >= HOLD_NANOS);
-        recent.add(new Noted(nowNanos, sharesAt(reading)));
+        recent.add(new Noted(nowNanos, sharesAt(reading, others)));
         shares = recent.stream()
                 .map(Noted::shares)
                 .min(Comparator.comparingLong(Shares::edgeBytes))
@@ -90,13 +102,29 @@ public final class MemoryAccount {
         return shares;
     }
 
-    private Shares sharesAt(Reading now) {
+    /** The edges' share if other programs gave back what they took lately. What cannot be undone goes by this. */
+    public long lastingEdgeBytes() {
+        return lastingEdgeBytes;
+    }
+
+    private long lastingPartOf(long othersBytes, long nowNanos) {
+        if (recent.isEmpty()) {
+            periodNanos = nowNanos;
+        } else if (nowNanos - periodNanos >= LASTING_NANOS) {
+            periodNanos = nowNanos;
+            othersBeforeBytes = othersSinceBytes;
+            othersSinceBytes = Long.MAX_VALUE;
+        }
+        othersSinceBytes = Math.min(othersSinceBytes, othersBytes);
+        return Math.min(othersBeforeBytes, othersSinceBytes);
+    }
+
+    private Shares sharesAt(Reading now, long others) {
         long facts = factBytes(heapBytes);
         long besideEdges = now.residentBytes - now.edgeBytes;
         long rest = Math.max(
                 IDLE_REST_BYTES + heapBytes / IDLE_REST_HEAP_DIVISOR,
                 besideEdges - now.heapBytes - Math.min(facts, now.factBytes));
-        long others = Math.max(0, limitBytes - now.residentBytes - Math.min(limitBytes, now.availableBytes));
         long slack = Math.max(LEAST_SLACK_BYTES, limitBytes / SLACK_DIVISOR);
         long usable = limitBytes - others - slack;
         long left = Math.max(0, usable - heapBytes - facts - rest);

@@ -23,7 +23,7 @@ import ringwatch.base.wire.WireId;
  * @param seats who sits in the log, by what its own seat has committed; empty if it has none that counts
  * @param settling it is merging what a large import left
  * @param owesParcels it has yet to fetch some that it is to keep, or to find out which those are
- * @param pausesCopies it has its margins, but takes no copies for a while, since it had to call one off
+ * @param pausesCopies it has its margins, but takes no copies for a while, since it had to call one off or other programs have just taken its memory
  * @param version of its release, which reads every format through {@code newestFormat}
  */
 @WireId(4)

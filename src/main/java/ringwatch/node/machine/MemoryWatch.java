@@ -47,6 +47,10 @@ final class MemoryWatch {
         edges.limitMemory(Math.min(MOST_EDGE_BYTES, account.shares().edgeBytes()));
     }
 
+    long lastingEdgeBytes() {
+        return Math.min(MOST_EDGE_BYTES, account.lastingEdgeBytes());
+    }
+
     void show(PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("ringwatch_memory_share_bytes")

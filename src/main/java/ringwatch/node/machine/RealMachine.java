@@ -103,6 +103,11 @@ public final class RealMachine implements Machine, AutoCloseable {
     }
 
     @Override
+    public long lastingEdgeMemoryBytes() {
+        return memory.lastingEdgeBytes();
+    }
+
+    @Override
     public long factBytesOn(Volume volume) {
         var files = volume instanceof WithFacts ? factsFolder.toFile().listFiles() : null;
         return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();

@@ -52,6 +52,19 @@ class MemoryAccountTest {
         assertThat(note(32, REST, KERNEL, 5000 * MIB)).isEqualTo(usual);
     }
 
+    @Test
+    void whatOtherProgramsTakeCountsAsLastingOnlyAfterAQuarterOfAnHourOrMore() {
+        long usual = note(0, REST, 0, 5000 * MIB);
+
+        for (int minute = 1; minute <= 40; minute++) {
+            long pressed = note(60 * minute, REST, 2000 * MIB, 5000 * MIB);
+            assertThat(account.lastingEdgeBytes()).isEqualTo(minute < 30 ? usual : pressed);
+        }
+
+        note(60 * 40 + 1, REST + 700 * MIB, 0, 5000 * MIB);
+        assertThat(account.lastingEdgeBytes()).as("its own needs count at once").isEqualTo(usual - 700 * MIB);
+    }
+
     /** Five such nodes share 3 GiB. */
     @Test
     void aNodeWhoseHeapCouldFillItsLimitHasRoomForEdgesUntilItDoes() {
