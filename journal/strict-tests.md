@@ -80,3 +80,21 @@ On real nodes we ran `ApiIT`, `CaseworkIT`, `ChangesIT`, `HardCasesIT`, `Metrics
 Stored clusters cannot have free ports, since their logs name their addresses. So each test process gets a network namespace instead, and they need no lane.
 
 **A mistake.** Maven sets `JAVA_HOME` to the folder of the `java` that it is given. Our wrapper therefore ran itself until its `PATH` was too long.
+
+## A second reading
+
+We read the changed fault tests against their forms in 0.3.0, and asked what could now slip through. Most were as strict or stricter. These were not:
+
+| Test | What slipped through | Now |
+| --- | --- | --- |
+| `RefusedIsNotSaved` | A wrong origin or digest of numberings, in any format | Excused only in a cluster that began before format 6 |
+| `AnySiteMayBeLost` | While a site was declared lost, five seats or every copy of a shard in one site | Only a third seat is excused |
+| `MissRatesTest` | Any failed assertion counted as the known miss, even a cluster that never healed | Each story names its misses |
+| The answers of two releases | An empty list or object that the newer one left out | Their types must agree. Added fields still pass |
+| `UnseenLineEndsTest` | Its sound UTF-16 files had been given a last line end, which hid that three of six are now refused without one | Both forms are asserted |
+| `TwoNamesIT`, `FollowUpsIT`, `MuchCitedHoldsIT` | They sent a transfer until it got 200 | They send once |
+
+**Naming the misses found one that we did not know.** Of the three seeds on which busy hosts miss, only one decides less while shedding. The others still refuse 22 and 25 transfers
+over 8 s after the stall has ended. That is not mended: the story names both misses, under its old bound.
+
+We planted no faults to try the tighter checks. `ConnectionsTest` and `LocalCluster.status` still wait 8 and 15 s of real time.

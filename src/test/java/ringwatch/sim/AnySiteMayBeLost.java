@@ -4,14 +4,14 @@ import static ringwatch.sim.Checker.require;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
 import ringwatch.cluster.ledger.Placement;
 
 /**
  * In a cluster that was created over three sites, none ever has three seats, and each shard can be had from disks in two of them.
- * Only an operator's word on a whole site excuses that, until the site is back and the rule has held again. No story renames the sites of such a cluster.
+ * Only an operator's word on a whole site excuses a third seat, until the site is back and the seat has gone back.
+ * No story renames the sites of such a cluster.
  */
 final class AnySiteMayBeLost implements Checker {
     private final Witness witness;
@@ -47,9 +47,10 @@ final class AnySiteMayBeLost implements Checker {
                 placement.lost());
         lost = placement.lost();
         boolean isSiteGivenUp = hosts.stream().anyMatch(host -> isGivenUp(siteOf(host.id)));
-        var breach = breach(placement);
-        isExcused = isSiteGivenUp || (isExcused && breach.isPresent());
-        require(isExcused || breach.isEmpty(), "Any site may be lost", breach.orElse(""));
+        int most = Math.max(mostInOneSite(placement.seats()), mostInOneSite(log.seats()));
+        isExcused = isSiteGivenUp || (isExcused && most > 2);
+        require(most <= (isExcused ? 3 : 2), "No site has too many seats", placement.seats(), log.seats());
+        checkCopies(placement);
     }
 
     private boolean isGivenUp(char site) {
@@ -58,13 +59,15 @@ final class AnySiteMayBeLost implements Checker {
                 .allMatch(host -> log.declaredLost().contains(host.id));
     }
 
-    private Optional<String> breach(Placement placement) {
-        for (var seats : List.of(placement.seats(), log.seats())) {
-            var sites = seats.stream().map(this::siteOf).toList();
-            if (sites.stream().anyMatch(site -> Collections.frequency(sites, site) >= 3)) {
-                return Optional.of("One site has three of the seats " + seats);
-            }
-        }
+    private int mostInOneSite(List<Integer> seats) {
+        var sites = seats.stream().map(this::siteOf).toList();
+        return sites.stream()
+                .mapToInt(site -> Collections.frequency(sites, site))
+                .max()
+                .orElse(0);
+    }
+
+    private void checkCopies(Placement placement) {
         var onDisk = hosts.stream()
                 .map(host -> ThreeDisksHoldEachShard.shardsOnDisk(host, witness, config))
                 .toList();
@@ -73,11 +76,12 @@ final class AnySiteMayBeLost implements Checker {
             var holders = placement.copies().get(shard).stream()
                     .filter(node -> onDisk.get(node).get(shard))
                     .toList();
-            if (holders.stream().map(this::siteOf).distinct().count() < 2) {
-                return Optional.of("One site has every copy of shard " + shard + ": " + holders);
-            }
+            require(
+                    holders.stream().map(this::siteOf).distinct().count() > 1,
+                    "No site has every copy of a shard",
+                    shard,
+                    holders);
         }
-        return Optional.empty();
     }
 
     private char siteOf(int node) {

@@ -2,6 +2,7 @@ package ringwatch.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +15,9 @@ class MissRatesTest {
     @Test
     void busyHostsSeldomDecideLessWhileShedding() {
         assertThat(Seeds.missesOfThirty(
-                        24_056, seed -> SurgeTest.assertThatBusyHostsWorkOffTheResends(Bottleneck.WRITERS, seed)))
+                        List.of("decided in time while shedding", "late refusals"),
+                        24_056,
+                        seed -> SurgeTest.assertThatBusyHostsWorkOffTheResends(Bottleneck.WRITERS, seed)))
                 .hasSizeLessThanOrEqualTo(8);
     }
 
@@ -22,6 +25,7 @@ class MissRatesTest {
     @CsvSource({"check, 3021, 5", "front, 7021, 8"})
     void timeoutsSeldomGoOnTwoSecondsAfterAStall(String loop, long firstSeed, int most) {
         assertThat(Seeds.missesOfThirty(
+                        List.of("timeouts after the recovery"),
                         firstSeed,
                         seed -> NoNeedlessRefusalTest.assertThatAStallOfASecondPasses(
                                 Bottleneck.CHECKS, loop, 2, seed)))
@@ -30,20 +34,26 @@ class MissRatesTest {
 
     @Test
     void banksThatTurnToOneNodeAfterAStallSeldomTimeOut() {
-        assertThat(Seeds.missesOfThirty(104_061, seed -> SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed)))
+        assertThat(Seeds.missesOfThirty(
+                        List.of("timeouts after the stall"),
+                        104_061,
+                        seed -> SlowLogTest.assertThatAStallTimesOutOnlyItsOwn(seed)))
                 .hasSizeLessThanOrEqualTo(5);
     }
 
     @Test
     void hostsThatTurnSlowAfterABurstMostlyCarryTheirLoad() {
         assertThat(Seeds.missesOfThirty(
-                        101_055, seed -> SurgeTest.assertThatHostsThatTurnSlowCarryTheirLoad(Bottleneck.WRITERS, seed)))
+                        List.of("share of timeouts"),
+                        101_055,
+                        seed -> SurgeTest.assertThatHostsThatTurnSlowCarryTheirLoad(Bottleneck.WRITERS, seed)))
                 .hasSizeLessThanOrEqualTo(13);
     }
 
     @Test
     void aLastingOverloadSeldomTimesOutMoreThanItsShare() {
         assertThat(Seeds.missesOfThirty(
+                        List.of("share of timeouts"),
                         106_032,
                         seed -> OverloadAtItsEdgesTest.assertThatAFifthTooMuchIsRefused(Bottleneck.CHECKS, seed)))
                 .hasSizeLessThanOrEqualTo(5);
@@ -52,6 +62,7 @@ class MissRatesTest {
     @Test
     void norDoesAFloodOnASlowNetwork() {
         assertThat(Seeds.missesOfThirty(
+                        List.of("share of timeouts"),
                         102_031,
                         seed -> OverloadAtItsEdgesTest.assertThatTenTimesTooMuchIsRefused(
                                 Bottleneck.WRITERS, true, 75, seed)))

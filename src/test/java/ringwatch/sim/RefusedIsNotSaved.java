@@ -25,9 +25,11 @@ final class RefusedIsNotSaved implements Checker {
     private final Set<Chunk> chunks = new HashSet<>();
     private final Set<String> importedFiles = new HashSet<>();
     private final Set<Numbering> numberings = new HashSet<>();
+    private final boolean beganBeforeFormat6;
 
     RefusedIsNotSaved(Witness witness) {
         this.witness = witness;
+        this.beganBeforeFormat6 = witness.ledger.format() < 6;
     }
 
     @Override
@@ -106,7 +108,7 @@ final class RefusedIsNotSaved implements Checker {
     }
 
     /** Without a transfer's reading, which is not saved, and a session's name, which the ledger gives. */
-    private static Event asCounted(Event event) {
+    private Event asCounted(Event event) {
         if (event instanceof Event.SignedIn(var session, var subject, long providerPosition)) {
             return new Event.SignedIn(session.named(""), subject, providerPosition);
         }
@@ -119,7 +121,9 @@ final class RefusedIsNotSaved implements Checker {
                         it.timeMicros(),
                         it.stamped(),
                         it.payeeCountry(),
-                        it.fingerprint() == null ? null : keptByAllFormats(it.print()),
+                        beganBeforeFormat6 && it.fingerprint() != null
+                                ? keptByAllFormats(it.print())
+                                : it.fingerprint(),
                         null))
                 : event;
     }

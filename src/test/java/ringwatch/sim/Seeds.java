@@ -86,11 +86,12 @@ final class Seeds {
         }
     }
 
-    /** Runs a story on thirty seeds that lie a thousand apart, and gives the promises of time that it missed. None may be unsafe. */
-    static List<Error> missesOfThirty(long firstSeed, LongConsumer story) {
+    /** Runs a story on thirty seeds that lie a thousand apart, and gives the failures of the assertions with these {@code as(...)}. Any other is thrown. */
+    static List<Error> missesOfThirty(List<String> assertions, long firstSeed, LongConsumer story) {
         var failures = failuresAmong(0, 30, number -> story.accept(firstSeed + 1000 * number));
         for (var failure : failures) {
-            if (failure instanceof Unsafe) {
+            var message = String.valueOf(failure.getMessage());
+            if (assertions.stream().noneMatch(it -> message.startsWith("[" + it + "]"))) {
                 throw failure;
             }
         }

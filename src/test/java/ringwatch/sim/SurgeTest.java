@@ -171,7 +171,7 @@ class SurgeTest {
         assertThat(banks.between(11, 15).inTime())
                 .as("decided in time while shedding")
                 .isGreaterThan(banks.between(4, 8).inTime());
-        assertThat(banks.between(18, 26).refused()).isZero();
+        assertThat(banks.between(18, 26).refused()).as("late refusals").isZero();
     }
 
     /** The hops' time wanders, and one host or another often stands still. About 4 percent time out at any load. */

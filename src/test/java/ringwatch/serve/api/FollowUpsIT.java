@@ -29,7 +29,7 @@ class FollowUpsIT extends ConsoleStory {
         north = admin.as("bank", "north");
         south = admin.as("bank", "south");
         cluster.kill(4);
-        cluster.await("service", () -> north.submit(transfer("first")).status() == 200);
+        north.submit(transfer("first")).ok();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
@@ -34,12 +33,10 @@ class MuchCitedHoldsIT extends CaseworkStory {
             var lines = IntStream.range(0, 500)
                     .mapToObj(way -> transfer(end + "-" + way, end, way == 0 ? "SHARED" : end + "-ABROAD" + way, "100")
                             .replace("}", ",\"payee_country\":\"KP\"}"))
-                    .map(line -> line.getBytes(UTF_8))
-                    .toList();
-            cluster.await(
-                    "the payments abroad",
-                    () -> cluster.client().submitLines(lines).join().lines().stream()
-                            .allMatch(line -> line.path("status").asInt(0) == 200));
+                    .toArray(String[]::new);
+            assertThat(admin.submitPaced(lines).lines())
+                    .hasSize(lines.length)
+                    .allMatch(line -> line.path("status").asInt(0) == 200);
         }
         cluster.await(
                 "all alerts",

@@ -172,10 +172,8 @@ class TwoNamesIT extends CaseworkStory {
         tell(north, "own", "rejected").ok();
     }
 
-    private static void save(Caller sender, String id) throws InterruptedException {
-        cluster.await(
-                "its saving",
-                () -> sender.submit(Caller.transfer(id, "P", "Q", "50")).status() == 200);
+    private static void save(Caller sender, String id) {
+        sender.submit(Caller.transfer(id, "P", "Q", "50")).ok();
     }
 
     private static Caller.Got tell(Caller sender, String id, String outcome) {

@@ -113,7 +113,7 @@ class StoredClusterIT {
             var now = get(cluster, path);
             // It was a position, and is opaque now.
             if (((ObjectNode) then).remove("seen") != null) {
-                assertThat(now.has("seen")).as(path).isTrue();
+                assertThat(now.required("seen").stringValue()).as(path).isNotEmpty();
             }
             then.findParents("why_strength").stream()
                     .filter(alert -> alert.required("why_strength").asString().equals(STRONG_RING_THEN))
@@ -171,6 +171,7 @@ class StoredClusterIT {
 
     /** A later release may add fields to an answer. */
     static void assertHasAllOf(JsonNode then, JsonNode now, String place) {
+        assertThat(now.getNodeType()).as(place).isEqualTo(then.getNodeType());
         if (then.isObject()) {
             then.forEachEntry((name, value) -> assertHasAllOf(value, now.path(name), place + " " + name));
         } else if (then.isArray()) {

@@ -104,6 +104,22 @@ class UnseenLineEndsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"日本", "山本", "ЬЊЬ"})
+    void soTheyAreWithNoLineEnd(String name) throws IOException {
+        assertThat(rows(FileKind.ACCOUNTS, file("\uFEFFaccount,name\nA10," + name, UTF_16LE)))
+                .singleElement()
+                .matches(TableRow::isValid);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"上本町", "上海本部", "ਪੰਜਾਬ"})
+    void unlessTheirBytesSpellAWholeRow(String name) throws IOException {
+        var file = file("\uFEFFaccount,name\nA10," + name, UTF_16LE);
+
+        assertThatThrownBy(() -> rows(FileKind.ACCOUNTS, file)).hasMessageContaining("end its last line");
+    }
+
     private Path file(String text, Charset charset) throws IOException {
         return Files.writeString(dir.resolve("file.csv"), text, charset);
     }
