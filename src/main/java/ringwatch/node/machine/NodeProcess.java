@@ -145,6 +145,8 @@ public final class NodeProcess {
                             onFailure);
                 });
                 if (end instanceof Damaged damage) {
+                    // A salvage can take minutes, and orders nothing meanwhile.
+                    log.handOver();
                     graph.onDamaged(damage);
                 }
                 System.gc(); // Gives back what a start had loaded before it met damage.
