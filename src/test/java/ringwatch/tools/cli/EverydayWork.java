@@ -53,7 +53,7 @@ final class EverydayWork {
             assertThat((Object) answers).isEqualTo(byRelease.computeIfAbsent(node.version(), _ -> answers));
         }
         if (byRelease.size() > 1) {
-            StoredClusterIT.assertHasAllOf(byRelease.get(LastRelease.VERSION), byRelease.get(Release.VERSION), "");
+            StoredClusterStory.assertHasAllOf(byRelease.get(LastRelease.VERSION), byRelease.get(Release.VERSION), "");
         }
     }
 

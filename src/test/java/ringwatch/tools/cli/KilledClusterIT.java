@@ -32,12 +32,12 @@ class KilledClusterIT {
                 var then = items(shown, feed);
                 var now = cluster.feed(feed);
                 for (int i = 0; i < then.size(); i++) {
-                    StoredClusterIT.assertHasAllOf(then.get(i), now.get(i), feed + " " + i);
+                    StoredClusterStory.assertHasAllOf(then.get(i), now.get(i), feed + " " + i);
                 }
             }
             for (var row : items(shown, "acknowledged")) {
                 var path = "/v1/transfers/" + row.required("id").asString();
-                StoredClusterIT.assertHasAllOf(row, StoredCluster.get(cluster, path), path);
+                StoredClusterStory.assertHasAllOf(row, StoredCluster.get(cluster, path), path);
             }
         }
     }

@@ -70,7 +70,7 @@ class KilledWithArchiveIT {
     private void assertAnswersAsThen(LocalCluster cluster) throws Exception {
         var answers = (ObjectNode) JsonMapper.shared().readTree(folder.resolve("answers.json"));
         var waiting = idsIn(answers.remove("/v1/approvals"));
-        answers.forEachEntry((path, then) -> StoredClusterIT.assertHasAllOf(then, get(cluster, path), path));
+        answers.forEachEntry((path, then) -> StoredClusterStory.assertHasAllOf(then, get(cluster, path), path));
         // Format 4 did not say which token of the cluster's folder had asked, so the upgrade ends its request.
         assertThat(idsIn(get(cluster, "/v1/approvals"))).isEqualTo(release.equals("0.2.0") ? List.of() : waiting);
         cluster.run("audit").succeeded();

@@ -162,7 +162,7 @@ class OldNamesIT {
     private void assertIsRespelt(LocalCluster cluster) throws Exception {
         var shown = JsonMapper.shared().readTree(folder.resolve("answers.json"));
         for (var feed : List.of("decisions", "alerts")) {
-            StoredClusterIT.assertHasAllOf(
+            StoredClusterStory.assertHasAllOf(
                     shown.required(feed), get(cluster, "/v1/" + feed).required("items"), feed);
         }
         var resends = Files.writeString(folder.resolve("again.csv"), """
