@@ -131,3 +131,4 @@ For memory the pace comes from the runs and the filters alone. The measured rest
 
 `MemoryLimitIT` first imported until edges were cold, and then demanded a whole rebuild. It passed once and failed once: the survivors took 20 of the 30 copies, reached their margins and rightly declined the rest.
 It now rebuilds at a fixed small size, and goes cold afterwards. So only `bench/memory-limit` shows a rebuild on cold nodes.
+A second reader found that the new order no longer rebuilt anything near the limit, which is how the kernel had killed a node. So a further node is now lost once edges are cold. The survivors may decline its copies, but must keep their limit.

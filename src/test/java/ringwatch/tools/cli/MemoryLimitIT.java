@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,7 @@ class MemoryLimitIT {
     private static final int NODES = 6;
     private static final int LOST = 5;
     private static final long LIMIT_BYTES = 832 << 20;
+    private static final Duration REBUILD_AFTER = Duration.ofSeconds(5);
     private static final String SEED = "41";
     private static final String SCALE = "0.0002";
 
@@ -53,6 +55,7 @@ class MemoryLimitIT {
                     "bench", "--seed", SEED, "--scale", SCALE, "--rate", 300, "--warm-up", 10, "--seconds", 5);
             assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings alerted", " wrong=0 ");
 
+            loseAnotherNearTheLimit();
             importUntil(scratch, MANY_ROWS, this::allRefuse);
 
             assertThat(cluster.run("status").out()).contains("have outgrown its memory");
@@ -62,10 +65,21 @@ class MemoryLimitIT {
         }
     }
 
+    /** The survivors may decline any of its copies, so this waits only until each has taken what it will. */
+    private void loseAnotherNearTheLimit() throws IOException, InterruptedException {
+        survivors = survivors.subList(0, LOST - 1);
+        cluster.kill(LOST - 1);
+        Thread.sleep(REBUILD_AFTER.multipliedBy(3));
+        cluster.await(
+                "the end of the fetches",
+                () -> cluster.status().stream().limit(survivors.size()).allMatch(node -> node.fetching() == 0));
+        assertThatNonePassedTheLimit();
+    }
+
     /** With their whole heaps resident, as on machines of their own. */
     private void startWithinTheLimit() throws IOException, InterruptedException {
         var hosts = String.join(",", Collections.nCopies(NODES, "127.0.0.1"));
-        cluster.run("init", "--hosts", hosts, "--base-port", cluster.basePort(), "--rebuild-after", "PT5S")
+        cluster.run("init", "--hosts", hosts, "--base-port", cluster.basePort(), "--rebuild-after", REBUILD_AFTER)
                 .succeeded();
         for (int node = 0; node < NODES; node++) {
             var line = NodeJvm.command(cluster.folder(), node);
@@ -116,7 +130,7 @@ class MemoryLimitIT {
     }
 
     private void assertThatNonePassedTheLimit() throws IOException {
-        for (int node = 0; node < LOST; node++) {
+        for (int node = 0; node < survivors.size(); node++) {
             var peak = Files.readAllLines(Path.of("/proc/" + cluster.pid(node) + "/status")).stream()
                     .filter(line -> line.startsWith("VmHWM:"))
                     .findAny()
