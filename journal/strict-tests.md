@@ -82,7 +82,7 @@ Stored clusters cannot have free ports, since their logs name their addresses. S
 **A mistake.** Maven sets `JAVA_HOME` to the folder of the `java` that it is given. Our wrapper therefore ran itself until its `PATH` was too long.
 
 **The first whole runs.** One took 27 minutes on a machine that other work kept at a load of 110 to 190, and its calm run missed the p99 there. It showed one refusal without a cause, which the old tests would have hidden:
-`audit` sent three steps of a backtest to one node at once. On a quieter machine the lane of time ended after 9 minutes and its cores stood idle, while the lane of functions was at 96 percent and half done. So the unit tests and the exports now follow the timed ones.
+`audit` sent three steps of a backtest to one node at once. The next, on a nearly idle machine, passed all 4,553 tests in 17 minutes. Its lane of time ended after 9 minutes and its cores stood idle, while the lane of functions was at 96 percent and half done. So the unit tests and the exports now follow the timed ones.
 The stored clusters took 18 minutes as one class, and are three. We have not made five green runs in a row.
 
 ## A second reading
