@@ -8,12 +8,9 @@ import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.PaymentOutcome;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
-import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Status;
@@ -69,21 +66,29 @@ final class TransferStatusRoutes {
                 .reply();
     }
 
-    private static Status statusOf(TransferFile file) {
-        var resolution = file.history().resolution().map(History.Entry::action);
-        var row = file.stored().row();
+    /** The code follows from whether the money moved. ISO 20022 has none for a return, which leaves a payment settled. */
+    static Status statusOf(TransferFile file) {
         var outcome = file.outcomes().kind();
-        if (outcome.isPresent()) {
-            return new Status(
-                    outcome.get() == PaymentOutcome.Kind.REJECTED ? Status.Code.RJCT : Status.Code.ACSC,
-                    Choices.label(outcome.get()),
-                    "");
-        } else if (resolution.isPresent()) {
-            var verb = resolution.get().verb();
-            return new Status(verb == Action.Verb.RELEASE ? Status.Code.ACCP : Status.Code.RJCT, verb.label(), "");
-        } else if (file.stored().payment() instanceof Event.History) {
-            return new Status(Status.Code.ACCP, "history", "Imported, and so never checked.");
+        var code = switch (file.movement()) {
+            case WAITING -> Status.Code.PDNG;
+            case PAID -> outcome.isPresent() ? Status.Code.ACSC : Status.Code.ACCP;
+            case UNDONE -> file.outcomes().returnedMinor() > 0 ? Status.Code.ACSC : Status.Code.RJCT;
+        };
+        return outcome.map(Choices::label)
+                .or(() -> file.history()
+                        .resolution()
+                        .map(entry -> entry.action().verb().label()))
+                .map(reason -> new Status(code, reason, ""))
+                .orElseGet(() -> asChecked(file, code));
+    }
+
+    private static Status asChecked(TransferFile file, Status.Code code) {
+        if (file.stored().payment() instanceof Event.History) {
+            return new Status(code, "history", "Imported, and so never checked.");
         }
-        return OutcomeViews.status(row == null ? new Outcome.Undecided(file.position()) : new Outcome.Decided(row));
+        var row = file.stored().row();
+        var first =
+                OutcomeViews.status(row == null ? new Outcome.Undecided(file.position()) : new Outcome.Decided(row));
+        return new Status(code, first.reason(), first.details());
     }
 }

@@ -78,9 +78,11 @@ final class Database implements AutoCloseable {
         }
         unlogged = settings.own(new WriteOptions()).setDisableWAL(true);
         inMemory = settings.own(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
-        if (db.getLatestSequenceNumber() < mark.sequence()) {
+        try {
+            mark.requireReachedBy(db, folder);
+        } catch (Damaged e) {
             close();
-            throw new Damaged("The facts in " + folder + " lack writes that were flushed");
+            throw e;
         }
         for (var family : List.of(Family.IDS, Family.LOOKUPS)) {
             compactions.put(family, new Compactions(db, handle(family)));
