@@ -27,3 +27,10 @@
 **A scheme's own code for a duplicate** [has the bytes of a true rejection](a-duplicate-under-a-schemes-own-code.md), so an admin lists such codes in `duplicate_codes`.
 
 **Tests.** `BulksIT` on five nodes. `OutcomesUnderFaultsTest` takes returns back while nodes fail, against the oracle.
+
+## What that left
+
+A rejected group with no count, whose payments came as JSON or before format 6, still got no further line. We had kept quiet because the report may well list them all. But nothing shows that it does, and a payment that stands by mistake closes false rings.
+It now gets a line with 404, which names the count that would settle it. The cost is a needless line for a bank that sends JSON and forwards such reports. A settlement gets none, since a payment that it misses counts as a leg either way.
+
+The digest of the `MsgId` also bears out a hub's match by `OrgnlTxId` now. A payment with a UETR or an `AccptncDtTm` had no message to compare, and got 404. It may be resent in any message, so another id still does not rule it out.

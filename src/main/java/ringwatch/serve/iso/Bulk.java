@@ -20,6 +20,7 @@ import ringwatch.store.Aliases;
  * @param sumMinor of its payments
  * @param listed the report's transactions that may be of this message
  * @param isAnswered their lines answer the group too, if no more is known of it
+ * @param isRejected a payment that the status misses would stand as a leg, though no money moved
  */
 public record Bulk(
         Optional<String> messageId,
@@ -28,6 +29,7 @@ public record Bulk(
         Optional<BigDecimal> sumMinor,
         List<FollowUp> listed,
         boolean isAnswered,
+        boolean isRejected,
         IdSpaces spaces) {
     /**
      * How far the status reaches.
@@ -81,16 +83,25 @@ public record Bulk(
         }
         var own =
                 sendings.isEmpty() ? List.<Transfer>of() : sendings.firstEntry().getValue();
-        if (own.isEmpty() && (!isAnswered || statesMoreThan(listed.size()))) {
-            return Cover.ofNone(Optional.of("no saved payment is known to have come first in the message " + shown()));
-        } else if (own.isEmpty()) {
-            return Cover.ofNone(Optional.empty());
+        if (own.isEmpty()) {
+            return Cover.ofNone(gapOfUnknownMessage());
         }
         var idPrefix = sendings.firstEntry().getKey().idPrefix;
         var resent = known.stream()
                 .filter(it -> sendingOf(it).isEmpty() && it.id().toString().startsWith(idPrefix))
                 .toList();
         return cover(own, resent, ofListed, unmatched, idPrefix);
+    }
+
+    /** Payments that came as JSON or before format 6 name no message, so only a count shows that a report lists them all. */
+    private Optional<String> gapOfUnknownMessage() {
+        var unknown = "no saved payment is known to have come first in the message " + shown();
+        if (!isAnswered || statesMoreThan(listed.size())) {
+            return Optional.of(unknown);
+        }
+        return Optional.of(unknown + ", and no OrgnlNbOfTxs shows that the report lists all of it."
+                        + " Whatever else it held still stands. Send those rejections as JSON")
+                .filter(_ -> isRejected && count.isEmpty());
     }
 
     private Cover cover(List<Transfer> own, List<Transfer> resent, Set<Name> ofListed, int unmatched, String idPrefix) {

@@ -183,6 +183,7 @@ public final class FollowUp {
                 listed.stream()
                         .anyMatch(
                                 it -> !status().equals("RJCT") || it.ownGroups().size() == 1),
+                status().equals("RJCT"),
                 context.spaces));
     }
 

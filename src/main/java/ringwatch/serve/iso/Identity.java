@@ -17,6 +17,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
+import ringwatch.store.Aliases;
 
 /** Works out a transaction's {@link Fingerprint} and {@link Reading}. The texts that are digested are part of the stored format. */
 final class Identity {
@@ -122,6 +123,16 @@ final class Identity {
         long digest = saved.print().message();
         return Optional.of(messageIds.stream().anyMatch(id -> Fingerprint.digest("MsgId " + id) == digest))
                 .filter(_ -> digest != 0 && !messageIds.isEmpty());
+    }
+
+    /** From format 6 that is known too of a payment which may be resent in any message, so that no other id rules it out. */
+    static boolean isKnownToHaveComeInOneOf(Transfer saved, List<String> messageIds) {
+        var origin = saved.print().origin();
+        return cameInOneOf(saved, messageIds)
+                .orElseGet(() -> origin != null
+                        && Stream.of("", Aliases.idPrefixOf(saved))
+                                .anyMatch(prefix ->
+                                        messageIds.stream().anyMatch(id -> ofBulk(prefix, id) == origin.bulk())));
     }
 
     /** Empty for a payment that its UETR, or the moment of its acceptance, identifies in any message. Midnight is only a date. */

@@ -85,10 +85,8 @@ record Original(
                 || endToEnd.filter(this::addsToTxId)
                         .flatMap(it -> Identity.hadEndToEndId(saved, it))
                         .orElse(false)
-                || Identity.cameInOneOf(
-                                saved,
-                                messages.stream().filter(this::addsToTxId).toList())
-                        .orElse(false)
+                || Identity.isKnownToHaveComeInOneOf(
+                        saved, messages.stream().filter(this::addsToTxId).toList())
                 || loneTxId()
                         .filter(it -> Aliases.wasSavedWith(it, saved) && (Uuids.isOne(it) || isNamedByItsId))
                         .isPresent();
@@ -96,8 +94,7 @@ record Original(
 
     /** False if what is rejected may be the transfer's return. */
     boolean isNoReturnOf(Transfer saved) {
-        return stake != Stake.UNDOES_IT_OR_ITS_RETURN
-                || Identity.cameInOneOf(saved, messages).orElse(false);
+        return stake != Stake.UNDOES_IT_OR_ITS_RETURN || Identity.isKnownToHaveComeInOneOf(saved, messages);
     }
 
     /** The {@code TxId}, if there is no UETR to find a payment that is saved under one. */

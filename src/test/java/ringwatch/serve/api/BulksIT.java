@@ -82,6 +82,31 @@ class BulksIT {
     }
 
     @Test
+    void aRejectedGroupOfUnknownPaymentsNeedsACountToPassForComplete() {
+        List.of("j1", "j2", "j3")
+                .forEach(id -> north.submit(Caller.transfer(id)).ok());
+
+        var uncounted = send(north, report(group("J", "RJCT", ""), listed("j1", "RJCT", "")));
+        assertThat(told(uncounted)).containsExactly("j1 rejected", "404");
+        assertThat(uncounted.body()).contains("OrgnlNbOfTxs", "still stands");
+        assertThat(told(send(north, report(group("J2", "RJCT", COUNT.formatted(1)), listed("j2", "RJCT", "")))))
+                .containsExactly("j2 rejected");
+        assertThat(told(send(north, report(group("J3", "ACSC", ""), listed("j3", "ACSC", "")))))
+                .containsExactly("j3 settled");
+    }
+
+    @Test
+    void itsFirstMessageBearsOutAPaymentWithATimeOfItsOwn() {
+        var accepted = "<AccptncDtTm>2027-01-05T09:30:00Z</AccptncDtTm><IntrBkSttlmAmt";
+        pay(north, document("A1", transaction("timed", "5").replace("<IntrBkSttlmAmt", accepted)));
+
+        assertThat(Stream.of("A2", "A1")
+                        .map(message -> "<OrgnlGrpInf><OrgnlMsgId>" + message + "</OrgnlMsgId></OrgnlGrpInf>")
+                        .flatMap(original -> told(send(admin, report(listed("timed", "RJCT", original)))).stream()))
+                .containsExactly("404", "north:timed rejected");
+    }
+
+    @Test
     void noPaymentTakesAStatusThatMayNotBeItsOwn() {
         pay(north, bulk("D", 2));
         var copy = "<StsRsnInf><Rsn><Cd>DU01</Cd></Rsn></StsRsnInf>";
