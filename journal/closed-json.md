@@ -29,6 +29,12 @@ Nodes go by `fields.json` until the rule is first saved, and not only until the 
 The saving needs no second approval, since it changes nothing that nodes do. Only a node can mark a rule so.
 A change of such a rule is answered once every node has it, by the wait that revocations had.
 
+## Queries
+
+`?min_ammount=500` listed the whole queue, and `?reasons=ring&reasons=mule` only the rings. A query's names now come from the same description, and each may be given once.
+The console's own page takes any, since an OpenID provider sends the browser there with names of its choice. That is said in the description, by a parameter of the type `object`, and not by a list of exempt routes.
+A path's `{id}` is known in the query only where the path has a dash for it. Elsewhere it would be passed over.
+
 ## Resends
 
 A row that is refused or conflicts is looked up, if its transfer was saved before format 6 or under earlier names. The guesser is gone, so nobody knows what its further fields were taken for.

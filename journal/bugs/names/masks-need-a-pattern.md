@@ -13,3 +13,14 @@ Four tests were expected to fail, each taking the side of one of [two senders wi
 Taking `PssblDplct` in the business header as proof of a resend: it says only "possibly", so a shop's second equal payment in such a message would get the first one's approval.
 
 **Tests.** `BulksIT.aBanksPatternsTellItsMasksFromItsNumbers`. The other three now assert their rule.
+
+**A safe default for `X4417`** was looked for once more. Each rule that refuses it also refuses a sound name, or depends on what came before:
+
+| Rule | Fails on |
+| --- | --- |
+| Refuse `X` and four digits | The 9,000 accounts from `X1000` to `X9999` of a ledger that counts from `X0`. Their payments would go unchecked |
+| Refuse it unless the accounts' file or the history has it | A history with the same masks, and a new account's first payment. The way in would also have to ask a shard |
+| Take each use for a new account | Every ring and flag of that ledger, in silence |
+| Learn each bank's shapes from its traffic | A bank that masks all its payees. The answer would also depend on the order of arrival |
+
+So the manual states the rule: one `X` is a letter.

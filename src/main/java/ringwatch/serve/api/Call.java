@@ -2,6 +2,7 @@ package ringwatch.serve.api;
 
 import static ringwatch.client.Call.POSITION_HEADER;
 
+import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,16 +54,27 @@ record Call(
 
     /** Browsers drop {@code .} and {@code ..} from a path however they are encoded, so a dash there defers to the query. */
     String parameter(String name) {
-        var segment = route.parameter(name, String.valueOf(request.path()));
-        return segment.equals("-") ? Objects.requireNonNullElse(query(name), segment) : segment;
+        return defersToQuery(name) ? Objects.requireNonNullElse(query(name), "-") : segment(name);
+    }
+
+    boolean defersToQuery(String name) {
+        return route.segments().contains("{" + name + "}") && segment(name).equals("-");
+    }
+
+    private String segment(String name) {
+        return route.parameter(name, String.valueOf(request.path()));
     }
 
     /** Null if it is absent or empty. */
     @Nullable
     String query(String name) {
+        var value = wholeQuery().get(name);
+        return value == null || value.isEmpty() ? null : value;
+    }
+
+    MultiMap wholeQuery() {
         try {
-            var value = request.getParam(name);
-            return value == null || value.isEmpty() ? null : value;
+            return request.params();
         } catch (IllegalArgumentException _) {
             throw new BadInput("query", String.valueOf(request.query()), "percent-encoded text");
         }

@@ -59,7 +59,10 @@ final class Routes {
 
     void add(String method, String template, Access access, Handler handler) {
         var schema = Schema.of(method, template);
-        var checked = schema.takesBody() ? handler : withNoFields(handler);
+        Handler checked = call -> {
+            requireKnownNames(schema, call);
+            return handler.handle(call);
+        };
         var route = new Route(method, template, List.of(split(template)), access, schema, checked);
         all.add(route);
         var earlier = byMethodAndTemplate
@@ -78,14 +81,12 @@ final class Routes {
         }
     }
 
-    /** A handler that reads no body would pass over all that is in one. */
-    private static Handler withNoFields(Handler handler) {
-        return call -> {
-            if (!call.body().isEmpty()) {
-                var _ = call.json();
-            }
-            return handler.handle(call);
-        };
+    /** A handler would pass over a parameter that it does not read, and over all that is in a body if it reads none. */
+    private static void requireKnownNames(Schema schema, Call call) {
+        schema.query().require(call);
+        if (!schema.takesBody() && !call.body().isEmpty()) {
+            var _ = call.json();
+        }
     }
 
     List<Route> all() {

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The fields that a call knows. They are those that {@code openapi.json} lists for it, so a call cannot take a field that is not
+ * The fields and parameters that a call knows. They are those that {@code openapi.json} lists for it, so a call cannot take one that is not
  * described, and a route that is not described cannot be added.
  */
 final class Schema {
@@ -29,8 +29,10 @@ final class Schema {
     private final List<String> fields;
     private final Map<String, Integer> slots = new HashMap<>();
     private final boolean takesBody;
+    private final QueryNames query;
 
-    private Schema(List<String> fields, boolean takesBody) {
+    private Schema(List<String> fields, boolean takesBody, QueryNames query) {
+        this.query = query;
         this.fields = fields;
         this.takesBody = takesBody;
         fields.forEach(field -> slots.put(field.intern(), slots.size()));
@@ -62,6 +64,10 @@ final class Schema {
         return takesBody;
     }
 
+    QueryNames query() {
+        return query;
+    }
+
     BadInput refusalOf(List<String> unknown, String advice) {
         var names = String.join(", ", unknown);
         var expected = fields.isEmpty() ? "none" : String.join(", ", fields);
@@ -79,7 +85,10 @@ final class Schema {
                     var fields = fieldsOf(root, body.at("/content/application~1json/schema"))
                             .filter(field -> !field.equals(METADATA))
                             .distinct();
-                    schemas.put(call.getKey() + " " + path.getKey(), new Schema(fields.toList(), body.isObject()));
+                    var parameters =
+                            call.getValue().path("parameters").valueStream().map(it -> resolved(root, it));
+                    var schema = new Schema(fields.toList(), body.isObject(), QueryNames.of(parameters.toList()));
+                    schemas.put(call.getKey() + " " + path.getKey(), schema);
                 }
             }
             return Map.copyOf(schemas);

@@ -22,12 +22,48 @@ class ClosedSchemaTest {
 
     /** All that change something, but for those whose body is no JSON. */
     static Stream<String> calls() {
-        return ApiServer.routes(Served.CONFIG, new FakeService(), new PrometheusRegistry()).all().stream()
-                .filter(route -> !route.method().equals("GET") && route.access() != Access.ANYONE)
+        return routes().filter(route -> !route.method().equals("GET") && route.access() != Access.ANYONE)
                 .filter(route ->
                         !route.schema().takesBody() || !route.schema().fields().isEmpty())
-                .map(route -> route.method() + " "
-                        + route.template().replace("{digest}", "0".repeat(64)).replaceAll("\\{\\w+}", "1"));
+                .map(ClosedSchemaTest::example);
+    }
+
+    static Stream<String> allButTheConsolesPage() {
+        return routes().map(ClosedSchemaTest::example).filter(call -> !call.equals("GET /"));
+    }
+
+    private static Stream<Routes.Route> routes() {
+        return ApiServer.routes(Served.CONFIG, new FakeService(), new PrometheusRegistry()).all().stream();
+    }
+
+    private static String example(Routes.Route route) {
+        return route.method() + " "
+                + route.template().replace("{digest}", "0".repeat(64)).replaceAll("\\{\\w+}", "1");
+    }
+
+    @ParameterizedTest
+    @MethodSource("allButTheConsolesPage")
+    void everyCallRefusesAParameterThatItDoesNotKnow(String call) {
+        served.admin
+                .send(call.split(" ", 2)[0], call.split(" ", 2)[1] + "?colour=", new byte[0], request -> request)
+                .isProblem(400, "colour: unknown parameter");
+
+        assertThat(served.node.saved).isEmpty();
+    }
+
+    @Test
+    void noPartOfAQueryIsPassedOver() {
+        served.admin
+                .get("/v1/alerts?limit=1&limt=2&Limit=3")
+                .isProblem(400, "limt, Limit: unknown parameters, expected after");
+        served.admin.get("/v1/queue?reasons=ring&reasons=mule").isProblem(400, "reasons: given twice");
+        served.admin.get("/v1/accounts/A?id=B").isProblem(400, "id: unknown parameter");
+    }
+
+    @Test
+    void theConsolesPageTakesWhateverAProviderAdds() {
+        assertThat(served.admin.get("/?code=1&state=2&session_state=3&iss=4").status())
+                .isEqualTo(200);
     }
 
     @ParameterizedTest

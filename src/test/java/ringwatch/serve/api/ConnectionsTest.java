@@ -104,7 +104,7 @@ class ConnectionsTest {
     /** Each of its 512 characters takes twelve in an address. */
     @Test
     void takesTheLongestIdentifierInAnAddressInBothVersions() {
-        var path = "/healthz?q=address:" + Call.encode("\uD840\uDC00".repeat(512));
+        var path = "/?q=address:" + Call.encode("\uD840\uDC00".repeat(512));
         try (var served = new Served();
                 var overHttp2 = new RingwatchClient(new ClientSettings(
                         List.of(served.admin.node()), served.admin.token(), Optional.empty(), 1, Duration.ZERO))) {
