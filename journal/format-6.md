@@ -18,7 +18,6 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `Numbering.Kind.BRANCH` | Two branches' accounts are told apart | `Identification` |
 | `Fingerprint.origin` | Finding a payment by its message or instruction | `Identification` |
 | `PaymentOutcome.message`, `PaymentOutcome.Kind.RETURN_REJECTED` | A return that is itself rejected | `OutcomeRequest`, `OutcomeRoutes` |
-| `Aging.State.historyEndMicros` | Sparing live transfers a look-up in the history | `HistoryEnd` |
 | `Archives.Note.Remounted`, `Archives.State.forks` | [The original of a clone](a-clone-of-an-archive.md) | `Archiver` |
 | A restore lists the sessions of a backup of format 4 | The feed of changes | `LedgerState.restoredInto`, by the format that the new cluster is made in |
 

@@ -10,7 +10,7 @@ A column `bank` puts each id into that bank's space, and then the log's own rule
 | Refuse such a history once banks exist | Not built. Most histories overlap with nothing, and each nightly job would stop |
 | A fact for each live transfer, keyed by its bare id and content | Not built. Exact, but it doubles the ids that are stored, on the hot path |
 | Look every bank's transfer up under its bare id | Not built. A barrier and a read for each transfer |
-| The same, only if it is no later than the newest imported transfer | Chosen, for a history that comes first. The ledger keeps that one number (`HistoryEnd`), from format 6 on |
+| The same, only if it is no later than the newest imported transfer | Built for a history that comes first (02bfe6d0), and removed: see below |
 | For a history that comes second, walk the feed of decisions | Not built. It grows with the cluster's age |
 | Look each row up under each bank | Chosen, up to 50,000 look-ups. A year of 100 million rows and 50 banks would take 5 billion |
 
@@ -20,7 +20,24 @@ A few twins in the middle of a long file are missed, and the command says how ma
 **What the fix could have broken.** A user who follows the advice adds the column to a history that is imported already. That is a new file with new ids, so every row would have counted twice.
 Rows with a bank are therefore looked up under their bare ids in the same way. And a file whose column `bank` 0.3.0 ignored keeps ignoring it when its import is repeated.
 
-**Limits.** One wrong date in 2199 would send every transfer through the look-up for good, so the ledger counts at most a day ahead. A transfer with no time is not looked up.
-Neither side sees a payment that the other is saving at that moment. We did not measure what the look-up costs a backdated transfer. It takes the path of a pacs.008's.
+## The look-up before saving lost alerts
+
+We had not measured what the look-up costs a backdated transfer. It cost a barrier and a question, about 10 ms, and transfers dated now went past.
+So a chain's last leg overtook the leg before it, and was rightly approved at its position. `bench/costs 8231 0.002 3000 15000` scored 1,056 to 1,105 of 1,200 plants, where 0.3.0 scores 1,199 or 1,200.
+It also missed a transfer with no time, and `import` misses one in the middle of a long file, or one that is being saved.
+
+| Option | Verdict |
+| --- | --- |
+| The same look-up without its barrier | Not built. The window for overtaking is only smaller |
+| The bare id's shard reports the twin as void | Not built. `T1` and `north:T1` lie on different shards. The second has stored the transfer by then, and in a stall has answered from it. Copies that restart or are rebuilt would disagree on the next resend |
+| The notice lists twins, and annuls only their edges | Not built. It is sound, but needs a look-up for every bank's transfer. A history that comes second needs a stored mark for each of them, about 30 percent more disk |
+| Put an id on the shard of its bare id | Not built. Exact and free, but it moves every stored id |
+| Refuse a history with no bank | Not built. The banks' tokens are usually made after it |
+| Count twins once where money is added up | Chosen (`Twins`) |
+
+Twins have the same accounts and amount, so a second edge makes no ring, chain or path that a payment sent then would not make. Only a trace adds amounts up, and it reads the id of each transfer that carries money anyway.
+So the rule there is exact in either order, at any timing, and for twins that 0.3.0 stored. It needs no format, and no transfer waits.
+
+**What is left.** Both records are listed, and both count towards an account being busy. `import` keeps its look-ups, since a whole history loaded twice would double those counts and the graph's memory.
 
 Tests: `IdSpacesTest`, and both orders on real nodes in `RepeatedImportsIT`.

@@ -45,7 +45,6 @@ public final class Aging {
      * The marks come oldest first.
      *
      * @param leaderMicros the leader's own clock at the last entry
-     * @param historyEndMicros see {@link HistoryEnd}
      */
     public record State(
             Retention retention,
@@ -54,15 +53,13 @@ public final class Aging {
             List<Mark> marks,
             @Since(4) long earlyThrough,
             @Since(4) HistoryDates.@Nullable State dates,
-            @Since(5) List<DatedAhead.Group> ahead,
-            @Since(6) long historyEndMicros) {
+            @Since(5) List<DatedAhead.Group> ahead) {
         static final State FIRST =
-                new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)), 0, null, List.of(), 0);
+                new State(Retention.KEEP_ALL, 0, 0, List.of(new Mark(0, Progress.NONE)), 0, null, List.of());
     }
 
     private final Marks marks;
     private final DatedAhead ahead;
-    private final HistoryEnd historyEnd;
 
     /** Null until format 4 is in force. */
     private @Nullable HistoryDates dates;
@@ -82,7 +79,6 @@ public final class Aging {
         earlyThrough = state.earlyThrough;
         marks = new Marks(state.marks);
         ahead = new DatedAhead(state.ahead);
-        historyEnd = new HistoryEnd(state.historyEndMicros);
         dates = state.dates == null ? null : new HistoryDates(state.dates);
     }
 
@@ -153,7 +149,6 @@ public final class Aging {
 
     /** After {@link #onEntry}, with the position before the entry. */
     void date(Envelope.Opened entry, Agreement agreement, long lastPosition) {
-        historyEnd.onEntry(entry, lastPosition);
         if (dates == null && LogRule.DATES_HISTORY.holdsIn(entry.format())) {
             dates = new HistoryDates();
             if (lastPosition > 0) {
@@ -175,22 +170,12 @@ public final class Aging {
         }
         ahead.onSaved(events, lastPosition - events.size() + 1, aheadOfMicros);
         switch (events) {
-            case Events.History rows -> onChunk(dates, lastPosition, rows.newestMicros());
-            case Events.Parcelled handle -> onChunk(dates, lastPosition, handle.newestMicros());
+            case Events.History rows -> dates.onChunk(lastPosition, rows.newestMicros(), clockMicros);
+            case Events.Parcelled handle -> dates.onChunk(lastPosition, handle.newestMicros(), clockMicros);
             case Events.Accounts _, Events.Identifiers _ -> {}
             case Events.Plain(var plain) when plain.stream().noneMatch(Event.Payment.class::isInstance) -> {}
             default -> dates.onUndated(clockMicros);
         }
-    }
-
-    private void onChunk(HistoryDates dates, long lastPosition, long newestMicros) {
-        dates.onChunk(lastPosition, newestMicros, clockMicros);
-        historyEnd.onChunk(newestMicros);
-    }
-
-    /** Whether an imported transfer may have this time. */
-    public boolean mayBeInHistory(long timeMicros) {
-        return historyEnd.covers(timeMicros);
     }
 
     long leaderMicros() {
@@ -226,8 +211,7 @@ public final class Aging {
                 marks.all(),
                 earlyThrough,
                 dates == null ? null : dates.state(),
-                ahead.state(),
-                historyEnd.micros());
+                ahead.state());
     }
 
     /**

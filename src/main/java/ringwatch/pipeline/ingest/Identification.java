@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Precondition;
-import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.sink.TransferLookup;
@@ -68,10 +67,7 @@ final class Identification {
         if (ledger.format() < 6) {
             ticket.transfer = Inquiry.inFormat5(ticket.transfer);
         }
-        if (!ticket.transfer.stamped() && ledger.aging().mayBeInHistory(ticket.transfer.givenMicros())) {
-            ticket.idInHistory = Subject.inHubsSpace(ticket.transfer.id());
-        }
-        if (!ticket.needsInquiry() && (open.isEmpty() || !open.containsKey(ticket.submission))) {
+        if (!Inquiry.isNeededBy(ticket.transfer) && (open.isEmpty() || !open.containsKey(ticket.submission))) {
             return false;
         }
         var inquiries = open.computeIfAbsent(ticket.submission, _ -> new ArrayDeque<>());

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import ringwatch.base.model.Event;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
@@ -128,13 +127,12 @@ final class Inquiry {
         if (unanswered > 0) {
             return;
         }
-        if (step == Step.NEW && tickets.stream().anyMatch(Ticket::needsInquiry)) {
+        if (step == Step.NEW && tickets.stream().anyMatch(ticket -> isNeededBy(ticket.transfer))) {
             step = Step.CATCHING_UP;
             unanswered++;
             barrier.accept(this::onAnswer);
         } else if (step == Step.NEW || step == Step.CATCHING_UP) {
             tickets.forEach(this::lookUpOtherIds);
-            tickets.forEach(this::lookUpInHistory);
             if (tickets.getFirst().submission.bringsNewNames) {
                 tickets.stream()
                         .filter(it -> !it.transfer.asRead().numberings().isEmpty())
@@ -182,24 +180,6 @@ final class Inquiry {
                         })));
             }
         }
-    }
-
-    /** It would be a leg twice. One that was saved before that history still gets its row. */
-    private void lookUpInHistory(Ticket ticket) {
-        var transfer = ticket.transfer;
-        ticket.idInHistory.ifPresent(id -> ifStored(id, past -> {
-            if (past.payment() instanceof Event.History(var imported) && isSamePayment(transfer, imported)) {
-                outcomes.put(ticket, new Outcome.Conflict(true));
-                ifStored(transfer.id(), _ -> outcomes.remove(ticket));
-            }
-        }));
-    }
-
-    private static boolean isSamePayment(Transfer live, Transfer imported) {
-        return live.payer().equals(imported.payer())
-                && live.payee().equals(imported.payee())
-                && live.amountMinor() == imported.amountMinor()
-                && (live.timeMicros() == imported.timeMicros() || live.givenMicros() == imported.timeMicros());
     }
 
     private void ifStored(Name id, Consumer<StoredTransfer> then) {

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.ingest;
 
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
@@ -29,9 +28,6 @@ final class Ticket {
 
     /** The position through which other spellings of its id were looked for. */
     long lookedUpAt = Proposal.Transfers.NO_LOOK_UP;
-
-    /** The id that it would have in a history with no bank, if it is a bank's and old enough to be there. */
-    Optional<Name> idInHistory = Optional.empty();
 
     /** Where it was saved, or 0 until that is known. */
     long position;
@@ -65,10 +61,6 @@ final class Ticket {
         this.arrivedNanos = arrivedNanos;
         this.letInNanos = letInNanos;
         this.wasOverdue = submission.isOverdue;
-    }
-
-    boolean needsInquiry() {
-        return idInHistory.isPresent() || Inquiry.isNeededBy(transfer);
     }
 
     void onIdentified(long nowNanos) {

@@ -70,6 +70,7 @@ final class MoneyFlow {
     private final PriorityQueue<Paid> due = new PriorityQueue<>(Paid::byPlace);
     private final List<Unread> unread = new ArrayList<>();
     private final LongSet withoutDetails = new LongLinkedOpenHashSet();
+    private final Twins carried = new Twins();
     private final List<Trace.Leg> legs = new ArrayList<>();
     private final List<Trace.Leg> waiting = new ArrayList<>();
 
@@ -121,6 +122,9 @@ final class MoneyFlow {
         if (traced < amountMinor && from.money[hops] > 0) {
             from.end = Trace.End.HOPS;
         }
+        if (detailed != null && !detailed.isWaiting) {
+            carried.add(detailed);
+        }
         from.hasPaymentDue = false;
         if (from.lacksNext()) {
             expect(
@@ -144,7 +148,8 @@ final class MoneyFlow {
 
     private void expect(Holder holder, Next first) {
         var next = first;
-        while (holder.movableMinor == 0 && next instanceof Detailed known && known.isWaiting) {
+        while (next instanceof Detailed known
+                && ((holder.movableMinor == 0 && known.isWaiting) || carried.haveTwinOf(known))) {
             next = payments.nextOfPayer(known);
         }
         if (next instanceof Paid payment && holder.movableMinor > 0) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.Movement;
@@ -138,6 +139,8 @@ final class Payments {
         final Transfer transfer;
         final Account payee;
         final boolean isWaiting;
+        final boolean isImported;
+        final Twins.Likeness likeness;
         private @Nullable Next payersNext;
         private @Nullable Next payeesNext;
 
@@ -145,6 +148,8 @@ final class Payments {
             super(payer, file.transfer().timeMicros(), ref, file.keptMinor());
             this.transfer = file.transfer();
             this.isWaiting = file.movement() == Movement.WAITING;
+            this.isImported = file.stored().payment() instanceof Event.History;
+            this.likeness = Twins.Likeness.of(transfer, payer, payee);
             this.payee = payee;
         }
     }

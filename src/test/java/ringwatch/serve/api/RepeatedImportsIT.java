@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -95,7 +97,7 @@ class RepeatedImportsIT extends CaseworkStory {
     }
 
     @Test
-    void aPaymentThatItsBankSendsTooIsOneLegInEitherOrderWithOrWithoutAColumnForTheBank() throws Exception {
+    void aRowThatItsBankHasSentIsLeftOutAndOneWithItsBankTakesTheId() throws Exception {
         var north = admin.as("bank", "north");
         north.submit(timed("EARLY", "OA", "OB", "5", "10:00")).ok();
         north.submit(timed("EARLY2", "OA", "OB", "5", "10:00")).ok();
@@ -113,13 +115,38 @@ class RepeatedImportsIT extends CaseworkStory {
                                 row -> line.apply(row + 3) + ",north"))
                 .succeeded();
 
-        north.submit(timed("LATE", "OA", "OB", "5", "10:00")).isProblem(409, "imported history");
         north.submit(timed("LATE2", "OA", "OB", "5", "10:00")).isProblem(409, "imported history");
         north.submit(timed("EARLY", "OA", "OB", "5", "10:00")).ok();
         north.submit(timed("OTHER", "OA", "OB", "6", "10:00")).ok();
         north.post("/v1/transfers/LATE2/report", "{'why':'a scam'}").ok();
-        assertThat(Stream.of("EARLY", "north%3ALATE", "EARLY2", "LATE2"))
+        assertThat(Stream.of("EARLY", "EARLY2", "LATE2"))
                 .allMatch(id -> admin.get("/v1/transfers/" + id).status() == 404);
+    }
+
+    @Test
+    void aPaymentThatIsStoredInTwoIdSpacesMovesItsMoneyOnce() throws Exception {
+        var south = admin.as("bank", "south");
+        var rows = List.of(
+                "IN,TA,TB,1000,2027-01-04T10:00:00Z",
+                "TIMED,TB,TC,100,2027-01-04T10:01:00Z",
+                "UNTIMED,TB,TD,100,2027-01-04T10:02:00Z",
+                "SMALLER,TB,TE,100,2027-01-04T10:03:00Z",
+                "LATER,TB,TF,100,2027-01-04T10:04:00Z");
+        var daysAgo = LocalDate.now(ZoneOffset.UTC).minusDays(2).toString();
+        IntFunction<String> line = row -> rows.get(row).replace("2027-01-04", daysAgo);
+        cluster.run("import", dataSet("history.csv", "id,payer,payee,amount,time", rows.size(), line))
+                .succeeded();
+
+        Stream.of(
+                        timed("TIMED", "TB", "TC", "100", "10:01"),
+                        Caller.transfer("UNTIMED", "TB", "TD", "100"),
+                        timed("SMALLER", "TB", "TE", "99", "10:03"),
+                        timed("LATER", "TB", "TF", "100", "10:05"))
+                .forEach(payment ->
+                        south.submit(payment.replace("2027-01-04", daysAgo)).ok());
+
+        assertThat(admin.get("/v1/transfers/IN/trace").ok().get("legs").findValuesAsString("id"))
+                .containsExactly("TIMED", "UNTIMED", "SMALLER", "south:SMALLER", "LATER", "south:LATER");
     }
 
     private static long position() {
