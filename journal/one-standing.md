@@ -44,6 +44,16 @@ A bare position still serves as `seen`, since the header needs that form anyway.
 
 With no `seen`, the same list is used, and only its warnings count. "Clean" and "may expire" mean that there is no warning by anybody.
 
+## A page that shows only part
+
+`seen` says how far a read had come, not what the page had on it. Three ways to pay or unflag over a note were left by that.
+
+| Way | Cure | Not chosen |
+| --- | --- | --- |
+| *Release all* with the `seen` of the case's file, which lacks payers' notes | Such a `seen` also lists the positions of the remarks that the page had, and `Viewpoint.hides` is the one rule. It replaced the closing's second read, which could see other alerts on a resend | Refusing the file's `seen` would have stopped every program of 0.3.0. Naming the case in it needs that second read for each release |
+| A closing weighed the first 500 open alerts | It reads pages up to 10,000 subjects, which is what a precondition can carry, and a false alarm closes no further | Reading all takes seconds for 100,000 alerts, and its precondition fits no entry. Cutting a confirmation short too would protect nothing |
+| A row of `/v1/flags` | It is weighed as an action with no `seen`, but only if it changes the flag. So a nightly feed that repeats an exemption is never refused | A `seen` in each row: a feed has no page |
+
 ## Objections
 
 A request used to hold its objections as one English clause, and an approval looked for each present sentence in it. Rewording one changed who could pay.

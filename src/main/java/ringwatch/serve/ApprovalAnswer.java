@@ -175,7 +175,7 @@ public record ApprovalAnswer(
     /** With no view of her own she relies on that of whoever asked. Only an analyst's action was asked for on a standing. */
     private Viewpoint viewOn(ApprovalRequest request) {
         return view.isBlind() && request.change() instanceof Event.Acted
-                ? new Viewpoint(sender.name(), new ReadMark(request.position(), request.alertsThrough()), true)
+                ? new Viewpoint(sender.name(), new ReadMark(request.position(), request.alertsThrough()), true, null)
                 : view;
     }
 

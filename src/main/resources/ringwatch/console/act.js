@@ -32,7 +32,7 @@ const VERBS = {
 
 /** @typedef {{ title: string, subject: string, about: string, maxLength: number, details?: Child[] }} Question */
 
-export const STAYS_OPEN = " The case stays open, because new alerts came meanwhile.";
+export const STAYS_OPEN = " The case stays open, because it has further alerts.";
 export const WAITS = "Not done yet: it waits for a second approval.";
 
 /**

@@ -74,7 +74,7 @@ export async function planAll(visit, file, action, closing) {
     ],
     readAt: pages.at(-1)?.read_at ?? file.read_at,
     async run(why, report) {
-      const body = { action, why, seen: file.seen };
+      const body = { action, why, seen: pages.at(-1)?.seen };
       /** @type {Record<string, number>} */
       const sums = {};
       let closes = closing;
@@ -86,8 +86,6 @@ export async function planAll(visit, file, action, closing) {
         closes = undefined;
         sums.open_alert_count ??= page.open_alert_count ?? 0;
         report(page.resolved ?? 0);
-        // A closing passes over warnings that are not in the case's file. The question showed those too.
-        if (page.changed_since) continue;
         for (const name of Object.keys(SPARED)) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
         after = page.next;
       }
@@ -163,7 +161,7 @@ async function preview({ id, seen }, action) {
   const pages = [];
   for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
     /** @type {Preview} */
-    const page = await json(pathOf("case", id, "transfers", { action, seen, after }));
+    const page = await json(pathOf("case", id, "transfers", { action, seen: pages.at(-1)?.seen ?? seen, after }));
     pages.push(page);
     after = page.next;
   }

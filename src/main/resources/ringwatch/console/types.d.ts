@@ -111,6 +111,7 @@ interface ChangedSince {
 interface Preview extends Said, ChangedSince {
   other_cases: string[];
   items: { position: number; amount: string; spared: string | null }[];
+  seen: Seen;
   read_at: number;
   next: string | null;
 }

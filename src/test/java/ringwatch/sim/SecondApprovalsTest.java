@@ -135,9 +135,9 @@ class SecondApprovalsTest {
 
         assertThat(List.of(
                         ofChunk,
-                        staff.save(ana, UNFLAG, new Event.Answered(request.id(), true, "ana", 1)),
-                        staff.save(ana, UNFLAG, new Event.Answered(request.id(), true, "ben", 1)),
-                        staff.save(ben, otherChange, new Event.Answered(request.id(), true, "ben", 1))))
+                        staff.save(ana, UNFLAG, new Event.Answered(request.id(), true, "ana", 1, false)),
+                        staff.save(ana, UNFLAG, new Event.Answered(request.id(), true, "ben", 1, false)),
+                        staff.save(ben, otherChange, new Event.Answered(request.id(), true, "ben", 1, false))))
                 .hasOnlyElementsOfType(Receipt.Objected.class);
         assertThat(staff.waiting()).containsExactly(request);
     }
@@ -378,7 +378,7 @@ class SecondApprovalsTest {
         var unflag = people.waiting().getLast();
 
         assertThat(people.answer(asker, unflag, false)).isInstanceOf(Fate.Forbidden.class);
-        assertThat(people.save(asker, new Event.Answered(unflag.id(), false, "ada", 1)))
+        assertThat(people.save(asker, new Event.Answered(unflag.id(), false, "ada", 1, false)))
                 .isInstanceOf(Receipt.Objected.class);
         people.answer(other, release, false);
         old.ask(node -> node.controls().raiseFormat());

@@ -85,7 +85,8 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
             events.add(new Event.Acted(new Action(action.target(), action.subject(), verb, name, atMicros, "", 0, 0)
                     .forTransferAt(action.transferPosition())));
         }
-        events.add(new Event.Answered(id, approves, name, atMicros));
+        events.add(new Event.Answered(
+                id, approves, name, atMicros, !approves && keepsRefusals(format) && signature.isBy(name)));
         return events;
     }
 

@@ -100,9 +100,18 @@ public sealed interface Event {
     @Since(4)
     record Requested(ApprovalRequest request) implements Event, Handling {}
 
-    /** Ends a request. If it approves, the change lies just before it in its batch. */
+    /**
+     * Ends a request. If it approves, the change lies just before it in its batch.
+     *
+     * @param withdraws it is a no from the name that asked
+     */
     @Since(4)
-    record Answered(String requestId, boolean approves, String by, long atMicros) implements Event, Handling {}
+    record Answered(
+            String requestId,
+            boolean approves,
+            String by,
+            long atMicros,
+            @Since(6) boolean withdraws) implements Event, Handling {}
 
     /** The ledger saves this with a file's first chunk. It changes nothing. */
     @Since(4)

@@ -199,7 +199,7 @@ public final class Approvals {
                     && !(LogRule.KNOWS_REPEATED_REQUESTS.holdsIn(format) && isAskedAnew(request)) -> {}
             case Event.Requested(var request) ->
                 waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
-            case Event.Answered(var id, boolean approves, var by, long _) -> {
+            case Event.Answered(var id, boolean approves, var by, long _, boolean _) -> {
                 var request = find(id).orElseThrow().request;
                 end(request, Status.after(request, by, approves), by, position);
             }

@@ -3,7 +3,6 @@ package ringwatch.serve.api;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,6 @@ import ringwatch.serve.Service;
 import ringwatch.serve.casework.AccountStanding;
 import ringwatch.serve.casework.CaseStanding;
 import ringwatch.serve.casework.History;
-import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.Viewpoint;
 
@@ -51,24 +49,11 @@ final class ActionRoutes {
     private CompletionStage<Reply> onCase(Call call, JsonRow row, Seen seen) {
         var action = actions.parse(call, row, seen, Action.Target.CASE, Name.of(call.parameter("id")));
         var sequel = Sequel.of(row, action.verb());
-        return unreadBy(call, action, sequel)
-                .thenCompose(isUnread -> untilSaved(() -> tryOnCase(call, action, seen, sequel), MAX_TRIES)
-                        .thenApply(effect -> effect.entries().getFirst())
-                        .thenCompose(entry -> action.verb().closesCase()
-                                ? afterClosing(call, entry, seen, sequel, isUnread)
-                                : Reply.ok(view(call, entry, seen)).now()));
-    }
-
-    /** A false alarm rests on the case's file, which shows less than the standings of the transfers that it releases. */
-    private CompletionStage<Predicate<Standing>> unreadBy(Call call, Action action, Sequel sequel) {
-        if (!sequel.resolves || action.verb() != Action.Verb.FALSE_ALARM) {
-            return CompletableFuture.completedFuture(_ -> false);
-        }
-        var id = action.subject().toString();
-        return call.read(
-                service.casework().caseStanding(id),
-                () -> CaseRoutes.missing("case", id),
-                shown -> transfer -> shown.hidesWarningIn(transfer, action.by()));
+        return untilSaved(() -> tryOnCase(call, action, seen, sequel), MAX_TRIES)
+                .thenApply(effect -> effect.entries().getFirst())
+                .thenCompose(entry -> action.verb().closesCase()
+                        ? afterClosing(call, row, entry, seen, sequel)
+                        : Reply.ok(view(call, entry, seen)).now());
     }
 
     /** What a closing does besides. Each step knows a resend, so the same call again completes one that was cut short. */
@@ -103,7 +88,7 @@ final class ActionRoutes {
                     // Who works on a case lets no money go, so a row of a queue shows enough for that.
                     boolean isVerdict = action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
                     Actions.refuseIfMissed(
-                            seen.of(call),
+                            seen.showingAll().of(call),
                             isVerdict ? standing.bearings() : standing.state().bearings(),
                             action.verb());
                     Actions.refuse(history.unseenChange(action, changesSeen));
@@ -118,21 +103,22 @@ final class ActionRoutes {
                 });
     }
 
-    /** A closing that names no last alert means all so far, but its resend means what the first copy meant. */
+    /** A closing that names no last alert means all so far, but its resend means what the first copy meant. So does one that was cut short. */
     private static long alertsThrough(Action action, long changesSeen, CaseStanding standing) {
-        if (action.alertsThrough() <= standing.read().alerts()) {
-            return action.alertsThrough();
-        }
+        long most = standing.lastToClose(action.verb());
         var state = standing.state();
-        return state.history()
-                .closingResentBy(action, changesSeen != Seen.UNSTATED, state.openAlerts() > 0)
+        var first = state.history().closingResentBy(action, changesSeen != Seen.UNSTATED, state.openAlerts() > 0);
+        return first.filter(closing -> action.alertsThrough() > most
+                        || (action.verb().loosens()
+                                && closing.seen() > 0
+                                && closing.seen() == action.seen()
+                                && closing.alertsThrough() < action.alertsThrough()))
                 .map(Action::alertsThrough)
-                .orElse(standing.read().alerts());
+                .orElse(Math.min(action.alertsThrough(), most));
     }
 
     /** Its author must learn of alerts that keep the case open. Their transfers are not resolved with it. */
-    private CompletionStage<Reply> afterClosing(
-            Call call, History.Entry entry, Seen seen, Sequel sequel, Predicate<Standing> isUnread) {
+    private CompletionStage<Reply> afterClosing(Call call, JsonRow row, History.Entry entry, Seen seen, Sequel sequel) {
         var closing = entry.action();
         var verb = closing.verb() == Action.Verb.CONFIRM ? Action.Verb.REJECT : Action.Verb.RELEASE;
         var closed = seen.upTo(closing.alertsThrough());
@@ -149,7 +135,7 @@ final class ActionRoutes {
                         json.writeNumberProperty("open_alert_count", open);
                     };
                     return sequel.resolves
-                            ? resolutions.resolveCase(call, verb, closing.why(), closed, isUnread, answer)
+                            ? resolutions.resolveCase(call, row, verb, closing.why(), closed, answer)
                             : Reply.ok(answer).now();
                 })
                 .exceptionallyCompose(failure -> CompletableFuture.failedStage(

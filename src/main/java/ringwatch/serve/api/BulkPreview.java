@@ -34,9 +34,11 @@ record BulkPreview(Service service, Currency currency) {
         private final Set<Approvals.Entry> requests = new LinkedHashSet<>();
         private final Set<String> flagChanges = new LinkedHashSet<>();
         private final Set<String> cases = new LinkedHashSet<>();
+        private final List<Long> warnings = new ArrayList<>();
 
         void add(Standing standing, Json.Members item) {
             items.add(item);
+            standing.warnings().forEach(warnings::add);
             said.addAll(standing.file().history().entries());
             said.addAll(standing.around().actions());
             requests.addAll(standing.requests());
@@ -85,9 +87,13 @@ record BulkPreview(Service service, Currency currency) {
                             .thenApply(withdrawn -> Reply.ok(json -> {
                                 var changes = files.stream().flatMap(each -> withdrawn.inWordsFor(each).stream());
                                 sum.view(id, new ChangeViews(currency)).write(json);
-                                (earlier.isStated()
-                                                ? earlier
-                                                : Seen.of(file.read()).upTo(through))
+                                var seen = earlier.isStated()
+                                        ? earlier
+                                        : Seen.of(file.read()).upTo(through);
+                                (file.goesOnBelow(through)
+                                                ? seen.showingAlso(
+                                                        sum.warnings.stream().mapToLong(each -> each))
+                                                : seen.showingAll())
                                         .asMember(call)
                                         .write(json);
                                 Json.strings(

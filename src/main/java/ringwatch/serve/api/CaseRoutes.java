@@ -102,7 +102,7 @@ final class CaseRoutes {
 
     private CompletionStage<Reply> timeouts(Call call, TimeoutQueue.Page page) {
         var files = page.rows().items().stream().map(row -> row.standing().file());
-        var seen = new Seen(page.read().position(), page.read().alerts(), page.checkedThrough(), 0);
+        var seen = new Seen(page.read().position(), page.read().alerts(), page.checkedThrough(), 0, null);
         return WithdrawnEvidence.read(service, call, files.toList())
                 .thenApply(withdrawn -> Reply.ok(json -> {
                     listing(page.rows(), row -> views.timeout(call, row, withdrawn))
@@ -128,7 +128,7 @@ final class CaseRoutes {
                 .thenCompose(file -> call.read(
                         service.casework().caseStanding(id),
                         () -> missing("case", id),
-                        standing -> Reply.ok(views.caseFile(call, file, standing.around()))));
+                        standing -> Reply.ok(views.caseFile(call, file, standing))));
     }
 
     private Reply csv(Call call, CaseFile file) {

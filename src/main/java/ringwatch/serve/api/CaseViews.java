@@ -18,14 +18,13 @@ import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.casework.CaseStanding;
 import ringwatch.serve.casework.CaseState;
 import ringwatch.serve.casework.DecidedTransfers;
 import ringwatch.serve.casework.FirstWaiting;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.OutcomeHistory;
-import ringwatch.serve.casework.ReadMark;
-import ringwatch.serve.casework.Remarks;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.StrengthSentence;
@@ -179,7 +178,7 @@ record CaseViews(Service service, Currency currency) {
     private Json.Members standing(Call call, Standing standing, WithdrawnEvidence withdrawn) {
         return json -> {
             transfer(standing.file()).write(json);
-            mark(call, standing.read()).write(json);
+            mark(call, Seen.of(standing.read())).write(json);
             var citing = standing.cases().stream().filter(inCase -> !inCase.isOwn());
             Json.objects(json, "cited_by", citing.toList(), inCase -> _ -> {
                 json.writeStringProperty("case", inCase.status().id());
@@ -203,11 +202,11 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    private static Json.Members mark(Call call, ReadMark read) {
+    private static Json.Members mark(Call call, Seen seen) {
         return json -> {
-            Seen.of(read).asMember(call).write(json);
-            json.writeNumberProperty("read_at", read.position());
-            json.writeNumberProperty("alerts_through", read.alerts());
+            seen.asMember(call).write(json);
+            json.writeNumberProperty("read_at", seen.position());
+            json.writeNumberProperty("alerts_through", seen.alerts());
         };
     }
 
@@ -255,10 +254,11 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    Json.Members caseFile(Call call, CaseFile file, Remarks around) {
+    Json.Members caseFile(Call call, CaseFile file, CaseStanding standing) {
+        var around = standing.around();
         return json -> {
             state(file.state()).write(json);
-            mark(call, file.read()).write(json);
+            mark(call, Seen.of(file.read()).showingOnly(standing.remarks())).write(json);
             json.writeNumberProperty(
                     "confirmed_through",
                     file.state()

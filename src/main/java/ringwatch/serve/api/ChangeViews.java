@@ -152,7 +152,11 @@ record ChangeViews(Currency currency) {
             case Event.Answered answer ->
                 new What(
                         "approval",
-                        texts("action", answer.approves() ? "approve" : "decline", "id", answer.requestId()));
+                        texts(
+                                "action",
+                                answer.approves() ? "approve" : answer.withdraws() ? "withdraw" : "decline",
+                                "id",
+                                answer.requestId()));
             case Event.Payment _,
                     Event.Forgot _,
                     Event.Condition _,

@@ -165,27 +165,26 @@ final class ResolutionRoutes {
 
     private CompletionStage<Reply> resolveCase(Call call, JsonRow row, Seen seen) {
         var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
-        return resolveCase(call, verb, Actions.why(row, verb, BulkResolution.MAX_WHY_CHARS), seen, _ -> false, _ -> {});
+        return resolveCase(call, row, verb, Actions.why(row, verb, BulkResolution.MAX_WHY_CHARS), seen, _ -> {});
     }
 
-    /**
-     * Goes through the transfers that one page of a case's alerts cites. Its answer begins with {@code before}.
-     *
-     * @param isUnread those with a warning that her page did not show, although her view reaches it. They go on waiting
-     */
+    /** Goes through the transfers that one page of a case's alerts cites. Its answer begins with {@code before}. */
     CompletionStage<Reply> resolveCase(
-            Call call, Action.Verb verb, String why, Seen seen, Predicate<Standing> isUnread, Json.Members before) {
+            Call call, JsonRow row, Action.Verb verb, String why, Seen seen, Json.Members before) {
+        // A position alone does not say which page it is from. Each has what was done to the case itself.
+        boolean isBare = Seen.isPosition(row.get("seen"));
         var id = call.parameter("id");
-        var view = seen.of(call);
-        var bulk = new BulkResolution(service, call, verb, why, seen, (wish, standing) -> {
-            var ruling = ResolutionRules.forAllOfCase(id, wish, view, standing);
-            return ruling instanceof Ruling.Allowed && isUnread.test(standing)
-                    ? new Ruling.Spared(Ruling.Cause.CHANGED_SINCE)
-                    : ruling;
-        });
         var page = service.casework().caseFile(id, Paging.after(call), CaseRoutes.MAX_ALERTS);
         return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
                 .thenCompose(file -> {
+                    var view = (isBare ? seen.showingOnly(file.state().remarks()) : seen).of(call);
+                    var bulk = new BulkResolution(
+                            service,
+                            call,
+                            verb,
+                            why,
+                            seen,
+                            (wish, standing) -> ResolutionRules.forAllOfCase(id, wish, view, standing));
                     if (verb == Action.Verb.RELEASE) {
                         Actions.refuse(ResolutionRules.confirmationOfAll(file.state(), seen.alerts()));
                     }

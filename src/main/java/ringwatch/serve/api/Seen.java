@@ -1,8 +1,11 @@
 package ringwatch.serve.api;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +20,23 @@ import ringwatch.serve.casework.Viewpoint;
  *
  * @param checkedThrough the checks of all transfers through this position had ended
  * @param lastOwn the position of her own last action on the subject, in a row of several
+ * @param shown as in {@link Viewpoint}
  */
-record Seen(long position, long alerts, long checkedThrough, long lastOwn) {
+record Seen(
+        long position,
+        long alerts,
+        long checkedThrough,
+        long lastOwn,
+        @Nullable Set<Long> shown) {
     static final long UNSTATED = Long.MAX_VALUE;
 
     private static final int RADIX = Character.MAX_RADIX;
-    private static final String SHAPE = "([0-9a-z]{1,12}\\.){2}([0-9a-z]{0,12}\\.){2}[0-9a-z]{1,12}";
+
+    /** So that it fits in a query. Older remarks count as not shown. */
+    private static final int MAX_SHOWN = 250;
+
+    private static final String SHAPE =
+            "([0-9a-z]{1,12}\\.){2}([0-9a-z]{0,12}\\.){2}[0-9a-z]{1,12}(_(\\.[0-9a-z]{1,12}){0," + MAX_SHOWN + "})?";
 
     /** An action that rests on what its author has seen. */
     interface Action {
@@ -30,12 +44,12 @@ record Seen(long position, long alerts, long checkedThrough, long lastOwn) {
     }
 
     static Seen of(ReadMark read) {
-        return new Seen(read.position(), read.alerts(), UNSTATED, 0);
+        return new Seen(read.position(), read.alerts(), UNSTATED, 0, null);
     }
 
     /** Of something that no alert bears on. */
     static Seen at(long position) {
-        return new Seen(position, UNSTATED, UNSTATED, 0);
+        return new Seen(position, UNSTATED, UNSTATED, 0, null);
     }
 
     /** Refuses a view from before a restore, whose positions have since gone to other events. */
@@ -65,19 +79,24 @@ record Seen(long position, long alerts, long checkedThrough, long lastOwn) {
     }
 
     static Seen parse(Call call, @Nullable String text) {
-        if (text == null || text.matches("[0-9]{1,18}")) {
+        if (text == null || isPosition(text)) {
             return at(CaseRoutes.number("seen", text, UNSTATED));
         } else if (!text.matches(SHAPE)) {
             throw new BadInput("seen", text, "the seen of a file, unchanged");
         }
-        long[] parts = Arrays.stream(text.split("\\.", -1))
+        long[] parts = Arrays.stream(text.replace("_", "").split("\\.", -1))
                 .mapToLong(part -> part.isEmpty() ? UNSTATED : Long.parseLong(part, RADIX))
                 .toArray();
-        var seen = new Seen(parts[1], parts[2], parts[3], parts[4]);
+        var whole = new Seen(parts[1], parts[2], parts[3], parts[4], null);
+        var seen = text.contains("_") ? whole.showingOnly(Arrays.stream(parts).skip(5)) : whole;
         if (parts[0] != seen.history(call)) {
             throw ofAnotherHistory();
         }
         return seen;
+    }
+
+    static boolean isPosition(@Nullable String text) {
+        return text != null && text.matches("[0-9]{1,18}");
     }
 
     boolean isStated() {
@@ -85,7 +104,7 @@ record Seen(long position, long alerts, long checkedThrough, long lastOwn) {
     }
 
     Viewpoint of(Call call) {
-        return new Viewpoint(call.caller().name(), new ReadMark(isStated() ? position : 0, alerts), !isStated());
+        return new Viewpoint(call.caller().name(), new ReadMark(isStated() ? position : 0, alerts), !isStated(), shown);
     }
 
     /** Through here, she knows how the subject itself was changed. For that alone, the header will do: it shows no note. */
@@ -96,18 +115,46 @@ record Seen(long position, long alerts, long checkedThrough, long lastOwn) {
     }
 
     Seen upTo(long alert) {
-        return new Seen(position, Math.min(alerts, alert), checkedThrough, lastOwn);
+        return new Seen(position, Math.min(alerts, alert), checkedThrough, lastOwn, shown);
+    }
+
+    /** Of a page that has only some of the remarks in the standings that it may be used for. */
+    Seen showingOnly(LongStream remarks) {
+        var newest = remarks.filter(each -> each <= position)
+                .boxed()
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .limit(MAX_SHOWN);
+        return new Seen(position, alerts, checkedThrough, lastOwn, newest.collect(toUnmodifiableSet()));
+    }
+
+    /** After a further page, which is not the last. */
+    Seen showingAlso(LongStream remarks) {
+        return showingOnly(
+                shown == null
+                        ? remarks
+                        : LongStream.concat(remarks, shown.stream().mapToLong(each -> each)));
+    }
+
+    Seen showingAll() {
+        return new Seen(position, alerts, checkedThrough, lastOwn, null);
     }
 
     Seen afterOwn(long action) {
-        return new Seen(position, alerts, checkedThrough, action);
+        return new Seen(position, alerts, checkedThrough, action, shown);
     }
 
     Json.Members asMember(Call call) {
         var text = LongStream.of(history(call), position, alerts, checkedThrough, lastOwn)
                 .mapToObj(part -> part == UNSTATED ? "" : Long.toString(part, RADIX))
                 .collect(joining("."));
-        return json -> json.writeStringProperty("seen", text);
+        var remarks = shown == null
+                ? ""
+                : shown.stream()
+                        .sorted()
+                        .map(each -> "." + Long.toString(each, RADIX))
+                        .collect(joining("", "_", ""));
+        return json -> json.writeStringProperty("seen", text + remarks);
     }
 
     private long history(Call call) {

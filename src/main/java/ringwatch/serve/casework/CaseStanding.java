@@ -1,9 +1,13 @@
 package ringwatch.serve.casework;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
@@ -17,12 +21,15 @@ import ringwatch.pipeline.sink.AlertSink;
 /**
  * All that bears on closing or reopening a case. A later alert does not: it stays open, or a busy mule's case could never be closed.
  *
- * @param alerts the first of its open ones, or if it is closed, of all
+ * @param alerts its open ones, or if it is closed, all. In a very large case, only the first
+ * @param isWhole no alert was left out
  * @param around on their transfers and accounts
  */
-public record CaseStanding(CaseState state, List<Alert> alerts, Remarks around, ReadMark read) {
-    /** Each transfer beyond these still has its own standing, which no closing changes. */
-    public static final int MAX_ALERTS = 500;
+public record CaseStanding(CaseState state, List<Alert> alerts, boolean isWhole, Remarks around, ReadMark read) {
+    /** It takes no further page of alerts once it has as many of them, or of their transfers and accounts. */
+    public static final int ENOUGH = 10_000;
+
+    private static final int ALERTS_PER_PAGE = 500;
 
     static void read(
             Archive archive,
@@ -31,18 +38,73 @@ public record CaseStanding(CaseState state, List<Alert> alerts, Remarks around, 
             Requests asked,
             ReadMark mark,
             Consumer<Optional<CaseStanding>> done) {
-        int shard = AlertSink.shardOf(archive.keys, id);
-        reads.ask(shard, new CaseFile.PageOf(id, 0, mark.alerts(), 1), first -> {
-            long after = first.state().openAlerts() > 0 ? first.state().closedThrough() : 0;
-            reads.ask(shard, new CaseFile.PageOf(id, after, mark.alerts(), MAX_ALERTS), page -> {
-                var subjects = subjectsOf(page.alerts());
-                archive.askHistories(reads, subjects, histories -> {
-                    var around = new Remarks(histories, asked.on(subjects), List.copyOf(subjects));
-                    done.accept(Optional.of(new CaseStanding(page.state(), page.alerts(), around, mark))
+        var reading = new Reading(archive, reads, id, asked, mark, done);
+        reading.ask(
+                0,
+                1,
+                first -> reading.goOn(
+                        first.state().openAlerts() > 0 ? first.state().closedThrough() : 0));
+    }
+
+    private static final class Reading {
+        private final Archive archive;
+        private final Reads reads;
+        private final String id;
+        private final Requests asked;
+        private final ReadMark mark;
+        private final Consumer<Optional<CaseStanding>> done;
+        private final List<Alert> alerts = new ArrayList<>();
+        private final Set<Thing.Actions> subjects = new LinkedHashSet<>();
+        private final List<History> histories = new ArrayList<>();
+
+        Reading(
+                Archive archive,
+                Reads reads,
+                String id,
+                Requests asked,
+                ReadMark mark,
+                Consumer<Optional<CaseStanding>> done) {
+            this.archive = archive;
+            this.reads = reads;
+            this.id = id;
+            this.asked = asked;
+            this.mark = mark;
+            this.done = done;
+        }
+
+        void ask(long after, int limit, Consumer<CaseFile.Page> then) {
+            reads.ask(AlertSink.shardOf(archive.keys, id), new CaseFile.PageOf(id, after, mark.alerts(), limit), then);
+        }
+
+        void goOn(long after) {
+            ask(after, ALERTS_PER_PAGE, page -> {
+                var further = subjectsOf(page.alerts()).stream()
+                        .filter(each -> !subjects.contains(each))
+                        .toList();
+                alerts.addAll(page.alerts());
+                subjects.addAll(further);
+                archive.askHistories(reads, further, found -> {
+                    histories.addAll(found);
+                    if (page.more() && Math.max(alerts.size(), subjects.size()) < ENOUGH) {
+                        goOn(alerts.getLast().number());
+                        return;
+                    }
+                    var around = new Remarks(histories, asked.on(List.copyOf(subjects)), List.copyOf(subjects));
+                    done.accept(Optional.of(new CaseStanding(page.state(), alerts, !page.more(), around, mark))
                             .filter(_ -> page.state().alerts() > 0));
                 });
             });
-        });
+        }
+    }
+
+    /** The last alert that a verdict may close. None is dismissed whose transfers' notes were not weighed. */
+    public long lastToClose(Action.Verb verb) {
+        return isWhole || !verb.loosens() ? read.alerts() : alerts.getLast().number();
+    }
+
+    /** The positions of all that the case's file shows of what people have said and asked. */
+    public LongStream remarks() {
+        return LongStream.concat(state.remarks(), around.positions());
     }
 
     /** The report that a case is about is no warning against judging it. */
@@ -65,15 +127,6 @@ public record CaseStanding(CaseState state, List<Alert> alerts, Remarks around, 
     public Precondition ownPrecondition() {
         var id = Name.of(state.id());
         return Precondition.at(read.position(), new Thing.CaseWork(id), new Thing.Actions(Action.Target.CASE, id));
-    }
-
-    /** Whether a transfer has a colleague's warning against its release that the case's file does not show, as on a payer. */
-    public boolean hidesWarningIn(Standing transfer, String reader) {
-        var warnings = transfer.bearings()
-                .filter(each -> each.warning().isAgainst(Action.Verb.RELEASE)
-                        && !each.by().equals(reader));
-        return warnings.anyMatch(warning -> Stream.concat(state.history().entries().stream(), around.actions().stream())
-                .noneMatch(entry -> entry.position() == warning.position()));
     }
 
     public boolean names(Name account) {

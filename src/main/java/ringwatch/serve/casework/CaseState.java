@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
@@ -31,6 +32,11 @@ public record CaseState(String id, History history, long closedThrough, int aler
     /** What was done to the case itself. */
     public Stream<Bearing> bearings() {
         return Bearing.allOf(history, Long.MAX_VALUE);
+    }
+
+    /** The positions of that. */
+    public LongStream remarks() {
+        return history.entries().stream().mapToLong(History.Entry::position);
     }
 
     /** Nothing if it is open. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
@@ -204,8 +205,21 @@ public final class Casework {
     public CompletableFuture<Read<AccountStanding>> accountStanding(Name account) {
         return inquiries.ofShards(
                 Requests::of,
-                asked -> (moment, reads, done) ->
-                        AccountStanding.read(readers.archive, reads, account, asked, ReadMark.of(moment), found(done)));
+                asked -> (moment, reads, done) -> AccountStanding.read(
+                        readers.archive,
+                        reads,
+                        List.of(account),
+                        asked,
+                        ReadMark.of(moment),
+                        one -> done.accept(new Read.Found<>(one.getFirst()))));
+    }
+
+    /** For each of the rows that would lift an account's protection, that account's standing. */
+    public CompletableFuture<Read<Map<Event.Flagged, AccountStanding>>> loosenedBy(List<Event.Flagged> rows) {
+        return inquiries.ofShards(
+                Requests::of,
+                asked -> (moment, reads, done) -> AccountStanding.readLoosenedBy(
+                        readers.archive, reads, rows, asked, ReadMark.of(moment), found(done)));
     }
 
     public CompletableFuture<Read<CaseStanding>> caseStanding(String id) {

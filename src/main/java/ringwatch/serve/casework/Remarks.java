@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.cluster.ledger.Approvals;
@@ -12,6 +13,15 @@ public record Remarks(List<History> histories, List<Approvals.Entry> requests, L
 
     public List<History.Entry> actions() {
         return histories.stream().flatMap(history -> history.entries().stream()).toList();
+    }
+
+    /** Of all that may be a warning in some transfer's standing. */
+    LongStream positions() {
+        return LongStream.concat(
+                actions().stream()
+                        .filter(entry -> !entry.action().verb().resolvesTransfer())
+                        .mapToLong(History.Entry::position),
+                requests.stream().mapToLong(Approvals.Entry::endedAt).filter(position -> position > 0));
     }
 
     /** @param since as in {@link Bearing#allOf} */

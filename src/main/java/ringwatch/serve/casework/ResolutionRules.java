@@ -119,6 +119,8 @@ public final class ResolutionRules {
             return new Ruling.Objected(overruling(others, standing));
         } else if (pays && standing.awaitsApproval()) {
             return new Ruling.Spared(Cause.AWAITING_APPROVAL);
+        } else if (standing.bearings().anyMatch(each -> view.hides(each, wish.verb()))) {
+            return new Ruling.Spared(Cause.CHANGED_SINCE);
         }
         return forOne(wish, view, overruling(standing.objections(), standing).despite(), standing);
     }

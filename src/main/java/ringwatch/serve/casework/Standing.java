@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
@@ -120,6 +121,13 @@ public record Standing(
     /** With it, an action is saved only if no retention has forgotten the transfer or one of its alerts since. */
     public Precondition stillKept() {
         return Precondition.at(read.position(), new Thing.TransferRecord(file.position()));
+    }
+
+    /** The positions of all that warns against its release. */
+    public LongStream warnings() {
+        return bearings()
+                .filter(each -> each.warning().isAgainst(Action.Verb.RELEASE))
+                .mapToLong(Bearing::position);
     }
 
     /** All that was done to its cases. */

@@ -4,7 +4,9 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 
 /**
@@ -12,18 +14,24 @@ import ringwatch.base.model.Action;
  * protection: it is refused if its subject's standing holds something that she neither was shown nor did herself.
  *
  * @param isBlind she names no view. Then only warnings count: those that nobody who stands for her has seen
+ * @param shown null if her page had the whole standing. Else the positions of the remarks that it did have, as a case's file has
+ *     only part of its transfers' standings
  */
-public record Viewpoint(String author, ReadMark seen, boolean isBlind) {
+public record Viewpoint(
+        String author,
+        ReadMark seen,
+        boolean isBlind,
+        @Nullable Set<Long> shown) {
     public static final String ADVICE = ". Read its file, and send the seen that it has";
 
     private static final int MAX_NAMED = 3;
 
     public Viewpoint(String author, ReadMark seen) {
-        this(author, seen, false);
+        this(author, seen, false, null);
     }
 
     public static Viewpoint blind(String author) {
-        return new Viewpoint(author, new ReadMark(0, Long.MAX_VALUE), true);
+        return new Viewpoint(author, new ReadMark(0, Long.MAX_VALUE), true, null);
     }
 
     /** For a preview, which shows all that it finds. */
@@ -46,13 +54,24 @@ public record Viewpoint(String author, ReadMark seen, boolean isBlind) {
                 .distinct()
                 .toList();
         var more = missed.size() > MAX_NAMED ? ", and " + (missed.size() - MAX_NAMED) + " more" : "";
-        var advice = isBlind ? ADVICE : "";
+        var advice = isBlind || shown != null ? ADVICE : "";
         return Optional.of(missed.stream().limit(MAX_NAMED).collect(joining(", and ")) + more + advice)
                 .filter(_ -> !missed.isEmpty());
     }
 
+    /** Whether her page lacked a colleague's warning that was there when it was read. */
+    boolean hides(Bearing bearing, Action.Verb verb) {
+        return shown != null
+                && verb.loosens()
+                && bearing.warning().isAgainst(verb)
+                && bearing.position() <= seen.position()
+                && !bearing.by().equals(author)
+                && !shown.contains(bearing.position());
+    }
+
     private boolean misses(Bearing bearing, Action.Verb verb) {
         return bearing.alert() > seen.alerts()
+                || hides(bearing, verb)
                 || (bearing.position() > seen.position()
                         && !bearing.by().equals(author)
                         && (!isBlind || bearing.warning().isAgainst(verb)));

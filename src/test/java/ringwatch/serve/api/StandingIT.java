@@ -40,6 +40,10 @@ class StandingIT extends CaseworkStory {
         ana.post("/v1/transfers/w1/actions", release).isProblem(409, "has been withdrawn");
         assertThat(ana.get("/v1/transfers/w1/file").ok().at("/actions/0/action").asString())
                 .isEqualTo("withdraw");
+        assertThat(admin.get("/v1/changes?limit=10000").ok().get("items"))
+                .filteredOn(item -> request.endsWith("/" + item.at("/what/id").asString("none")))
+                .extracting(item -> item.at("/what/action").asString())
+                .containsExactly("request", "withdraw");
         ask(ana, "/v1/transfers/w1/actions", action("release", seen("/v1/transfers/w1/file")));
     }
 
