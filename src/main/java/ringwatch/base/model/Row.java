@@ -1,11 +1,19 @@
 package ringwatch.base.model;
 
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toUnmodifiableList;
+
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one decision on a saved live transfer. It never changes.
  *
- * @param reasons the strong findings, or the timeout. They alone decide
+ * @param reasons the strong findings that stop it, or the timeout
+ * @param watchedReasons the strong findings that stop nothing
+ * @param ruled the decision, unless it is what the reasons usually lead to
  */
 public record Row(
         Name id,
@@ -13,20 +21,54 @@ public record Row(
         List<Reason> reasons,
         long decidedAtMicros,
         long rulesVersion,
-        @Since(4) List<Reason> weakReasons) {
+        @Since(4) List<Reason> weakReasons,
+        @Since(6) List<Reason> watchedReasons,
+        @Since(6) @Nullable Decision ruled) {
     /** With no weak finding. */
     public Row(Name id, long position, List<Reason> reasons, long decidedAtMicros, long rulesVersion) {
         this(id, position, reasons, decidedAtMicros, rulesVersion, List.of());
     }
 
-    public Decision decision() {
-        return decisionFor(reasons);
+    /** Each reason does what it usually does. */
+    public Row(
+            Name id,
+            long position,
+            List<Reason> reasons,
+            long decidedAtMicros,
+            long rulesVersion,
+            List<Reason> weakReasons) {
+        this(id, position, reasons, decidedAtMicros, rulesVersion, weakReasons, List.of(), null);
     }
 
-    public static Decision decisionFor(List<Reason> reasons) {
+    /** What the rules make of these findings. */
+    public static Row under(
+            Rules rules, Name id, long position, List<Reason> strong, List<Reason> weak, long decidedAtMicros) {
+        if (strong.isEmpty()) {
+            return new Row(id, position, strong, decidedAtMicros, rules.version(), weak);
+        }
+        var byWatch =
+                strong.stream().collect(partitioningBy(reason -> rules.watches(reason, id), toUnmodifiableList()));
+        var stopping = Objects.requireNonNull(byWatch.get(false));
+        var decision = strongestOf(stopping, reason -> rules.effectOf(reason, id));
+        return new Row(
+                id,
+                position,
+                stopping,
+                decidedAtMicros,
+                rules.version(),
+                weak,
+                Objects.requireNonNull(byWatch.get(true)),
+                decision == strongestOf(stopping, Reason::usualEffect) ? null : decision);
+    }
+
+    public Decision decision() {
+        return ruled != null ? ruled : strongestOf(reasons, Reason::usualEffect);
+    }
+
+    private static Decision strongestOf(List<Reason> reasons, Function<Reason, Effect> effects) {
         var decision = Decision.APPROVE;
         for (int i = 0; i < reasons.size(); i++) {
-            var next = reasons.get(i).leadsTo();
+            var next = effects.apply(reasons.get(i)).decision();
             decision = next.compareTo(decision) > 0 ? next : decision;
         }
         return reasons.contains(Reason.TIMEOUT) ? Decision.REVIEW : decision;

@@ -2,6 +2,7 @@ package ringwatch.base.model;
 
 import static ringwatch.base.model.Reason.HIGH_RISK_FLOW;
 import static ringwatch.base.model.Reason.NEAR_MULE;
+import static ringwatch.base.model.Reason.PASS_THROUGH;
 import static ringwatch.base.model.Reason.RING;
 
 import java.math.BigDecimal;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of the checks and of casework. {@link Field} describes all that are one number.
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  * @param further the settings after the first four, in the order of the fields. It ends early in rules that were stored before
  *     a field existed. Such a field reads as 0, which must mean that it has no effect
  * @param texts those of the other settings that were ever set, by name. In a change, those that it sets
+ * @param ofReasons likewise. It is null in place of {@link ReasonRules#NONE}
  */
 public record Rules(
         long version,
@@ -30,7 +33,8 @@ public record Rules(
         int flowMinLegs,
         boolean ringSkipsExempt,
         @Since(4) List<Long> further,
-        @Since(6) List<TextRule> texts) {
+        @Since(6) List<TextRule> texts,
+        @Since(6) @Nullable ReasonRules ofReasons) {
     public static final long NO_WINDOW = Long.MAX_VALUE;
     public static final long NO_AMOUNT = 0;
     public static final int MIN_RING_LEGS = 3;
@@ -81,14 +85,30 @@ public record Rules(
         FLOW_MIN_LEGS(Unit.LEGS, 2, "The fewest legs of a high-risk flow", HIGH_RISK_FLOW),
         RING_SKIPS_EXEMPT(Unit.SWITCH, 0, "Whether no ring runs through an exempt account", RING),
         @Since(4)
-        POLICY(Unit.POLICY, 1, "Whether only strong findings stop money, or all", RING, NEAR_MULE, HIGH_RISK_FLOW),
+        POLICY(
+                Unit.POLICY,
+                1,
+                "Whether only strong findings stop money, or all",
+                Reason.CHECKED.toArray(Reason[]::new)),
         @Since(4)
         STRONG_MIN_AMOUNT(
-                Unit.AMOUNT, NO_AMOUNT, "The least transfer with a strong finding", RING, NEAR_MULE, HIGH_RISK_FLOW),
+                Unit.AMOUNT,
+                NO_AMOUNT,
+                "The least transfer with a strong finding",
+                RING,
+                NEAR_MULE,
+                HIGH_RISK_FLOW,
+                PASS_THROUGH),
         @Since(4)
         BUSY_LIMIT(Unit.TRANSFERS, 5, "An account with more transfers is busy", RING, NEAR_MULE, HIGH_RISK_FLOW),
         @Since(4)
-        BUSY_WINDOW(Unit.DURATION, days(90), "How far either way transfers make it busy", NEAR_MULE, HIGH_RISK_FLOW),
+        BUSY_WINDOW(
+                Unit.DURATION,
+                days(90),
+                "How far either way transfers make it busy",
+                NEAR_MULE,
+                HIGH_RISK_FLOW,
+                PASS_THROUGH),
         @Since(4)
         RECENT_WINDOW(Unit.DURATION, days(7), "How far either way a transfer is recent", NEAR_MULE, HIGH_RISK_FLOW),
         @Since(4)
@@ -98,7 +118,17 @@ public record Rules(
         @Since(4)
         HOLD_FOR(Unit.DEADLINE, 0, "How long a stopped transfer may wait"),
         @Since(4)
-        ON_EXPIRY(Unit.RESOLUTION, 0, "What is then done with it");
+        ON_EXPIRY(Unit.RESOLUTION, 0, "What is then done with it"),
+        @Since(6)
+        LARGE_RING(Unit.AMOUNT, 500, "The least transfer whose ring is judged by its rivals too", RING),
+        @Since(6)
+        RIVAL_LIMIT(Unit.TRANSFERS, 10, "An account of a large ring with more rivals is crowded", RING),
+        @Since(6)
+        PASS_MIN(Unit.AMOUNT, 2000, "The least income that counts as passed on", PASS_THROUGH),
+        @Since(6)
+        PASS_WINDOW(Unit.DURATION, days(3), "The most time in which it is received and passed on", PASS_THROUGH),
+        @Since(6)
+        RELEASE_CLEAN_TIMEOUTS(Unit.SWITCH, 1, "Whether a timeout is released once its checks would have approved it");
 
         public static final List<Field> ALL = List.of(values());
         public static final List<Field> OF_CHECKS =
@@ -116,6 +146,11 @@ public record Rules(
             this.reasons = List.of(reasons);
         }
 
+        /** Those that nodes of a format know, from format 4 on. */
+        public static List<Field> in(int format) {
+            return format >= 6 ? ALL : ALL.subList(0, LARGE_RING.ordinal());
+        }
+
         public Unit unit() {
             return unit;
         }
@@ -126,6 +161,11 @@ public record Rules(
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);
+        }
+
+        /** Whether it is 0 in a cluster from before it, which would otherwise decide differently. */
+        private boolean beginsOff() {
+            return this == POLICY || this == LARGE_RING || this == RELEASE_CLEAN_TIMEOUTS;
         }
 
         private long defaultIn(Currency currency) {
@@ -141,11 +181,24 @@ public record Rules(
 
     /** Strict rules. */
     public Rules(long version, long ringWindowMicros, long flowWindowMicros, int flowMinLegs, boolean ringSkipsExempt) {
-        this(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, List.of(), List.of());
+        this(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, List.of(), List.of(), null);
     }
 
     public static Rules ofNewCluster(Currency currency) {
-        return of(0, Field.ALL.size(), field -> field.defaultIn(currency));
+        return of(0, field -> field.defaultIn(currency)).with(ReasonRules.OF_NEW_CLUSTER);
+    }
+
+    /** Those of a cluster that was made in a format. */
+    public static Rules first(int format, Currency currency) {
+        if (format >= 6) {
+            return ofNewCluster(currency);
+        }
+        return format >= 4 ? in(format, field -> field.defaultIn(currency)) : DEFAULT;
+    }
+
+    /** With only the fields that nodes of a format know. */
+    public static Rules in(int format, ToLongFunction<Field> settings) {
+        return of(0, Field.in(format).size(), settings);
     }
 
     public static Rules of(long version, ToLongFunction<Field> settings) {
@@ -155,7 +208,7 @@ public record Rules(
     private static Rules of(long version, int fields, ToLongFunction<Field> settings) {
         long[] all = Field.ALL.stream().limit(fields).mapToLong(settings).toArray();
         var further = Arrays.stream(all, FIRST_FURTHER, fields).boxed().toList();
-        return new Rules(version, all[0], all[1], (int) all[2], all[3] != 0, further, List.of());
+        return new Rules(version, all[0], all[1], (int) all[2], all[3] != 0, further, List.of(), null);
     }
 
     public long get(Field field) {
@@ -194,6 +247,56 @@ public record Rules(
         return get(Field.MULE_MONEY);
     }
 
+    /** With {@link #NO_AMOUNT}, no ring is strong by its rivals. */
+    public long largeRingMinor() {
+        return get(Field.LARGE_RING);
+    }
+
+    public int rivalLimit() {
+        return (int) get(Field.RIVAL_LIMIT);
+    }
+
+    /** With {@link #NO_AMOUNT}, {@link Reason#PASS_THROUGH} never holds. */
+    public long passMinMinor() {
+        return get(Field.PASS_MIN);
+    }
+
+    public long passWindowMicros() {
+        return get(Field.PASS_WINDOW);
+    }
+
+    public boolean releasesCleanTimeouts() {
+        return get(Field.RELEASE_CLEAN_TIMEOUTS) != 0;
+    }
+
+    public ReasonRules reasonRules() {
+        return ofReasons == null ? ReasonRules.NONE : ofReasons;
+    }
+
+    /** For the transfer with this id, which says whose it is. */
+    public Effect effectOf(Reason reason, Name transfer) {
+        return reasonRules().effectOf(reason, transfer);
+    }
+
+    public boolean checks(Reason reason, Name transfer) {
+        return effectOf(reason, transfer) != Effect.OFF;
+    }
+
+    public boolean watches(Reason reason, Name transfer) {
+        return effectOf(reason, transfer) == Effect.WATCH;
+    }
+
+    /** The least amount with which this transfer's finding can be strong. */
+    public long floorMinor(Reason reason, Name transfer) {
+        return graded()
+                ? reasonRules().floorOf(reason, transfer, reason.isGraded() ? strongMinAmountMinor() : NO_AMOUNT)
+                : NO_AMOUNT;
+    }
+
+    public boolean isBelowFloor(Reason reason, Transfer transfer) {
+        return transfer.amountMinor() < floorMinor(reason, transfer.id());
+    }
+
     public boolean hasSecondApprovals() {
         return get(Field.SECOND_APPROVAL_FROM) != NO_AMOUNT;
     }
@@ -220,7 +323,16 @@ public record Rules(
 
     public Rules with(Field changed, long value) {
         return of(version, Math.max(size(), changed.ordinal() + 1), field -> field == changed ? value : get(field))
-                .with(texts);
+                .withOthersOf(this);
+    }
+
+    public Rules with(Reason reason, Effect effect) {
+        return with(ReasonRules.of(List.of(new ReasonRules.Does(reason, effect))));
+    }
+
+    /** What the change does not set stays. */
+    public Rules with(ReasonRules change) {
+        return with(texts, reasonRules().after(change));
     }
 
     public Optional<TextRule> text(String name) {
@@ -235,21 +347,20 @@ public record Rules(
     /** Without what a format's beginning has added since, so that a stored version never changes. */
     public Rules asOfTheirVersion() {
         var then = texts.stream().filter(text -> text.position() <= version).toList();
-        return new Rules(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, further, then);
+        return with(then, reasonRules());
     }
 
     /** Each takes the place of any with its name. */
     public Rules with(List<TextRule> changed) {
         var byName = new TreeMap<String, TextRule>();
         Stream.concat(texts.stream(), changed.stream()).forEach(text -> byName.put(text.name(), text));
-        var all = List.copyOf(byName.values());
-        return new Rules(version, ringWindowMicros, flowWindowMicros, flowMinLegs, ringSkipsExempt, further, all);
+        return with(List.copyOf(byName.values()), reasonRules());
     }
 
-    /** With the defaults for the fields that did not exist when these were stored. The policy stays, so they decide as before. */
+    /** With the defaults for the fields that did not exist when these were stored. They decide as before. */
     public Rules completed(Currency currency) {
-        return of(version, field -> has(field) || field == Field.POLICY ? get(field) : field.defaultIn(currency))
-                .with(texts);
+        return of(version, field -> has(field) || field.beginsOff() ? get(field) : field.defaultIn(currency))
+                .withOthersOf(this);
     }
 
     /** A change also brings the defaults for the fields that these lack, since the ledger does not know the currency. */
@@ -258,15 +369,34 @@ public record Rules(
                         position,
                         Math.max(size(), change.values().size()),
                         field -> (has(field) && !change.fields().contains(field) ? this : change.values()).get(field))
-                .with(texts)
+                .withOthersOf(this)
+                .with(change.values().reasonRules())
                 .with(change.values().texts.stream()
                         .map(text -> text.at(position))
                         .toList());
     }
 
-    /** Whether every setting that bears on a reason is the same in both. */
-    public boolean agreeOn(Reason reason, Rules other) {
-        return Field.ALL.stream().allMatch(field -> !field.reasons.contains(reason) || get(field) == other.get(field));
+    /** Whether both give a transfer the same finding for a reason, if any, with the same strength. */
+    public boolean agreeOn(Reason reason, Name transfer, Rules other) {
+        return Field.ALL.stream().allMatch(field -> !field.reasons.contains(reason) || get(field) == other.get(field))
+                && checks(reason, transfer) == other.checks(reason, transfer)
+                && floorMinor(reason, transfer) == other.floorMinor(reason, transfer);
+    }
+
+    private Rules withOthersOf(Rules other) {
+        return with(other.texts, other.reasonRules());
+    }
+
+    private Rules with(List<TextRule> allTexts, ReasonRules all) {
+        return new Rules(
+                version,
+                ringWindowMicros,
+                flowWindowMicros,
+                flowMinLegs,
+                ringSkipsExempt,
+                further,
+                allTexts,
+                all.equals(ReasonRules.NONE) ? null : all);
     }
 
     private boolean has(Field field) {

@@ -97,7 +97,7 @@ public record LedgerState(
 
     /** An earlier cluster's log may still be replayed from its start, so it begins as it always did. */
     public static LedgerState first(ClusterConfig config) {
-        var rules = config.firstFormat() >= 4 ? Rules.ofNewCluster(config.currency()) : Rules.DEFAULT;
+        var rules = Rules.first(config.firstFormat(), config.currency());
         return new LedgerState(
                 0,
                 0,

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import ringwatch.base.model.Decision;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Reason;
@@ -69,13 +70,13 @@ public final class Rows implements Change {
     }
 
     static Row row(Block block, long position, int reasons, long atMicros) {
-        return new Row(
+        return Row.under(
+                block.policy().rules(),
                 block.id(position),
                 position,
                 reasonsOf(strong(reasons)),
-                atMicros,
-                block.policy().rules().version(),
-                reasonsOf(weak(reasons)));
+                reasonsOf(weak(reasons)),
+                atMicros);
     }
 
     public int size() {
@@ -88,7 +89,11 @@ public final class Rows implements Change {
 
     /** Those that decide. */
     public List<Reason> reasons(int i) {
-        return reasonsOf(strong(reasons.getInt(i)));
+        return strong(reasons.getInt(i)) == 0 ? List.of() : get(i).row().reasons();
+    }
+
+    public Decision decision(int i) {
+        return strong(reasons.getInt(i)) == 0 ? Decision.APPROVE : get(i).row().decision();
     }
 
     public long decidedAtMicros(int i) {

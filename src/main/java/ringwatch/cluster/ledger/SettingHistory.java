@@ -81,9 +81,13 @@ public final class SettingHistory {
     private static Stream<Setting> settingsOf(Event event) {
         return switch (event) {
             case Event.RulesChanged(var rules, var fields) ->
-                Stream.concat(
-                        fields.stream().map(field -> new Setting(field.label(), List.of(rules.get(field)))),
-                        rules.texts().stream().map(text -> new Setting(text.name(), List.of(text.digest()))));
+                Stream.of(
+                                fields.stream().map(field -> new Setting(field.label(), List.of(rules.get(field)))),
+                                rules.texts().stream().map(text -> new Setting(text.name(), List.of(text.digest()))),
+                                rules.reasonRules()
+                                        .settings()
+                                        .map(set -> new Setting(set.name(), List.of(set.digest()))))
+                        .flatMap(settings -> settings);
             case Event.RetentionChanged(var retention) ->
                 Stream.of(
                         new Setting("the retention", retention.values().boxed().toList()));

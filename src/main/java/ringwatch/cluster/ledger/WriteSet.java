@@ -17,6 +17,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
+import ringwatch.base.model.ReasonRules;
 import ringwatch.base.model.Rules;
 
 /**
@@ -210,9 +211,8 @@ final class WriteSet {
             }
             case Event.RulesChanged(var rules, var fields) -> {
                 fields.forEach(field -> put(rule(field), value(rules.get(field))));
-                rules.texts()
-                        .forEach(text ->
-                                put(thing(Kind.RULE).putString(text.name()).getAsLong(), text.digest()));
+                rules.texts().forEach(text -> put(rule(text.name()), text.digest()));
+                rules.reasonRules().settings().forEach(setting -> put(rule(setting.name()), setting.digest()));
             }
             case Event.RetentionChanged(var retention) ->
                 put(
@@ -296,7 +296,10 @@ final class WriteSet {
             case Thing.AnyCase _ -> LongStream.of(thing(Kind.ANY_CASE).getAsLong());
             case Thing.AnyConfirmation _ ->
                 LongStream.of(thing(Kind.ANY_CONFIRMATION).getAsLong());
-            case Thing.AllRules _ -> Rules.Field.ALL.stream().mapToLong(this::rule);
+            case Thing.AllRules _ ->
+                LongStream.concat(
+                        Rules.Field.ALL.stream().mapToLong(this::rule),
+                        ReasonRules.settingNames().mapToLong(this::rule));
             case Thing.Outcomes(long position) ->
                 LongStream.of(thing(Kind.OUTCOMES).putLong(position).getAsLong());
             case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _, Thing.Alerts _, Thing.Row _ ->
@@ -318,6 +321,10 @@ final class WriteSet {
 
     private long rule(Rules.Field field) {
         return thing(Kind.RULE).putInt(field.ordinal()).getAsLong();
+    }
+
+    private long rule(String name) {
+        return thing(Kind.RULE).putString(name).getAsLong();
     }
 
     private long flag(Name subject, Flag flag) {

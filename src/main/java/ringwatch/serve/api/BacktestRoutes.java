@@ -29,7 +29,7 @@ final class BacktestRoutes {
 
     private CompletionStage<Reply> step(Call call) {
         var row = call.json();
-        var change = RuleRoutes.parse(row, currency);
+        var change = RuleRoutes.parse(row, currency, service.format());
         long[] positions =
                 positions(JsonMapper.shared().readTree(row.json("positions").orElse("")));
         call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);

@@ -4,6 +4,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.RuleValues;
@@ -53,11 +54,9 @@ final class RuleRoutes {
     }
 
     private CompletionStage<Reply> change(Call call, JsonRow row, Seen seen) {
-        var numbers = parse(row, currency);
+        var numbers = parse(row, currency, service.format());
         var texts = TextRules.givenIn(row);
-        if (!texts.isEmpty() && service.format() < 6) {
-            throw new Problem(409, texts.getFirst().name() + ": cannot be saved before `upgrade --finish`");
-        }
+        requireFormat6(service.format(), texts.stream().map(TextRule::name));
         var change = new Event.RulesChanged(numbers.values().with(texts), numbers.fields());
         if (!seen.isStated()
                 && change.fields().contains(Rules.Field.HOLD_FOR)
@@ -96,18 +95,29 @@ final class RuleRoutes {
                         })));
     }
 
-    /** The fields that the change does not name have their defaults, but for the policy: see {@link Rules#after}. */
-    static Event.RulesChanged parse(JsonRow row, Currency currency) {
+    /** The fields that the change does not name have their defaults, but for those that begin off: see {@link Rules#after}. */
+    static Event.RulesChanged parse(JsonRow row, Currency currency, int format) {
         var fields =
                 Rules.Field.ALL.stream().filter(field -> isGiven(row, field)).toList();
+        requireFormat6(
+                format,
+                fields.stream()
+                        .filter(field -> !Rules.Field.in(5).contains(field))
+                        .map(Rules.Field::label));
         var others = Rules.DEFAULT.completed(currency);
         return new Event.RulesChanged(
-                Rules.of(
-                        0,
+                Rules.in(
+                        format,
                         field -> fields.contains(field)
                                 ? RuleValues.parse(field, text(row, field), currency)
                                 : others.get(field)),
                 fields);
+    }
+
+    private static void requireFormat6(int format, Stream<String> given) {
+        given.findFirst().filter(_ -> format < 6).ifPresent(name -> {
+            throw new Problem(409, name + ": cannot be set before `upgrade --finish`");
+        });
     }
 
     /** Null is a value of a window or an amount. Of a duration it is refused, since its sender would mean "no limit". */

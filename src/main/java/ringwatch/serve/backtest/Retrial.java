@@ -68,7 +68,8 @@ final class Retrial {
         bench.checks.byReason().forEach((reason, check) -> {
             var search = judge(check, inForce);
             underInForce.findings.add(search);
-            underTried.findings.add(inForce.agreeOn(reason, tried) ? search : judge(check, tried));
+            underTried.findings.add(
+                    inForce.agreeOn(reason, entry.transfer().id(), tried) ? search : judge(check, tried));
         });
         findBusy(underInForce, inForce);
         findBusy(underTried, tried);

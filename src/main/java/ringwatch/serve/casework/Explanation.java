@@ -28,6 +28,7 @@ sealed interface Explanation {
             case NEAR_MULE -> new NearMule();
             case HIGH_RISK_FLOW -> new HighRiskFlow();
             case REPORT -> new Report();
+            case FROM_MULE, REPORTED, PASS_THROUGH -> throw new IllegalStateException("No check finds " + reason);
             case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
         };
     }

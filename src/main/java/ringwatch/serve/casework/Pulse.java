@@ -7,7 +7,6 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Reason;
-import ringwatch.base.model.Row;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Rows;
 
@@ -76,7 +75,8 @@ public final class Pulse {
         long runMicros = SaveTimes.UNKNOWN;
         int runStart = 0;
         for (int i = 0; i < rows.size(); i++) {
-            count(rows.reasons(i));
+            decisions[rows.decision(i).ordinal()]++;
+            timeouts += rows.reasons(i).contains(Reason.TIMEOUT) ? 1 : 0;
             long savedAt = saveTimes.microsOf(rows.position(i));
             long micros = savedAt == SaveTimes.UNKNOWN
                     ? savedAt
@@ -88,15 +88,6 @@ public final class Pulse {
             }
         }
         record(runMicros, rows.size() - runStart);
-    }
-
-    private void count(List<Reason> reasons) {
-        if (reasons.isEmpty()) {
-            decisions[Decision.APPROVE.ordinal()]++;
-        } else {
-            decisions[Row.decisionFor(reasons).ordinal()]++;
-            timeouts += reasons.contains(Reason.TIMEOUT) ? 1 : 0;
-        }
     }
 
     private void record(long micros, int rows) {

@@ -13,7 +13,6 @@ import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Reason;
-import ringwatch.base.model.Row;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.Alerted;
 import ringwatch.cluster.ledger.Change;
@@ -127,7 +126,7 @@ public final class Traffic {
             if (found.isEmpty()) {
                 approved++;
             } else {
-                decisions.add(Row.decisionFor(found));
+                decisions.add(rows.decision(i));
                 found.forEach(reasons::add);
             }
         }

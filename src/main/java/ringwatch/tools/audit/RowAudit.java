@@ -76,7 +76,7 @@ final class RowAudit {
         return listed(json, "reasons").equals(row.reasons())
                 && listed(json, "weak_reasons").equals(row.weakReasons())
                 && json.required("decision").asString().equals(row.decision().label())
-                && row.weakReasons().stream().allMatch(Reason::canBeWeak)
+                && row.weakReasons().stream().allMatch(Reason::isGraded)
                 && !(Reasons.has(bits, Reason.MULE) && Reasons.has(bits, Reason.NEAR_MULE));
     }
 

@@ -116,7 +116,9 @@ final class Tally {
             if (finding.required("strength").asString().equals("weak")) {
                 countOne(side, weak(reason.label()));
             } else {
-                decision = reason.leadsTo().compareTo(decision) > 0 ? reason.leadsTo() : decision;
+                decision = reason.usualEffect().decision().compareTo(decision) > 0
+                        ? reason.usualEffect().decision()
+                        : decision;
                 countOne(side, reason.label());
                 names(finding.required("accounts")).forEach(name -> accounts.add(name, side, reason));
                 names(finding.path("links")).forEach(name -> identifiers.add(name, side, reason));

@@ -130,7 +130,7 @@ final class Bustle {
                         new Watch(subject, leg.payer(), start, end, 0),
                         new Watch(subject, leg.payee(), start, end, 0),
                         new Watch(subject, leg.payee(), start, leg.timeMicros(), rules.muleMoneyMinor()));
-            case MULE, TIMEOUT, REPORT -> Stream.of();
+            case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED, PASS_THROUGH -> Stream.of();
         };
     }
 

@@ -24,7 +24,8 @@ final class Innocents {
 
     void add(int alerted, boolean timedOut) {
         var strong = Reasons.list(Reasons.strong(alerted));
-        var decision = strong.stream().map(Reason::leadsTo).max(Comparator.naturalOrder());
+        var decision =
+                strong.stream().map(reason -> reason.usualEffect().decision()).max(Comparator.naturalOrder());
         transfers++;
         decisions[decision.orElse(Decision.APPROVE).ordinal()]++;
         strong.forEach(reason -> strongFindings.merge(reason, 1L, Long::sum));

@@ -128,7 +128,7 @@ public final class Oracle {
             case RING -> large && new Rings(entry.leg, rules).existStrong(entry.strength());
             case NEAR_MULE -> large && mules.isNear(entry.leg, entry.strength()::isStrongPath);
             case HIGH_RISK_FLOW -> large && new Flows(entry.leg, rules).exist(entry.strength()::isStrongChain);
-            case MULE, TIMEOUT, REPORT -> true;
+            case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED, PASS_THROUGH -> true;
         };
     }
 
@@ -153,7 +153,8 @@ public final class Oracle {
             case RING -> ringFault(entry, cited, evidence);
             case HIGH_RISK_FLOW -> flowFault(entry, cited, evidence);
             case MULE, NEAR_MULE -> muleFault(entry.leg, cited, evidence);
-            case REPORT -> Optional.of("no check raises a report");
+            case REPORT, FROM_MULE, REPORTED, PASS_THROUGH ->
+                Optional.of("no check finds " + evidence.kind().label());
             case TIMEOUT -> Optional.of("a timeout raises no alert");
         };
         return fault.or(() -> unless(evidence.highestPosition() == highest, "its highest position is " + highest))
@@ -180,7 +181,7 @@ public final class Oracle {
                 cited.stream().noneMatch(strength::isUndone)
                         && strength.isStrongChain(
                                 cited.subList(cited.size() - strength.rules().flowMinLegs(), cited.size()));
-            case MULE, TIMEOUT, REPORT -> true;
+            case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED, PASS_THROUGH -> true;
         };
     }
 

@@ -17,7 +17,8 @@ class RulesTest {
         assertThat(narrowed.graded()).isFalse();
 
         var graded = narrowed.after(change(defaults, Rules.Field.POLICY, 1), 0);
-        assertThat(graded).isEqualTo(Rules.ofNewCluster(currency).with(Rules.Field.FLOW_MIN_LEGS, 3));
+        assertThat(graded)
+                .isEqualTo(Rules.first(5, currency).completed(currency).with(Rules.Field.FLOW_MIN_LEGS, 3));
         assertThat(graded.muleMoneyMinor()).isEqualTo(muleMoney);
     }
 

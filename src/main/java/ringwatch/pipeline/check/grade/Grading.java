@@ -61,7 +61,7 @@ public final class Grading {
     public void onOrdinarySearchEnded(Optional<Evidence> found) {
         if (found.isEmpty()
                 || !subject.policy().rules().graded()
-                || !found.get().kind().canBeWeak()) {
+                || !found.get().kind().isGraded()) {
             end(found);
         } else {
             synchronized (this) {
