@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.config.Blueprint;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
@@ -19,7 +20,6 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SignedChange;
 import ringwatch.base.model.Transfer;
-import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Intake;
@@ -138,7 +138,8 @@ final class Staff {
     }
 
     static Event rule(Rules.Field field, long value) {
-        return new Event.RulesChanged(Graded.DEFAULTS.with(field, value), List.of(field));
+        var others = Rules.first(5, Blueprint.DEFAULT_CURRENCY); // So that a cluster of either format takes it.
+        return new Event.RulesChanged(others.with(field, value), List.of(field));
     }
 
     static Author author(Host host, @Nullable Grant by) {
