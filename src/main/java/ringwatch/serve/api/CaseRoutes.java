@@ -78,7 +78,7 @@ final class CaseRoutes {
         var least = call.query("min_amount");
         var filter = new CaseQueue.Filter(
                 Choices.one("view", view, List.of(CaseQueue.View.values())),
-                Choices.some(call, "reasons", Reason.ALERTED),
+                Choices.some(call, "reasons", Reason.alertedIn(service.format())),
                 least == null ? 0 : Amounts.parse(least, currency),
                 call.caller().name());
         return call.read(service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)), rows -> rows)

@@ -1,0 +1,139 @@
+package ringwatch.serve.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static ringwatch.serve.api.Caller.transfer;
+import static ringwatch.serve.api.Caller.tree;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.serve.casework.CaseStanding;
+import tools.jackson.databind.JsonNode;
+
+/** No money goes, and no protection is lifted, over a note that the author's page did not have. Second approvals are off. */
+class UnseenNotesIT extends CaseworkStory {
+    @ParameterizedTest
+    @ValueSource(strings = {"seen", "read_at"})
+    void releasingAllFromTheCasesFilePassesOverANoteOnAPayer(String field) throws Exception {
+        var id = field.replace("_", "");
+        muleCase("M" + id, id + 1, "10");
+        var path = "/v1/cases/" + muleCase("M" + id, id + 2, "10");
+        note("/v1/accounts/PAYER-" + id + 1, "Coerced");
+        note(path, "It may be a shop");
+        var file = ana.get(path + "/file").ok();
+        assertThat(file.toString()).contains("It may be a shop").doesNotContain("Coerced");
+
+        var first = ana.post(path + "/transfers", action("release", file.get(field)))
+                .ok();
+
+        assertThat(ids(ana.get("/v1/resolutions"))).contains(id + 2).doesNotContain(id + 1);
+        assertThat(first.get("changed_since").asInt()).isEqualTo(1);
+        ana.post("/v1/transfers/" + id + "1/actions", action("release", file.get("seen")))
+                .isProblem(409, "Coerced");
+        var preview = ana.get(path + "/transfers?action=release").ok();
+        assertThat(preview.toString()).contains("Coerced");
+        ana.post(path + "/transfers", action("release", preview.get("seen"))).ok();
+        assertThat(ids(ana.get("/v1/resolutions"))).contains(id + 1);
+    }
+
+    @Test
+    void aPreviewVouchesOnlyForThePagesThatWereRead() throws Exception {
+        var path = largeCase("v", 130);
+        note("/v1/accounts/PAYER-v1", "Early");
+        note("/v1/accounts/PAYER-v130", "Late");
+        var first = ana.get(path + "/transfers?action=release").ok();
+        assertThat(first.toString()).doesNotContain("Late");
+
+        var some = ana.post(path + "/transfers", action("release", first.get("seen")))
+                .ok();
+
+        assertThat(some.get("resolved").asInt()).isEqualTo(129);
+        var last = ana.get(path
+                        + "/transfers?action=release&after=%s&seen=%s"
+                                .formatted(
+                                        first.get("next").asString(),
+                                        first.get("seen").asString()))
+                .ok();
+        assertThat(ana.post(path + "/transfers", action("release", last.get("seen")))
+                        .ok()
+                        .get("resolved")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aFalseAlarmWeighsANoteFarBeyondTheFirstPage() throws Exception {
+        var path = largeCase("b", 1100);
+        var stale = ana.get(path + "/file").ok().get("seen");
+        note("/v1/transfers/b1100", "Do not pay");
+
+        ana.post(path + "/actions", action("false_alarm", stale)).isProblem(409, "Do not pay");
+        ana.post(path + "/actions", "{'action':'false_alarm','why':'unread'}").isProblem(409, "Do not pay");
+
+        var file = ana.get(path + "/file").ok();
+        assertThat(file.get("related_actions").toString()).contains("Do not pay");
+        assertThat(openAfter(path, action("false_alarm", file.get("seen")))).isZero();
+    }
+
+    @Test
+    void aFalseAlarmLeavesOpenWhatItsStandingHadNoRoomFor() throws Exception {
+        int last = CaseStanding.ENOUGH + 30;
+        var path = largeCase("h", last);
+        note("/v1/transfers/h" + last, "Do not pay");
+        var file = ana.get(path + "/file").ok();
+        assertThat(file.toString()).doesNotContain("Do not pay");
+
+        assertThat(openAfter(path, action("false_alarm", file.get("seen")))).isEqualTo(30);
+        assertThat(openAfter(path, action("false_alarm", file.get("seen")))).isEqualTo(30);
+
+        var rest = ana.get(path + "/file").ok();
+        assertThat(rest.get("related_actions").toString()).contains("Do not pay");
+        assertThat(openAfter(path, action("false_alarm", rest.get("seen")))).isZero();
+    }
+
+    @Test
+    void referenceDataLiftsNoProtectionOverANote() throws Exception {
+        note("/v1/cases/" + muleCase("NOTED", "n1", "10"), "Keep the flag");
+        muleCase("PLAIN", "n2", "10");
+        note("/v1/accounts/PAYER-n2", "Watch her");
+        var removal = "{'subject':'%s','flag':'mule','remove':true}";
+
+        admin.overwrite("/v1/flags", removal.formatted("NOTED")).isProblem(409, "Keep the flag");
+        admin.overwrite("/v1/flags", "{'subject':'PAYER-n2','flag':'exempt'}").isProblem(409, "Watch her");
+
+        assertThat(flagsOf("NOTED")).isEqualTo(tree("['mule']"));
+        admin.overwrite("/v1/flags", removal.formatted("PLAIN")).ok();
+        admin.overwrite("/v1/flags", removal.formatted("PAYER-n2")).ok();
+        ana.post(
+                        "/v1/accounts/NOTED/actions",
+                        action("unflag_mule", neighbours("account", "NOTED").get("seen")))
+                .ok();
+        assertThat(flagsOf("NOTED")).isEmpty();
+    }
+
+    private static JsonNode flagsOf(String account) {
+        return ana.get("/v1/accounts/" + account).ok().get("flags");
+    }
+
+    private static int openAfter(String path, String closing) {
+        return ana.post(path + "/actions", closing).ok().get("open_alert_count").asInt();
+    }
+
+    private static void note(String path, String why) {
+        ben.post(path + "/actions", "{'action':'note','why':'" + why + "'}").ok();
+    }
+
+    /** The first payment has the first alert, and the last the last. */
+    private static String largeCase(String name, int payments) throws InterruptedException {
+        var mule = "MULE-" + name;
+        muleCase(mule, name + 1, "10");
+        for (int from = 2; from < payments; from += 2000) {
+            admin.submitLines(IntStream.range(from, Math.min(payments, from + 2000))
+                            .mapToObj(i -> transfer(name + i, "PAYER-" + name + i, mule, "10"))
+                            .toArray(String[]::new))
+                    .lines();
+        }
+        return "/v1/cases/" + muleCase(mule, name + payments, "10");
+    }
+}
