@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -97,6 +98,14 @@ public final class Node implements Service {
     /** Before the start. The listener hears of each format in force before the node stores anything in it, but for its log. */
     public void onFormat(IntConsumer listener) {
         relay.onFormat(listener);
+    }
+
+    /** From any thread. The listener is called on the front loop. */
+    public void tellProgress(long everyNanos, Consumer<Progress> listener) {
+        parts.front.every(everyNanos, () -> {
+            var owed = parts.ledger.owed();
+            listener.accept(new Progress(parts.ledger.index(), owed.liveTransfers(), owed.timeoutsSeen()));
+        });
     }
 
     public void start() {

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 final class KernelCounts implements MultiCollector {
     private static final double TICKS_PER_SECOND = 100;
     private static final int MAJOR_FAULTS_FIELD = 11;
+    private static final String TOTAL_MICROS = "total=";
 
     /** Of all the machine's cores, since it started. */
     record CoreTime(double busySeconds, double stolenSeconds) {}
@@ -34,7 +35,6 @@ final class KernelCounts implements MultiCollector {
             waiting.merge(pool, number(counts, 1) / 1e9, Double::sum);
             turns.merge(pool, number(counts, 2), Double::sum);
         }
-        var process = words("/proc/self/stat");
         var cores = coreTime();
         double withData = networkCount("netstat", "TcpExt:", "TCPOrigDataSent");
         double bare = Math.max(0, networkCount("snmp", "Tcp:", "OutSegs") - withData);
@@ -51,7 +51,7 @@ final class KernelCounts implements MultiCollector {
                         "page_faults",
                         "Reads of memory that waited for the disk",
                         "kind",
-                        Map.of("major", number(process, MAJOR_FAULTS_FIELD))),
+                        Map.of("major", majorFaults())),
                 counter(
                         "machine_cpu_seconds",
                         "Time that the machine's cores were busy, or taken by its host",
@@ -64,6 +64,18 @@ final class KernelCounts implements MultiCollector {
         double busy =
                 number(machine, 1) + number(machine, 2) + number(machine, 3) + number(machine, 6) + number(machine, 7);
         return new CoreTime(busy / TICKS_PER_SECOND, number(machine, 8) / TICKS_PER_SECOND);
+    }
+
+    static double majorFaults() {
+        return number(words("/proc/self/stat"), MAJOR_FAULTS_FIELD);
+    }
+
+    /** For how long some task of the machine has waited for {@code cpu}, {@code io} or {@code memory}. 0 if Linux does not count it. */
+    static long waitedMillis(String resource) {
+        return words("/proc/pressure/" + resource).stream()
+                .filter(word -> word.startsWith(TOTAL_MICROS))
+                .mapToLong(word -> Long.parseLong(word.substring(TOTAL_MICROS.length())) / 1000)
+                .sum();
     }
 
     /** The kernel's numbers for this process's threads. */

@@ -226,6 +226,10 @@ public final class NodeProcess {
                 node.recallLost(declaredLost);
                 node.onFormat(onFormat);
                 node.start();
+                var watched = machine.loops();
+                var recorder = new FlightRecorder(data, machine.loop("recorder"), watched, node::status);
+                node.tellProgress(FlightRecord.LINE_NANOS / 2, recorder::onProgress);
+                recorder.start();
                 settings.execute(TimeSlices::shorten);
                 settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);
                 windDown = () -> stop(node, api);

@@ -50,6 +50,7 @@ abstract class QueuedLoop implements Loop {
     // Written by the thread alone.
     private volatile Usage usage = new Usage(0, 0, System.nanoTime(), true);
     private volatile boolean napping;
+    private volatile @Nullable Thread runner;
 
     /** When the running task began, or 0 if none runs. */
     private volatile long begunNanos;
@@ -105,6 +106,12 @@ abstract class QueuedLoop implements Loop {
         return name;
     }
 
+    /** From any thread. Empty until the loop has run. */
+    final StackTraceElement[] stack() {
+        var own = runner;
+        return own == null ? new StackTraceElement[0] : own.getStackTrace();
+    }
+
     final long wakeUps() {
         return usage.wakeUps;
     }
@@ -131,6 +138,9 @@ abstract class QueuedLoop implements Loop {
     final boolean runFor(long turnNanos) {
         long now = System.nanoTime();
         long firstNanos = now;
+        if (runner == null) {
+            runner = Thread.currentThread();
+        }
         try {
             while (!stopped && now - firstNanos < turnNanos) {
                 var work = next(now);

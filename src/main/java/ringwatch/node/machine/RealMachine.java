@@ -201,6 +201,11 @@ public final class RealMachine implements Machine, AutoCloseable {
         return Heap.isNearlyFull();
     }
 
+    /** Those that it has made so far. */
+    List<QueuedLoop> loops() {
+        return List.copyOf(loops);
+    }
+
     /** On a loop that no transfer waits for. */
     void measureSteal(Loop loop) {
         loop.every(StealMeter.PERIOD_NANOS, () -> steal.note(KernelCounts.coreTime()));
