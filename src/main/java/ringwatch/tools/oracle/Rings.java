@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,10 +45,15 @@ record Rings(Leg subject, Rules rules) {
 
     /** All accounts of a strong ring but one are quiet, so it is two walks from the subject through quiet accounts, which meet. */
     boolean existStrong(Strength strength) {
+        return existStrong(strength, strength::isBusyBetween)
+                || (strength.isLarge() && existStrong(strength, strength::isCrowdedBetween));
+    }
+
+    private boolean existStrong(Strength strength, BiPredicate<Leg, Leg> isLoaded) {
         return IntStream.rangeClosed(MIN_RING_LEGS, MAX_LEGS).anyMatch(mostLegs -> {
-            var backwards = quietWalks(List.of(subject), false, mostLegs, strength)
+            var backwards = quietWalks(List.of(subject), false, mostLegs, isLoaded)
                     .collect(Collectors.groupingBy(walk -> walk.getLast().payer));
-            return quietWalks(List.of(subject), true, mostLegs, strength)
+            return quietWalks(List.of(subject), true, mostLegs, isLoaded)
                     .anyMatch(walk -> backwards.getOrDefault(walk.getLast().payee, List.of()).stream()
                             .filter(back -> walk.size() + back.size() - 1 == mostLegs)
                             .map(back -> inTimeOrder(
@@ -56,13 +62,13 @@ record Rings(Leg subject, Rules rules) {
         });
     }
 
-    private Stream<List<Leg>> quietWalks(List<Leg> walk, boolean onwards, int mostLegs, Strength strength) {
+    private Stream<List<Leg>> quietWalks(List<Leg> walk, boolean onwards, int mostLegs, BiPredicate<Leg, Leg> isLoaded) {
         var end = walk.getLast();
         var longer = beside(List.of(end), onwards).stream()
                 .filter(next -> walk.size() < mostLegs && adjoin(end, next, onwards) && isNewTo(walk, next))
-                .filter(next -> !(onwards ? strength.isBusyBetween(end, next) : strength.isBusyBetween(next, end)))
+                .filter(next -> !(onwards ? isLoaded.test(end, next) : isLoaded.test(next, end)))
                 .map(next -> Stream.concat(walk.stream(), Stream.of(next)).toList());
-        return Stream.concat(Stream.of(walk), longer.flatMap(legs -> quietWalks(legs, onwards, mostLegs, strength)));
+        return Stream.concat(Stream.of(walk), longer.flatMap(legs -> quietWalks(legs, onwards, mostLegs, isLoaded)));
     }
 
     private static List<Leg> inTimeOrder(Stream<Leg> legs) {

@@ -2,6 +2,7 @@ package ringwatch.tools.oracle;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Rules;
@@ -13,15 +14,40 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
 
     /** Takes a ring's legs in time order. */
     boolean isStrongRing(List<Leg> legs) {
-        int busy = 0;
-        for (int i = 0; i < legs.size(); i++) {
-            var in = legs.get(i);
-            var out = legs.get((i + 1) % legs.size());
-            if (isBusyBetween(in, out) && (++busy > 1 || Math.abs(in.time - out.time) > HOUR)) {
+        return legs.stream().noneMatch(this::isUndone)
+                && (hasOneAtMost(legs, this::isBusyBetween, HOUR)
+                        || (isLarge() && hasOneAtMost(legs, this::isCrowdedBetween, Long.MAX_VALUE)));
+    }
+
+    boolean isLarge() {
+        return rules.largeRingMinor() != Rules.NO_AMOUNT && judged.amount >= rules.largeRingMinor();
+    }
+
+    /** Of the account that gets one leg and pays the other. */
+    boolean isCrowdedBetween(Leg in, Leg out) {
+        var account = in.payee;
+        return account.isExempt(judged.position)
+                || Stream.of(account.paid, account.received)
+                                .flatMap(list -> list.between(Math.min(in.amount, out.amount) * 4 / 5, Long.MAX_VALUE).stream())
+                                .filter(leg -> judged.sees(leg) && !leg.equals(in) && !leg.equals(out))
+                                .filter(leg -> 5 * leg.amount >= 4 * Math.min(in.amount, out.amount))
+                                .filter(leg -> 4 * leg.amount <= 5 * Math.max(in.amount, out.amount))
+                                .filter(leg -> leg.time >= Math.min(in.time, out.time) && leg.time <= Math.max(in.time, out.time))
+                                .limit(rules.rivalLimit() + 1L)
+                                .count()
+                        > rules.rivalLimit();
+    }
+
+    private static boolean hasOneAtMost(List<Leg> ring, BiPredicate<Leg, Leg> isLoaded, long longestRest) {
+        int loaded = 0;
+        for (int i = 0; i < ring.size(); i++) {
+            var in = ring.get(i);
+            var out = ring.get((i + 1) % ring.size());
+            if (isLoaded.test(in, out) && (++loaded > 1 || Math.abs(in.time - out.time) > longestRest)) {
                 return false;
             }
         }
-        return legs.stream().noneMatch(this::isUndone);
+        return true;
     }
 
     /** Of the account that gets one leg and pays the other. */

@@ -40,16 +40,16 @@ public record Activity(
     }
 
     public List<Edge> in(Edges edges) {
-        return by(selection -> edges.select(selection, position));
+        return by(selection -> edges.select(selection, position), Transfer.MAX_AMOUNT_MINOR);
     }
 
     /** {@code selector} fills a selection from the account's edges at this position. */
-    public List<Edge> by(Function<Selection, List<Edge>> selector) {
+    public List<Edge> by(Function<Selection, List<Edge>> selector, long maxAmount) {
         var found = new ArrayList<Edge>();
         for (var direction : Direction.values()) {
             int wanted = order == Selection.Order.ANY ? most - found.size() : most;
             if (wanted > 0) {
-                var band = new Edges.Band(account, direction, minAmount, Transfer.MAX_AMOUNT_MINOR, minTime, maxTime);
+                var band = new Edges.Band(account, direction, minAmount, maxAmount, minTime, maxTime);
                 found.addAll(selector.apply(new Selection(band, order, wanted, forgottenThrough)));
             }
         }

@@ -5,31 +5,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.grade.Standing;
-import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.trail.Trail.Stage;
 import ringwatch.store.Edge;
 import ringwatch.store.Edges;
 
 /**
- * Walks both ways from the judged transfer, through accounts that are not busy between their two legs, until two trails make a
+ * Walks both ways from the judged transfer, through accounts that are {@link Calm} between their two legs, until two trails make a
  * strong ring.
  *
- * <p>Why it is exact: cut a strong ring at its one busy account. Both halves are such walks, and they end there within an hour of each
- * other, so that account need never be passed. If no account is busy, both halves reach any one of its legs. A trail is dropped
+ * <p>Why it is exact: cut a strong ring at its one account that is not calm. Both halves are such walks, and they end there near enough
+ * in time, so that account need never be passed. If all are calm, both halves reach any one of its legs. A trail is dropped
  * only when another with the same last leg can finish any ring that it could. And there is no strong ring once either half has ended
- * without coming to the transfer's other account, or to a busy one with a fitting leg within the hour.
+ * without coming to the transfer's other account, or to one that is not calm and has a fitting leg near enough.
  */
 final class QuietWalk {
     /** Trying so many pairs of trails takes about as long as a move. */
     private static final int PAIRS_IN_A_MOVE = 32;
 
-    private final Keys keys;
-    private final ListCache lists;
+    private final QuietReader reader;
+    private final Calm calm;
     private final Subject subject;
     private final Scope scope;
     private final NearestLegs nearest;
@@ -66,8 +64,8 @@ final class QuietWalk {
 
     /** Unless it {@code readsEachLeg}, the join may have undone legs. It stops at the first. */
     QuietWalk(
-            Keys keys,
-            ListCache lists,
+            QuietReader reader,
+            Calm calm,
             Subject subject,
             Scope scope,
             NearestLegs nearest,
@@ -75,8 +73,8 @@ final class QuietWalk {
             long maxTrails,
             boolean readsEachLeg,
             Consumer<Join> onJoin) {
-        this.keys = keys;
-        this.lists = lists;
+        this.reader = reader;
+        this.calm = calm;
         this.subject = subject;
         this.scope = scope;
         this.nearest = nearest;
@@ -193,7 +191,7 @@ final class QuietWalk {
                 other != null && join.isEmpty();
                 other = other.sameAccount) {
             // The two trail times have opposite signs.
-            join = Math.abs(trail.time + other.time) <= Rules.BUSY_SPAN_MICROS ? Join.of(trail, other, scope) : join;
+            join = Math.abs(trail.time + other.time) <= calm.longestRestMicros() ? Join.of(trail, other, scope) : join;
             pairs++;
         }
         agenda.charge(pairs / PAIRS_IN_A_MOVE);
@@ -219,21 +217,10 @@ final class QuietWalk {
             then.accept(List.of());
             return;
         }
-        ask(trail.account, questionFor(trail, bands), found -> {
+        reader.ask(agenda, questionFor(trail, bands), found -> {
             halfOf(trail).mayMeet |= found.mayBeBusyLink();
             then.accept(longerTrails(trail, pastSeam, found.edges()));
         });
-    }
-
-    /** Where the account's lists are cached, the answer comes at once, and the next leg's questions join this round. */
-    private void ask(long account, QuietLegs question, Consumer<QuietLegs.Found> then) {
-        var selector = lists.selector(account, scope.forgottenThrough(), scope.position());
-        if (selector == null) {
-            agenda.ask(keys.shard(account), question, then);
-        } else {
-            agenda.chargeQuestion();
-            then.accept(question.by(selector));
-        }
     }
 
     private QuietLegs questionFor(Trail trail, List<Edges.Band> bands) {
@@ -241,9 +228,10 @@ final class QuietWalk {
                 trail.amount,
                 trail.heading.time(trail.time),
                 bands,
-                subject.policy().rules().busyLimit(),
+                calm.limit(subject.policy().rules()),
                 scope.forgottenThrough(),
-                scope.position());
+                scope.position(),
+                calm);
     }
 
     /** Past the seam, the judged transfer must follow on from the next leg by way of the legs that are left. */

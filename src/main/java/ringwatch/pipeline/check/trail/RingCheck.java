@@ -18,6 +18,7 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
+import ringwatch.pipeline.check.grade.Exemptions;
 import ringwatch.pipeline.check.grade.Grading;
 import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.lists.Thinner;
@@ -36,17 +37,19 @@ public final class RingCheck implements Check {
     private final ShardQuestions shards;
     private final HardSearches hard;
     private final ListCache lists;
+    private final QuietReader quiet;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
-        this(keys, edges, facts, hard, ListCache.none(keys));
+        this(keys, edges, facts, hard, ListCache.none(keys), Exemptions.UNKNOWN);
     }
 
-    public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists) {
-        this(keys, edges, facts, hard, lists, DeadEnds.Limits.DEFAULT);
+    public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, Exemptions exemptions) {
+        this(keys, edges, facts, hard, lists, exemptions, DeadEnds.Limits.DEFAULT);
     }
 
-    RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, DeadEnds.Limits limits) {
+    RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, Exemptions exemptions, DeadEnds.Limits limits) {
+        this.quiet = new QuietReader(keys, lists, exemptions);
         this.lists = lists;
         this.keys = keys;
         this.shards = new ShardQuestions(keys, edges, facts);
@@ -93,7 +96,7 @@ public final class RingCheck implements Check {
     private void searchAndGrade(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
         var nearest = new NearestLegs();
         Grading.StrongSearch strongSearch = (judged, agenda) ->
-                new StrongRingSearch(keys, lists, judged, nearest, agenda, hard.limits.maxTrails()).walk();
+                StrongRingSearch.begin(quiet, judged, nearest, agenda, hard.limits.maxTrails());
         var grading = new Grading(subject, hard, strongSearch, done);
         reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing));
         search(subject, reader, nearest, List.of(), grading::onOrdinarySearchEnded);

@@ -9,15 +9,15 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.grade.Standing;
-import ringwatch.pipeline.check.lists.ListCache;
 
 /**
- * Looks for a strong ring. Its first {@link QuietWalk} reads only edges, and nearly always finds nothing or a ring that stands. If the
+ * Looks for a ring that is strong by one measure. Its first {@link QuietWalk} reads only edges, and nearly always finds nothing or a ring that stands. If the
  * ring has an undone leg, the next walk reads every leg's transfer. If it has an account that no ring may pass, the next keeps off that.
  */
 final class StrongRingSearch {
     private final Keys keys;
-    private final ListCache lists;
+    private final QuietReader reader;
+    private final Calm calm;
     private final Subject subject;
     private final NearestLegs nearest;
     private final Agenda agenda;
@@ -29,19 +29,28 @@ final class StrongRingSearch {
 
     private boolean hasMetUndone;
 
-    StrongRingSearch(Keys keys, ListCache lists, Subject subject, NearestLegs nearest, Agenda agenda, long maxTrails) {
+    private StrongRingSearch(QuietReader reader, Calm calm, Subject subject, NearestLegs nearest, Agenda agenda, long maxTrails) {
         this.nearest = nearest;
-        this.keys = keys;
-        this.lists = lists;
+        this.keys = reader.keys();
+        this.reader = reader;
+        this.calm = calm;
         this.subject = subject;
         this.agenda = agenda;
         this.maxTrails = maxTrails;
         this.scope = Scope.of(subject, subject.policy().rules().ringWindowMicros(), barred, keys::key);
     }
 
-    void walk() {
+    /** Searches by every measure that applies, in the same rounds. */
+    static void begin(QuietReader reader, Subject subject, NearestLegs nearest, Agenda agenda, long maxTrails) {
+        var measures = Calm.allFor(subject);
+        for (var calm : measures) {
+            new StrongRingSearch(reader, calm, subject, nearest, agenda, maxTrails / measures.size()).walk();
+        }
+    }
+
+    private void walk() {
         if (!barred.contains(scope.payer()) && !barred.contains(scope.payee())) {
-            new QuietWalk(keys, lists, subject, scope, nearest, agenda, maxTrails, hasMetUndone, this::confirm).begin();
+            new QuietWalk(reader, calm, subject, scope, nearest, agenda, maxTrails, hasMetUndone, this::confirm).begin();
         }
     }
 
