@@ -1,0 +1,56 @@
+package ringwatch.pipeline.check.pass;
+
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Standing;
+import ringwatch.store.Edge;
+import ringwatch.store.Ref;
+
+/** A transfer whose names and standing have been read. */
+record Part(Transfer transfer, long position, boolean isUndone) {
+    static final Comparator<Part> IN_TIME = Comparator.comparingLong(Part::time).thenComparingLong(Part::position);
+
+    /** All in one round. */
+    static void read(Agenda agenda, Subject subject, List<Edge> edges, Consumer<Part> each) {
+        edges.stream()
+                .mapToLong(Edge::ref)
+                .distinct()
+                .forEach(ref -> Standing.read(
+                        agenda,
+                        subject,
+                        ref,
+                        read -> each.accept(new Part(read.transfer(), Ref.position(ref), read.isUndone()))));
+    }
+
+    /** Dozens of the largest amounts do not fit a long. */
+    static BigInteger sum(Collection<Part> parts) {
+        var sum = BigInteger.ZERO;
+        for (var part : parts) {
+            sum = sum.add(BigInteger.valueOf(part.transfer.amountMinor()));
+        }
+        return sum;
+    }
+
+    static BigInteger sumOfEdges(Collection<Edge> edges) {
+        return edges.stream().map(edge -> BigInteger.valueOf(edge.amountMinor())).reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    long time() {
+        return transfer.timeMicros();
+    }
+
+    Name payer() {
+        return transfer.payer();
+    }
+
+    Name payee() {
+        return transfer.payee();
+    }
+}

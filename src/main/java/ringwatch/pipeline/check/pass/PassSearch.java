@@ -1,0 +1,137 @@
+package ringwatch.pipeline.check.pass;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Subject;
+import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.trail.FlowCheck;
+import ringwatch.store.Edge;
+
+/**
+ * Judges a transfer that its {@link Screen} did not rule out. One round reads its parts. Only an unusual span that is neither sent
+ * abroad nor a funnel takes up to two more, for a relay and a gathering.
+ */
+final class PassSearch {
+    private static final int SHARE_OF_ABROAD_AND_FUNNEL = 5;
+    private static final int SHARE_OF_RELAY_AND_GATHER = 2;
+    private static final int GATHERED_PAYERS = 3;
+
+    private final Keys keys;
+    private final Subject subject;
+    private final Agenda agenda;
+    private final Parts parts;
+    private final long windowStart;
+    private final Map<Part, Parts> feeds = new HashMap<>();
+    private final List<Part> gathered = new ArrayList<>();
+    private Receipts.@Nullable Found payee;
+
+    /** Takes the edges of the transfer's other parts. */
+    PassSearch(Keys keys, Subject subject, Agenda agenda, List<Edge> others) {
+        this.keys = keys;
+        this.subject = subject;
+        this.agenda = agenda;
+        this.parts = Parts.ofJudged(keys, subject, agenda, others);
+        this.windowStart = Parts.windowStart(subject.transfer(), subject.policy().rules());
+    }
+
+    void begin() {
+        var transfer = subject.transfer();
+        long half = Activity.leastCountedAt(transfer.amountMinor());
+        agenda.ask(
+                keys.shard(transfer.payee()),
+                Receipts.before(transfer, subject, transfer.payee(), half, transfer.timeMicros()),
+                found -> payee = found);
+        agenda.defer(this::onPartsRead);
+    }
+
+    private void onPartsRead() {
+        var rules = subject.policy().rules();
+        var standing = parts.spans(rules.passMinMinor(), false);
+        var holding = standing.isEmpty() ? parts.spans(rules.passMinMinor(), true) : standing;
+        if (holding.isEmpty()) {
+            return;
+        }
+        var anyEvidence = evidence(holding.getFirst(), List.of());
+        if (!rules.graded()) {
+            agenda.finish(anyEvidence);
+            return;
+        }
+        var unusual = standing.stream()
+                .filter(span -> !subject.isBelowFloor(Reason.PASS_THROUGH) && parts.isUnusual(span))
+                .toList();
+        readFurther(unusual.stream()
+                .takeWhile(span -> !isStrongAlone(span))
+                .filter(span -> span.givesPayeeOneIn(SHARE_OF_RELAY_AND_GATHER))
+                .toList());
+        agenda.defer(() -> agenda.finish(unusual.stream()
+                .flatMap(span -> grounds(span).map(used -> evidence(span, used)).stream())
+                .findFirst()
+                .orElse(anyEvidence.asWeak())));
+    }
+
+    private void readFurther(List<Span> spans) {
+        spans.forEach(span -> feeds.computeIfAbsent(span.feed(), feed -> Parts.of(keys, subject, agenda, feed)));
+        var receipts = Objects.requireNonNull(payee);
+        var recent = receiptsByWindow().getOrDefault(true, List.of());
+        if (!spans.isEmpty() && !receipts.isExempt() && !receipts.areTooMany() && recent.size() >= GATHERED_PAYERS) {
+            Part.read(agenda, subject, recent, part -> {
+                if (!part.isUndone() && part.payee().equals(subject.transfer().payee())) {
+                    gathered.add(part);
+                }
+            });
+        }
+    }
+
+    private boolean isStrongAlone(Span span) {
+        return span.givesPayeeOneIn(SHARE_OF_ABROAD_AND_FUNNEL)
+                && (FlowCheck.paysHighRisk(subject, Objects.requireNonNull(payee).country()) || span.isFunnel());
+    }
+
+    /** The further transfers that make an unusual span strong, if it is. */
+    private Optional<List<Part>> grounds(Span span) {
+        if (isStrongAlone(span)) {
+            return Optional.of(List.of());
+        } else if (!span.givesPayeeOneIn(SHARE_OF_RELAY_AND_GATHER)) {
+            return Optional.empty();
+        }
+        var before = Objects.requireNonNull(feeds.get(span.feed()));
+        return before.spans(1, false).stream()
+                .filter(before::isUnusual)
+                .findFirst()
+                .map(relayed -> relayed.parts().toList())
+                .or(() -> Optional.of(gathered).filter(_ -> isGathering()));
+    }
+
+    private boolean isGathering() {
+        var earlier = Part.sumOfEdges(receiptsByWindow().getOrDefault(false, List.of()));
+        return gathered.stream().map(Part::payer).distinct().count() >= GATHERED_PAYERS
+                && Part.sum(gathered).compareTo(earlier) > 0;
+    }
+
+    private Map<Boolean, List<Edge>> receiptsByWindow() {
+        return Objects.requireNonNull(payee).edges().stream()
+                .collect(Collectors.partitioningBy(edge -> edge.timeMicros() >= windowStart));
+    }
+
+    private Evidence evidence(Span span, List<Part> used) {
+        var transfer = subject.transfer();
+        var ids = Stream.concat(span.parts(), used.stream())
+                .sorted(Part.IN_TIME)
+                .map(part -> part.transfer().id())
+                .distinct()
+                .toList();
+        return new Evidence(
+                Reason.PASS_THROUGH, ids, List.of(transfer.payer(), transfer.payee()), List.of(), subject.position());
+    }
+}

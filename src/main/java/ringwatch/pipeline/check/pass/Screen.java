@@ -1,0 +1,113 @@
+package ringwatch.pipeline.check.pass;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Question;
+import ringwatch.store.Direction;
+import ringwatch.store.Edge;
+import ringwatch.store.Edges;
+import ringwatch.store.Selection;
+
+/**
+ * Asks the payer's shard for a transfer's other parts, if any choice among them could pass money on. It is the only question that
+ * an ordinary transfer costs, and mostly ends at the payer's out-list.
+ *
+ * @param through a position below the transfer's own
+ */
+@WireId(450)
+record Screen(
+        long payer,
+        long payee,
+        long amount,
+        long minTime,
+        long time,
+        long leastIncome,
+        long forgottenThrough,
+        long through)
+        implements Question<Screen.Result> {
+    /** The sums are doubles, which cannot overflow. This keeps their rounding from ruling a span out. */
+    private static final double SLACK = 1 + 1e-9;
+
+    /**
+     * @param parts empty if the finding cannot hold
+     * @param isFinal further parts could not make it hold either
+     */
+    record Result(List<Edge> parts, boolean isFinal) {
+        static final Result NOTHING = new Result(List.of(), false);
+        static final Result TOO_MANY = new Result(List.of(), true);
+    }
+
+    static Screen of(Keys keys, Subject subject, long through) {
+        var transfer = subject.transfer();
+        var rules = subject.policy().rules();
+        return new Screen(
+                keys.key(transfer.payer()),
+                keys.key(transfer.payee()),
+                transfer.amountMinor(),
+                Parts.windowStart(transfer, rules),
+                transfer.timeMicros(),
+                rules.passMinMinor(),
+                subject.forgottenThrough(),
+                through);
+    }
+
+    Edges.Band band(Direction direction) {
+        return new Edges.Band(payer, direction, Parts.leastAmount(amount), Transfer.MAX_AMOUNT_MINOR, minTime, time);
+    }
+
+    /** {@code selector} fills a selection from the payer's edges. */
+    Result by(Function<Selection, List<Edge>> selector) {
+        var paid = select(selector, Direction.OUT, Parts.MOST);
+        if (paid.size() == Parts.MOST) {
+            return Result.TOO_MANY;
+        }
+        double least = Math.max(leastIncome, amount * 100.0 / Span.MOST_PERCENT) / SLACK;
+        if (mostIncome(paid, -1) < least) {
+            return Result.NOTHING;
+        }
+        var received = select(selector, Direction.IN, Parts.MOST - paid.size());
+        if (paid.size() + received.size() == Parts.MOST) {
+            return Result.TOO_MANY;
+        }
+        for (var start : received) {
+            if (mayPassOn(start, received, mostIncome(paid, start.timeMicros()), least)) {
+                var parts = new ArrayList<>(received);
+                parts.addAll(paid);
+                return new Result(parts, false);
+            }
+        }
+        return Result.NOTHING;
+    }
+
+    private List<Edge> select(Function<Selection, List<Edge>> selector, Direction direction, int most) {
+        return selector.apply(new Selection(band(direction), Selection.Order.ANY, most, forgottenThrough));
+    }
+
+    /** The most that the payments after a time could pass on. */
+    private double mostIncome(List<Edge> paid, long after) {
+        double outgo = amount;
+        double toPayee = amount;
+        for (var edge : paid) {
+            if (edge.timeMicros() > after) {
+                outgo += edge.amountMinor();
+                toPayee += edge.other() == payee ? edge.amountMinor() : 0;
+            }
+        }
+        return SLACK * Math.min(outgo * 100 / Span.LEAST_PERCENT, toPayee * Span.PAYEES_SHARE);
+    }
+
+    /** Any part but the transfer itself may be undone, which only its id's shard knows. */
+    private boolean mayPassOn(Edge start, List<Edge> received, double most, double least) {
+        double income = 0;
+        for (var edge : received) {
+            boolean counts = edge.timeMicros() >= start.timeMicros() && edge.timeMicros() < time;
+            income += counts && edge.amountMinor() <= most ? edge.amountMinor() : 0;
+        }
+        return start.amountMinor() <= most && Math.min(income, most) >= least;
+    }
+}

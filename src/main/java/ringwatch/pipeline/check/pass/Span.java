@@ -1,0 +1,69 @@
+package ringwatch.pipeline.check.pass;
+
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What an account received from some moment until just before one of its payments, and what it paid after that moment.
+ *
+ * @param toPayee the share of the outgo that went to that payment's payee
+ */
+record Span(List<Part> in, List<Part> out, BigInteger income, BigInteger toPayee) {
+    static final int LEAST_PERCENT = 80;
+    static final int MOST_PERCENT = 110;
+
+    /** The payee must have got one in so many of the income. */
+    static final int PAYEES_SHARE = 20;
+
+    private static final int FUNNELS_PAYERS = 4;
+
+    boolean passesMoneyOn() {
+        var percent = times(Part.sum(out), 100);
+        return percent.compareTo(times(income, LEAST_PERCENT)) >= 0
+                && percent.compareTo(times(income, MOST_PERCENT)) <= 0
+                && givesPayeeOneIn(PAYEES_SHARE);
+    }
+
+    boolean givesPayeeOneIn(int shares) {
+        return times(toPayee, shares).compareTo(income) >= 0;
+    }
+
+    boolean isFunnel() {
+        var payers = byPayer();
+        return payers.size() >= FUNNELS_PAYERS
+                && payers.size() >= 2 * out.stream().map(Part::payee).distinct().count()
+                && times(Part.sum(ofLargestPayer()), 2).compareTo(income) <= 0;
+    }
+
+    /** The latest part from the largest payer. */
+    Part feed() {
+        return latest(ofLargestPayer());
+    }
+
+    Stream<Part> parts() {
+        return Stream.concat(in.stream(), out.stream());
+    }
+
+    private List<Part> ofLargestPayer() {
+        return Collections.max(
+                byPayer(),
+                Comparator.<List<Part>, BigInteger>comparing(Part::sum).thenComparing(Span::latest, Part.IN_TIME));
+    }
+
+    private Collection<List<Part>> byPayer() {
+        return in.stream().collect(Collectors.groupingBy(Part::payer)).values();
+    }
+
+    private static Part latest(List<Part> parts) {
+        return Collections.max(parts, Part.IN_TIME);
+    }
+
+    private static BigInteger times(BigInteger sum, int factor) {
+        return sum.multiply(BigInteger.valueOf(factor));
+    }
+}
