@@ -42,7 +42,9 @@ record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong)
         var scores = new PlantScores();
         plants().filter(plant -> isWhole(plant) && isWithinRules(plant)).forEach(plant -> {
             var demands = plant.demands(index -> answers.position(answers.schedule.turn(index)));
-            if (!demands.isEmpty()) {
+            if (!plant.kind().hasDemands()) {
+                scoreFreely(plant, scores);
+            } else if (!demands.isEmpty()) {
                 scores.add(
                         plant,
                         demands.stream().allMatch(demand -> isMet(demand, plant)),
@@ -59,6 +61,19 @@ record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong)
                 .forEach(turn ->
                         innocents.add(answers.alerted(turn), Reasons.has(answers.reasons(turn), Reason.TIMEOUT)));
         return innocents;
+    }
+
+    /** Its last payment comes hours after the others, so one that overtook any of them is left out. */
+    private void scoreFreely(Plant plant, PlantScores scores) {
+        var turns = plant.liveIndexes().stream().map(answers.schedule::turn).toList();
+        if (turns.stream().allMatch(turn -> answers.position(turn) <= answers.position(turns.getLast()))) {
+            int alerted = turns.stream().mapToInt(answers::alerted).reduce(0, (some, more) -> some | more);
+            var reason = plant.kind().reason();
+            scores.add(
+                    plant,
+                    Reasons.has(alerted, reason),
+                    turns.stream().anyMatch(turn -> Reasons.has(Reasons.strong(answers.alerted(turn)), reason)));
+        }
     }
 
     private Stream<Plant> plants() {
@@ -98,7 +113,7 @@ record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong)
             case CHAIN -> spanMicros <= rules.flowWindowMicros() && rules.flowMinLegs() == Rules.DEFAULT.flowMinLegs();
             // The steps to a mule may be transfers of the history.
             case NEAR_MULE -> !forgetsEdges;
-            case NEAR_MISS, MULE -> true;
+            case NEAR_MISS, MULE, SPLIT_MONEY, LOOK_ALIKE -> true;
         };
     }
 }

@@ -32,8 +32,9 @@ final class PlantScores {
         return scores.getOrDefault(kind, Map.of()).values().stream().reduce(Score.NONE, Score::plus);
     }
 
+    /** Of those whose answer is certain. */
     Score total() {
-        return scores.keySet().stream().map(this::of).reduce(Score.NONE, Score::plus);
+        return scores.keySet().stream().filter(Plant.Kind::hasDemands).map(this::of).reduce(Score.NONE, Score::plus);
     }
 
     List<String> lines() {
@@ -56,6 +57,8 @@ final class PlantScores {
             case NEAR_MULE -> outcome(score, "payments near mules alerted");
             case CHAIN -> outcome(score, "chains into high-risk countries alerted");
             case EVASIVE_RING -> outcome(score, "evasive rings alerted");
+            case SPLIT_MONEY -> outcome(score, "cases of split money alerted");
+            case LOOK_ALIKE -> outcome(score, "innocent look-alikes alerted");
         };
     }
 

@@ -17,7 +17,8 @@ final class Dice {
         CHAIN,
         MULE_PAYMENT,
         EVASIVE_RING,
-        DECOY
+        DECOY,
+        SPLIT_MONEY
     }
 
     private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;

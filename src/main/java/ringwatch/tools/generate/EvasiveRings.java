@@ -20,8 +20,13 @@ final class EvasiveRings {
         OF_EVERYDAY_SUMS_AMONG_ACTIVE_PEOPLE,
         PADDED_WITH_SMALL_DECOYS,
         PADDED_WITH_LARGE_DECOYS,
-        RESTING_IN_A_HUB
+        RESTING_IN_A_HUB,
+        PADDED_AT_EVERY_ACCOUNT,
+        CROWDED_AT_TWO_ACCOUNTS
     }
+
+    /** So many accounts each pay so many decoys, of a percentage of the leg that reached them. With 0 they are small. */
+    private record Padding(int accounts, int decoys, int percent) {}
 
     private static final int FIRST_COLUMN = 50;
     private static final long WEEK_MICROS = TimeUnit.DAYS.toMicros(7);
@@ -29,7 +34,10 @@ final class EvasiveRings {
     private static final long SMALL_DECOY_MINOR = 100;
 
     /** One more than the default {@code busy_limit}. */
-    private static final int DECOYS_OF_AN_ACCOUNT = 6;
+    private static final int DECOYS_THAT_MAKE_BUSY = 6;
+
+    /** One more than the default {@code rival_limit}. */
+    private static final int DECOYS_THAT_CROWD = 11;
 
     private final long seed;
     private final Population population;
@@ -79,15 +87,15 @@ final class EvasiveRings {
                 Planter.legsAlong(route, amount, firstMicros, gapMicros, dice));
     }
 
-    /** A payment to a merchant, between an account's two legs. Small ones come from each account that the money passes, large from one. */
+    /** A payment to a merchant, between an account's two legs. */
     private @Nullable Leg decoy(long block, int number, long index) {
-        boolean isLarge = shape(block) == Shape.PADDED_WITH_LARGE_DECOYS;
-        if (!isLarge && shape(block) != Shape.PADDED_WITH_SMALL_DECOYS) {
+        var padding = padding(shape(block));
+        if (padding == null) {
             return null;
         }
         var legs = ring(block).legs();
-        int step = number / DECOYS_OF_AN_ACCOUNT;
-        if (step >= (isLarge ? 1 : legs.size() - 1)) {
+        int step = number / padding.decoys;
+        if (step >= Math.min(padding.accounts, legs.size() - 1)) {
             return null;
         }
         var dice = new Dice(seed, Dice.Stream.DECOY, index);
@@ -95,8 +103,18 @@ final class EvasiveRings {
         return new Leg(
                 in.payee(),
                 population.merchant.draw(dice),
-                isLarge ? Math.ceilDiv(in.amountMinor(), 2) : SMALL_DECOY_MINOR,
+                padding.percent == 0 ? SMALL_DECOY_MINOR : Math.ceilDiv(in.amountMinor() * padding.percent, 100),
                 in.timeMicros() + dice.below(legs.get(step + 1).timeMicros() - in.timeMicros()));
+    }
+
+    private static @Nullable Padding padding(Shape shape) {
+        return switch (shape) {
+            case PADDED_WITH_SMALL_DECOYS -> new Padding(Rules.MAX_LEGS, DECOYS_THAT_MAKE_BUSY, 0);
+            case PADDED_WITH_LARGE_DECOYS -> new Padding(1, DECOYS_THAT_MAKE_BUSY, 50);
+            case PADDED_AT_EVERY_ACCOUNT -> new Padding(Rules.MAX_LEGS, DECOYS_THAT_MAKE_BUSY, 100);
+            case CROWDED_AT_TWO_ACCOUNTS -> new Padding(2, DECOYS_THAT_CROWD, 100);
+            default -> null;
+        };
     }
 
     private long person(Shape shape, Dice dice) {

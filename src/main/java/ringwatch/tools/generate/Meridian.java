@@ -46,6 +46,7 @@ public final class Meridian {
     private final Identifiers identifiers;
     private final Planter planter;
     private final EvasiveRings evasiveRings;
+    private final SplitMoney splitMoney;
     private final boolean isEvasive;
     private final Names names;
 
@@ -53,7 +54,7 @@ public final class Meridian {
         this(seed, scale, false);
     }
 
-    /** If it {@code isEvasive}, {@link EvasiveRings} take the places of some everyday live transfers. All else stays. */
+    /** If it {@code isEvasive}, {@link EvasiveRings} and {@link SplitMoney} take the places of some everyday live transfers. All else stays. */
     public Meridian(long seed, double scale, boolean isEvasive) {
         if (!(scale >= MIN_SCALE && scale <= 1)) {
             throw new IllegalArgumentException("The scale must lie between 0.000001 and 1, but is " + scale);
@@ -67,6 +68,7 @@ public final class Meridian {
         identifiers = new Identifiers(seed, scale, population, mules);
         planter = new Planter(seed, population, mules);
         evasiveRings = new EvasiveRings(seed, population, traffic);
+        splitMoney = new SplitMoney(seed, population);
         names = new Names(seed, scale);
     }
 
@@ -135,10 +137,10 @@ public final class Meridian {
         return liveLeg(index, isEvasive);
     }
 
-    /** What any run may have sent at this index: one leg, or two if an evasive ring takes its place. */
+    /** What any run may have sent at this index: one leg, or two if an evasive plant takes its place. */
     public List<Leg> liveLegsWithAndWithoutEvasion(long index) {
         var plain = liveLeg(index, false);
-        var evasive = evasiveRings.legAt(firstSending(index));
+        var evasive = evasiveLeg(firstSending(index));
         return evasive == null ? List.of(plain) : List.of(plain, evasive);
     }
 
@@ -177,6 +179,7 @@ public final class Meridian {
     public List<Plant> plants(long block) {
         var plants = planter.plants(block);
         if (isEvasive) {
+            plants.add(splitMoney.plant(block));
             plants.add(evasiveRings.plant(block));
         }
         return plants;
@@ -218,7 +221,12 @@ public final class Meridian {
 
     private @Nullable Leg plantedLeg(long index, boolean withEvasion) {
         var planted = planter.legAt(index);
-        return planted == null && withEvasion ? evasiveRings.legAt(index) : planted;
+        return planted == null && withEvasion ? evasiveLeg(index) : planted;
+    }
+
+    private @Nullable Leg evasiveLeg(long index) {
+        var ofRing = evasiveRings.legAt(index);
+        return ofRing != null ? ofRing : splitMoney.legAt(index);
     }
 
     private Leg everydayLeg(long index) {

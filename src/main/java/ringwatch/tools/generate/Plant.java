@@ -19,7 +19,9 @@ public record Plant(Kind kind, String variety, String shape, List<Long> liveInde
         MULE(Reason.MULE),
         NEAR_MULE(Reason.NEAR_MULE),
         CHAIN(Reason.HIGH_RISK_FLOW),
-        EVASIVE_RING(Reason.RING);
+        EVASIVE_RING(Reason.RING),
+        SPLIT_MONEY(Reason.PASS_THROUGH),
+        LOOK_ALIKE(Reason.PASS_THROUGH);
 
         private final Reason reason;
 
@@ -29,6 +31,11 @@ public record Plant(Kind kind, String variety, String shape, List<Long> liveInde
 
         public Reason reason() {
             return reason;
+        }
+
+        /** Otherwise its sums are drawn freely and mix with its accounts' other payments, so no answer is certain. */
+        public boolean hasDemands() {
+            return this != SPLIT_MONEY && this != LOOK_ALIKE;
         }
     }
 
@@ -60,6 +67,7 @@ public record Plant(Kind kind, String variety, String shape, List<Long> liveInde
                         ? List.of(new Demand(last, kind.reason, true))
                         : List.of();
             case MULE, NEAR_MULE -> List.of(new Demand(last, kind.reason, true));
+            case SPLIT_MONEY, LOOK_ALIKE -> List.of();
         };
     }
 }

@@ -179,6 +179,11 @@ final class Planter {
         return legs;
     }
 
+    /** A near miss has nine accounts at most, which leaves the last of its block's ten. */
+    static long spareAccount(Population population, long block) {
+        return population.accounts + block * COLUMNS + COLUMNS - 1;
+    }
+
     static long firstAmount(Dice dice) {
         return (long) (200_000 * StrictMath.exp(dice.normal()));
     }
