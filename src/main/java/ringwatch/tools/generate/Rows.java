@@ -62,7 +62,7 @@ public final class Rows {
                 plant.shape(),
                 ids(plant.liveIndexes().stream(), meridian),
                 ids(demands.stream().map(Plant.Demand::liveIndex), meridian),
-                demands.getFirst().holds() ? reason + "," : "," + reason);
+                demands.isEmpty() ? "," : demands.getFirst().holds() ? reason + "," : "," + reason);
     }
 
     private static String ids(Stream<Long> liveIndexes, Meridian meridian) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import ringwatch.base.model.Rules;
 
 /**
  * What an account received from some moment until just before one of its payments, and what it paid after that moment.
@@ -19,8 +20,6 @@ record Span(List<Part> in, List<Part> out, BigInteger income, BigInteger toPayee
 
     /** The payee must have got one in so many of the income. */
     static final int PAYEES_SHARE = 20;
-
-    private static final int FUNNELS_PAYERS = 4;
 
     boolean passesMoneyOn() {
         var percent = times(Part.sum(out), 100);
@@ -35,7 +34,7 @@ record Span(List<Part> in, List<Part> out, BigInteger income, BigInteger toPayee
 
     boolean isFunnel() {
         var payers = byPayer();
-        return payers.size() >= FUNNELS_PAYERS
+        return payers.size() >= Rules.FUNNELS_PAYERS
                 && payers.size() >= 2 * out.stream().map(Part::payee).distinct().count()
                 && times(Part.sum(ofLargestPayer()), 2).compareTo(income) <= 0;
     }

@@ -1,0 +1,56 @@
+package ringwatch.pipeline.check.pass;
+
+import java.util.List;
+import java.util.Optional;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Keys;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.Graded;
+import ringwatch.pipeline.check.LogTail;
+import ringwatch.pipeline.check.OneProcessGraph;
+import ringwatch.pipeline.check.Turns;
+import ringwatch.pipeline.check.grade.Exemptions;
+import ringwatch.tools.oracle.Oracle;
+
+/** The check and the oracle, on the same events and under a new cluster's rules. */
+final class Books {
+    static final String RISKY = "KP";
+
+    final OneProcessGraph graph;
+    final PassCheck check;
+    final LogTail tail;
+    final Oracle oracle = new Oracle();
+    long position;
+    private int transfers;
+
+    Books(Keys keys) {
+        graph = new OneProcessGraph(keys, 1);
+        tail = new LogTail(keys);
+        check = graph.start(new PassCheck(keys, graph.edges(), graph.facts(), Turns.UNCOUNTED, Exemptions.UNKNOWN));
+        save(Graded.change(Graded.DEFAULTS));
+        save(new Event.HighRisk(RISKY, false));
+    }
+
+    Saved save(Event event) {
+        var saved = graph.save(event);
+        oracle.add(saved);
+        tail.onSaved(List.of(saved));
+        position = saved.position();
+        return saved;
+    }
+
+    /** Transfers are named T1, T2 and so on. */
+    Subject pay(String payer, String payee, long amountMinor, long timeMicros) {
+        var transfer = new Transfer(
+                Name.of("T" + ++transfers), Name.of(payer), Name.of(payee), amountMinor, timeMicros, false, null);
+        return graph.subjectOf(save(new Event.Live(transfer)));
+    }
+
+    Optional<Evidence> judge(Subject subject) {
+        return graph.judge(check, subject);
+    }
+}
