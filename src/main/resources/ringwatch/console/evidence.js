@@ -1,6 +1,7 @@
 // One alert's evidence: a picture in time order, and the same as a table.
 import { card, el, table } from "./dom.js";
 import { drawGraph } from "./graph.js";
+import { passingCards } from "./passing.js";
 import { REASONS } from "./reasons.js";
 import { accountHref, endLink, link, money, short, span, stateChips, time } from "./show.js";
 import { traceCards } from "./trace.js";
@@ -23,6 +24,7 @@ export function evidence(alert, signal) {
   if (alert.legs.length < alert.transfers.length) {
     return [card("Cited transfers, of which some are forgotten", el("p", "", alert.transfers.join(", ")))];
   }
+  if (shape === "passing") return passingCards(alert, signal);
   const toMule = shape === "path";
   const steps = toMule ? stepsToMule(alert) : alert.legs.map(stepOf);
   const isLow = shape !== "ring" && steps.length < PER_ROW;
@@ -78,7 +80,7 @@ function nodesOf(alert, steps) {
   const first = steps[0]?.from ?? "";
   const accounts = alert.accounts.includes(first) ? alert.accounts : [first, ...alert.accounts];
   const shape = REASONS[alert.kind].picture;
-  const end = { ring: "", trace: "", path: "mule", trail: `high-risk: ${alert.countries.join(", ")}` }[shape];
+  const end = { ring: "", trace: "", passing: "", path: "mule", trail: `high-risk: ${alert.countries.join(", ")}` }[shape];
   return accounts.map((id, index) => {
     const isEnd = end !== "" && index === accounts.length - 1;
     const role = isEnd ? end : id !== first ? "" : end === "mule" ? "payer" : "start";

@@ -5,7 +5,7 @@
  * @property {string} label
  * @property {string} colour
  * @property {(of: { first: string, last: string, accounts: string, legs: string }) => string} describe one line on an alert
- * @property {"ring" | "path" | "trail" | "trace"} picture a path leads to a mule, and may have steps that are no transfers
+ * @property {"ring" | "path" | "trail" | "trace" | "passing"} picture a path leads to a mule, and may have steps that are no transfers
  */
 
 /** @type {Record<Kind, Reason>} */
@@ -33,6 +33,12 @@ export const REASONS = {
     colour: "amber",
     describe: ({ legs, last }) => `Trail of ${legs} to ${last}`,
     picture: "trail",
+  },
+  pass_through: {
+    label: "Passed on",
+    colour: "amber",
+    describe: ({ first, last }) => `${first} passed money on to ${last}`,
+    picture: "passing",
   },
   report: {
     label: "Reported",

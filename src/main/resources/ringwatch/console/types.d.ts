@@ -1,5 +1,5 @@
 // The API's answers, as far as the console reads them. openapi.json describes them in full.
-type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "report";
+type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "pass_through" | "report";
 type Strength = "strong" | "weak";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };

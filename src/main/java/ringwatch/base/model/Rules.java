@@ -44,6 +44,9 @@ public record Rules(
     /** The most customers with an identifier that is a strong step. */
     public static final int MAX_HOLDERS = 10;
 
+    /** The fewest payers whose money makes a funnel. */
+    public static final int FUNNELS_PAYERS = 4;
+
     /** The most time between the legs of a strong ring's one busy account. */
     public static final long BUSY_SPAN_MICROS = TimeUnit.HOURS.toMicros(1);
 
@@ -250,6 +253,10 @@ public record Rules(
     /** With {@link #NO_AMOUNT}, no ring is strong by its rivals. */
     public long largeRingMinor() {
         return get(Field.LARGE_RING);
+    }
+
+    public boolean isLargeRing(long judgedMinor) {
+        return largeRingMinor() != NO_AMOUNT && judgedMinor >= largeRingMinor();
     }
 
     public int rivalLimit() {

@@ -28,7 +28,8 @@ sealed interface Explanation {
             case NEAR_MULE -> new NearMule();
             case HIGH_RISK_FLOW -> new HighRiskFlow();
             case REPORT -> new Report();
-            case FROM_MULE, REPORTED, PASS_THROUGH -> throw new IllegalStateException("No check finds " + reason);
+            case PASS_THROUGH -> new PassExplanation();
+            case FROM_MULE, REPORTED -> throw new IllegalStateException("No check finds " + reason);
             case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
         };
     }
@@ -49,12 +50,17 @@ sealed interface Explanation {
     }
 
     /** Of a reason whose findings can be weak. */
-    sealed interface Graded extends Explanation {
+    non-sealed interface Graded extends Explanation {
         /** What may have made the finding weak, besides its legs. */
         Stream<Suspicion> suspicions(Exhibit exhibit, Rules rules);
 
         /** Which transfers of its busy accounts were counted. Empty if those accounts do not explain why it is weak. */
         Optional<String> busyWith(Exhibit exhibit, Rules rules);
+
+        /** What is left to say of a weak finding whose transfers and accounts show no cause. */
+        default String lack(Rules rules) {
+            return "no strong evidence was found, for a cause that the records no longer show";
+        }
 
         /** The legs that its strength rests on. */
         default List<TransferFile> gradedLegs(Exhibit exhibit, Rules rules) {
@@ -104,8 +110,12 @@ sealed interface Explanation {
 
         @Override
         public String strength(Exhibit exhibit, Rules rules, Currency currency) {
-            return "no account was busy between its two legs, or only one, which passed the money on within an hour. Busy means more than %s%s"
+            var calm = "no account was busy between its two legs, or only one, which passed the money on within an hour. Busy means more than %s%s"
                     .formatted(others(rules), OF_HALF_THAT_SIZE);
+            return rules.isLargeRing(exhibit.alert().amountMinor())
+                    ? "it is of %s or more, and at most one account was exempt or had over %s of about that size between its two legs, or because %s"
+                            .formatted(money(rules.largeRingMinor(), currency), count(rules.rivalLimit(), "other transfer"), calm)
+                    : calm;
         }
 
         @Override

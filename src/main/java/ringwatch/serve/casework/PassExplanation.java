@@ -38,10 +38,10 @@ record PassExplanation() implements Explanation.Graded {
     }
 
     @Override
-    public Optional<String> lack(Rules rules) {
-        return Optional.of(
+    public String lack(Rules rules) {
+        return
                 "the account had received as much before, within %s, or the money did not go abroad, through a funnel or a relay, or to a payee who gathers such sums"
-                        .formatted(span(rules.busyWindowMicros())));
+                        .formatted(span(rules.busyWindowMicros()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -22,9 +23,13 @@ public final class Sentence {
         return money(transfer.amountMinor(), currency);
     }
 
-    /** Whole amounts have no decimals. */
     static String money(long amountMinor, Currency currency) {
-        var amount = BigDecimal.valueOf(amountMinor, currency.getDefaultFractionDigits());
+        return money(BigInteger.valueOf(amountMinor), currency);
+    }
+
+    /** Whole amounts have no decimals. */
+    static String money(BigInteger amountMinor, Currency currency) {
+        var amount = new BigDecimal(amountMinor, currency.getDefaultFractionDigits());
         int decimals = amount.stripTrailingZeros().scale() > 0 ? amount.scale() : 0;
         return String.format(Locale.ROOT, "%,." + decimals + "f %s", amount, currency);
     }

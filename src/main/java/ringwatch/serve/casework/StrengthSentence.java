@@ -50,7 +50,7 @@ public final class StrengthSentence {
                 .or(this::busyAccounts)
                 .or(this::distantLeg)
                 .or(this::widelyHeldIdentifier)
-                .orElse("no strong evidence was found, for a cause that the records no longer show");
+                .orElse(graded.lack(rules));
     }
 
     private Optional<String> rejectedLeg() {

@@ -10,12 +10,14 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import ringwatch.base.input.Accounts;
 import ringwatch.base.input.OldNames;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.Transfer;
 
 /** Looks up the transfers that an alert cites, and has the oracle judge whether they prove it. */
 public final class EvidenceCheck {
@@ -63,10 +65,14 @@ public final class EvidenceCheck {
 
     /**
      * For alerts of any age. The API shows only the present flags, links and rules, so the alert is believed about
-     * those, and held to the default rules, which allow the most.
+     * those, and held to the rules that allow the most.
      */
     static EvidenceCheck ofAnyAlert(Records records) {
-        return new EvidenceCheck(records, Rules.DEFAULT, EvidenceCheck::claimedBy, _ -> Optional.empty());
+        var widest = Rules.DEFAULT
+                .with(Rules.Field.PASS_MIN, 1)
+                .with(Rules.Field.PASS_WINDOW, Transfer.MAX_TIME_MICROS)
+                .with(Reason.PASS_THROUGH, Effect.REVIEW);
+        return new EvidenceCheck(records, widest, EvidenceCheck::claimedBy, _ -> Optional.empty());
     }
 
     public Optional<String> fault(ShownAlert alert) {
@@ -141,7 +147,7 @@ public final class EvidenceCheck {
     }
 
     private static List<Event> claimedBy(ShownAlert alert) {
-        if (alert.kind() == Reason.RING || alert.accounts().isEmpty()) {
+        if (alert.kind() == Reason.RING || alert.kind() == Reason.PASS_THROUGH || alert.accounts().isEmpty()) {
             return List.of();
         }
         var last = alert.accounts().getLast();

@@ -33,8 +33,9 @@ public final class Excerpt {
                 .forEach(saved -> oracle.add(new Saved(saved.position() + shift, saved.event())));
     }
 
+    /** Those that hold whatever transfers it lacks. A further part can take a {@code pass_through} away. */
     public List<Reason> reasons(long position) {
-        return oracle.reasons(position + shift);
+        return oracle.reasons(position + shift).stream().filter(reason -> reason != Reason.PASS_THROUGH).toList();
     }
 
     Optional<String> fault(long position, ShownAlert alert, long highestCited) {

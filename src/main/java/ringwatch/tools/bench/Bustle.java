@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -38,16 +39,21 @@ final class Bustle {
         }
     }
 
-    /** Takes an account's transfers in a span that count at an amount, until there are enough for any limit. */
-    private record Watch(Subject subject, long account, long from, long to, long amount, Set<Leg> seen) {
+    /** Takes an account's transfers in a span that have certain amounts, until there are enough for any limit. */
+    private record Watch(Subject subject, long account, long from, long to, LongPredicate amounts, Set<Leg> seen) {
+        Watch(Subject subject, long account, long from, long to, LongPredicate amounts) {
+            this(subject, account, Math.min(from, to), Math.max(from, to), amounts, ConcurrentHashMap.newKeySet());
+        }
+
+        /** Of those that make it busy at an amount. */
         Watch(Subject subject, long account, long from, long to, long amount) {
-            this(subject, account, Math.min(from, to), Math.max(from, to), amount, ConcurrentHashMap.newKeySet());
+            this(subject, account, from, to, other -> 2 * other >= amount);
         }
 
         void offer(long savedAt, Leg leg) {
             if (leg.timeMicros() >= from
                     && leg.timeMicros() <= to
-                    && 2 * leg.amountMinor() >= amount
+                    && amounts.test(leg.amountMinor())
                     && seen.size() <= Rules.MAX_BUSY_LIMIT
                     && subject.counts(savedAt, leg)) {
                 seen.add(leg);
@@ -63,9 +69,9 @@ final class Bustle {
     Bustle(Answers answers, Rules rules, List<ShownAlert> alerts) {
         this.answers = answers;
         this.rules = rules;
-        // A path may also be weak by an identifier's holders, and those are not gathered.
+        // A path may also be weak by an identifier's holders, and a span by earlier receipts. Those are not gathered.
         alerts.stream()
-                .filter(alert -> rules.graded() && !(alert.weak() && alert.kind() == Reason.NEAR_MULE))
+                .filter(alert -> rules.graded() && alert.kind() != Reason.PASS_THROUGH && !(alert.weak() && alert.kind() == Reason.NEAR_MULE))
                 .forEach(this::watch);
         if (!byAccount.isEmpty()) {
             gather();
@@ -122,7 +128,11 @@ final class Bustle {
         return switch (kind) {
             case RING -> {
                 long smaller = Math.min(leg.amountMinor(), next.amountMinor());
-                yield Stream.of(new Watch(subject, leg.payee(), leg.timeMicros(), next.timeMicros(), smaller));
+                long larger = Math.max(leg.amountMinor(), next.amountMinor());
+                LongPredicate isRival = other -> 5 * other >= 4 * smaller && 4 * other <= 5 * larger;
+                yield Stream.of(
+                        new Watch(subject, leg.payee(), leg.timeMicros(), next.timeMicros(), smaller),
+                        new Watch(subject, leg.payee(), leg.timeMicros(), next.timeMicros(), isRival));
             }
             case HIGH_RISK_FLOW -> Stream.of(new Watch(subject, leg.payer(), start, end, leg.amountMinor()));
             case NEAR_MULE ->

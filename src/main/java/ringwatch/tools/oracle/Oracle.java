@@ -113,7 +113,19 @@ public final class Oracle {
         if (paysHighRisk(entry) && new Flows(entry.leg, entry.policy.rules()).exist(_ -> true)) {
             reasons.add(Reason.HIGH_RISK_FLOW);
         }
+        if (passes(entry).all().findAny().isPresent()) {
+            reasons.add(Reason.PASS_THROUGH);
+        }
         return List.copyOf(reasons);
+    }
+
+    /** What a {@code pass_through} at a position must cite, if there is one. Any fitting span would prove it. */
+    public Optional<List<Name>> earliestPass(long position) {
+        var entry = entry(position);
+        boolean citesStrong = entry.policy.rules().graded() && isStrong(position, Reason.PASS_THROUGH);
+        return (citesStrong ? passes(entry).strong() : passes(entry).all())
+                .findFirst()
+                .map(legs -> legs.stream().map(leg -> leg.id).toList());
     }
 
     /** Takes a reason that holds for the transfer at a position. */
@@ -128,7 +140,8 @@ public final class Oracle {
             case RING -> large && new Rings(entry.leg, rules).existStrong(entry.strength());
             case NEAR_MULE -> large && mules.isNear(entry.leg, entry.strength()::isStrongPath);
             case HIGH_RISK_FLOW -> large && new Flows(entry.leg, rules).exist(entry.strength()::isStrongChain);
-            case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED, PASS_THROUGH -> true;
+            case PASS_THROUGH -> !rules.isBelowFloor(reason, entry.transfer) && passes(entry).strong().findAny().isPresent();
+            case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED -> true;
         };
     }
 
@@ -153,7 +166,8 @@ public final class Oracle {
             case RING -> ringFault(entry, cited, evidence);
             case HIGH_RISK_FLOW -> flowFault(entry, cited, evidence);
             case MULE, NEAR_MULE -> muleFault(entry.leg, cited, evidence);
-            case REPORT, FROM_MULE, REPORTED, PASS_THROUGH ->
+            case PASS_THROUGH -> passFault(entry, cited, evidence);
+            case REPORT, FROM_MULE, REPORTED ->
                 Optional.of("no check finds " + evidence.kind().label());
             case TIMEOUT -> Optional.of("a timeout raises no alert");
         };
@@ -181,7 +195,8 @@ public final class Oracle {
                 cited.stream().noneMatch(strength::isUndone)
                         && strength.isStrongChain(
                                 cited.subList(cited.size() - strength.rules().flowMinLegs(), cited.size()));
-            case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED, PASS_THROUGH -> true;
+            case PASS_THROUGH -> passes(entry).strong().anyMatch(cited::containsAll);
+            case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED -> true;
         };
     }
 
@@ -214,6 +229,19 @@ public final class Oracle {
                         .map(longer -> "its chain goes back to " + longer.getFirst().id))
                 .or(() -> unless(evidence.accounts().equals(path), "its accounts are not the chain's"))
                 .or(() -> unless(evidence.links().isEmpty(), "a chain has no links"));
+    }
+
+    private static Optional<String> passFault(Entry entry, List<Leg> cited, Evidence evidence) {
+        var ends = List.of(entry.leg.payer.name, entry.leg.payee.name);
+        var inOrder = cited.stream().distinct().sorted(Passes.IN_TIME).toList();
+        return unless(passes(entry).all().anyMatch(cited::containsAll), "it cites no span that passes money on")
+                .or(() -> unless(cited.equals(inOrder), "its transfers are not in time order"))
+                .or(() -> unless(evidence.accounts().equals(ends), "its accounts are not the payer and the payee"))
+                .or(() -> unless(evidence.links().isEmpty(), "a span has no links"));
+    }
+
+    private static Passes passes(Entry entry) {
+        return new Passes(entry.strength(), paysHighRisk(entry));
     }
 
     private Optional<String> muleFault(Leg subject, List<Leg> cited, Evidence evidence) {

@@ -6,11 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import ringwatch.base.model.Reason;
 
 /** The definition of {@code pass_through} for one judged transfer, by trying every span. */
 record Passes(Strength strength, boolean paysHighRisk) {
     private static final int MOST_PARTS = 64;
-    private static final Comparator<Leg> IN_TIME =
+    static final Comparator<Leg> IN_TIME =
             Comparator.<Leg>comparingLong(leg -> leg.time).thenComparingLong(leg -> leg.position);
 
     private record Span(Leg payment, List<Leg> in, List<Leg> out) {
@@ -35,24 +36,21 @@ record Passes(Strength strength, boolean paysHighRisk) {
         }
     }
 
-    /** The parts of the earliest span that makes the finding hold. One without undone transfers comes first. */
-    Optional<List<Leg>> any() {
-        return Stream.concat(largeSpans(false), largeSpans(true)).findFirst().map(span -> span.with(List.of()));
+    /** The parts of each span that makes the finding hold, the earliest first. Those without undone transfers come before the others. */
+    Stream<List<Leg>> all() {
+        return Stream.concat(largeSpans(false), largeSpans(true)).map(span -> span.with(List.of()));
     }
 
-    /** The parts of the earliest strong span, with what its shape used. */
-    Optional<List<Leg>> strong() {
-        return largeSpans(false)
-                .filter(this::isUnusual)
-                .flatMap(span -> shapeOf(span).map(span::with).stream())
-                .findFirst();
+    /** The parts of each strong span, the earliest first, with what each of its shapes uses. */
+    Stream<List<Leg>> strong() {
+        return largeSpans(false).filter(this::isUnusual).flatMap(span -> shapesOf(span).map(span::with));
     }
 
-    private Optional<List<Leg>> shapeOf(Span span) {
-        if (span.payeeGotOneIn(5) && (paysHighRisk || isFunnel(span))) {
-            return Optional.of(List.of());
-        }
-        return span.payeeGotOneIn(2) ? relay(span).or(this::gathering) : Optional.empty();
+    private Stream<List<Leg>> shapesOf(Span span) {
+        boolean isStrongAlone = span.payeeGotOneIn(5) && (paysHighRisk || isFunnel(span));
+        return Stream.concat(
+                isStrongAlone ? Stream.of(List.<Leg>of()) : Stream.empty(),
+                span.payeeGotOneIn(2) ? Stream.concat(relays(span), gathering().stream()) : Stream.empty());
     }
 
     private static boolean isFunnel(Span span) {
@@ -63,12 +61,12 @@ record Passes(Strength strength, boolean paysHighRisk) {
                 && span.in.stream().allMatch(leg -> compare(span.from(leg.payer), 2, span.in, 1) <= 0);
     }
 
-    private Optional<List<Leg>> relay(Span span) {
+    private Stream<List<Leg>> relays(Span span) {
         var feed = span.in.stream()
                 .max(Comparator.<Leg, BigInteger>comparing(leg -> sum(span.from(leg.payer)))
                         .thenComparing(IN_TIME))
                 .orElseThrow();
-        return spans(feed, false).filter(this::isUnusual).findFirst().map(before -> before.with(List.of()));
+        return spans(feed, false).filter(this::isUnusual).map(before -> before.with(List.of()));
     }
 
     private Optional<List<Leg>> gathering() {
@@ -96,7 +94,7 @@ record Passes(Strength strength, boolean paysHighRisk) {
     private Stream<Span> largeSpans(boolean withUndone) {
         var judged = strength.judged();
         var least = BigInteger.valueOf(strength.rules().passMinMinor());
-        return least.signum() == 0 || judged.payer.equals(judged.payee)
+        return !strength.rules().checks(Reason.PASS_THROUGH, judged.id) || least.signum() == 0 || judged.payer.equals(judged.payee)
                 ? Stream.empty()
                 : spans(judged, withUndone).filter(span -> sum(span.in).compareTo(least) >= 0);
     }

@@ -26,7 +26,9 @@ public final class Graded {
                 .with(Field.BUSY_LIMIT, random.nextInt(random.nextInt(4) == 0 ? Rules.MAX_BUSY_LIMIT + 1 : 6))
                 .with(Field.BUSY_WINDOW, random.nextBoolean() ? spanMicros : 1 + random.nextLong(spanMicros))
                 .with(Field.RECENT_WINDOW, random.nextBoolean() ? spanMicros : 1 + random.nextLong(spanMicros))
-                .with(Field.MULE_MONEY, random.nextInt(5) == 0 ? Rules.NO_AMOUNT : amount);
+                .with(Field.MULE_MONEY, random.nextInt(5) == 0 ? Rules.NO_AMOUNT : amount)
+                .with(Field.LARGE_RING, random.nextInt(3) == 0 ? Rules.NO_AMOUNT : 1 + random.nextLong(amount))
+                .with(Field.RIVAL_LIMIT, random.nextInt(random.nextInt(4) == 0 ? Rules.MAX_BUSY_LIMIT + 1 : 4));
     }
 
     public static Event reject(Subject subject) {

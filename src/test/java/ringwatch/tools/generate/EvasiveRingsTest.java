@@ -21,7 +21,7 @@ final class EvasiveRingsTest {
             .toList();
 
     @Test
-    void eachIsARingAndOnlyLargeDecoysWeakenOne() {
+    void eachIsARingAndPaddingWeakensOnlyTheSmallOrTheCrowded() {
         var judged = new Judged(evasive, BLOCKS * Meridian.BLOCK);
 
         assertThat(rings)
@@ -30,9 +30,13 @@ final class EvasiveRingsTest {
                 .collect(groupingBy(
                         Plant::variety,
                         mapping(ring -> judged.isStrong(ring.liveIndexes().getLast(), Reason.RING), toList())));
-        assertThat(strong).hasSize(8);
+        assertThat(strong).hasSize(10);
         assertThat(strong.get("padded with small decoys")).containsOnly(true);
-        assertThat(strong.get("padded with large decoys")).containsOnly(false);
+        assertThat(strong.get("crowded at two accounts")).contains(false);
+        assertThat(rings)
+                .filteredOn(ring -> ring.variety().matches("padded (with large|at every).*"))
+                .allMatch(ring -> judged.isStrong(ring.liveIndexes().getLast(), Reason.RING)
+                        == evasive.liveLeg(ring.liveIndexes().getLast()).amountMinor() >= 50_000);
     }
 
     @Test

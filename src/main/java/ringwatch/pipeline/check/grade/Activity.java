@@ -40,10 +40,15 @@ public record Activity(
     }
 
     public List<Edge> in(Edges edges) {
-        return by(selection -> edges.select(selection, position), Transfer.MAX_AMOUNT_MINOR);
+        return by(selection -> edges.select(selection, position));
     }
 
     /** {@code selector} fills a selection from the account's edges at this position. */
+    public List<Edge> by(Function<Selection, List<Edge>> selector) {
+        return by(selector, Transfer.MAX_AMOUNT_MINOR);
+    }
+
+    /** The same, without those above an amount. */
     public List<Edge> by(Function<Selection, List<Edge>> selector, long maxAmount) {
         var found = new ArrayList<Edge>();
         for (var direction : Direction.values()) {

@@ -183,6 +183,11 @@ public final class MuleCheck implements Check, Packer.Mules {
         return filters.rowMayBeHighRisk(subject);
     }
 
+    /** From memory, for the other checks. */
+    public Optional<Boolean> isExempt(long key, long position) {
+        return filters.hasFlags(position) ? filters.table().hasExempt(key, position) : Optional.empty();
+    }
+
     /**
      * Stores what is in memory, on a thread that may wait for the disk. A start can use it only if it is no older than the
      * checkpoint, so this comes between noting a checkpoint's position and writing it.

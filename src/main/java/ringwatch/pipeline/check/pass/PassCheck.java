@@ -84,7 +84,7 @@ public final class PassCheck implements Check {
     /** Null if the finding cannot hold, whatever the payer's shard has. */
     private @Nullable Screen screenOf(Subject subject, long through) {
         var rules = subject.policy().rules();
-        if (!subject.checks(Reason.PASS_THROUGH)
+        if (!rules.checks(Reason.PASS_THROUGH, subject.transfer().id())
                 || rules.passMinMinor() == Rules.NO_AMOUNT
                 || !subject.transfer().isLeg()) {
             return null;

@@ -68,7 +68,7 @@ final class PassSearch {
             return;
         }
         var unusual = standing.stream()
-                .filter(span -> !subject.isBelowFloor(Reason.PASS_THROUGH) && parts.isUnusual(span))
+                .filter(span -> !rules.isBelowFloor(Reason.PASS_THROUGH, subject.transfer()) && parts.isUnusual(span))
                 .toList();
         readFurther(unusual.stream()
                 .takeWhile(span -> !isStrongAlone(span))

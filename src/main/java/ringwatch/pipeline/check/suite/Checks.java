@@ -9,6 +9,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.pass.PassCheck;
 import ringwatch.pipeline.check.trail.FlowCheck;
 import ringwatch.pipeline.check.trail.HardSearches;
 import ringwatch.pipeline.check.trail.RingCheck;
@@ -22,10 +23,11 @@ public final class Checks {
 
     /** The caller makes the mule check, since it decides what that may keep in memory and on disk. */
     public Checks(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, MuleCheck mules) {
-        rings = new RingCheck(keys, edges, facts, hard, lists);
+        rings = new RingCheck(keys, edges, facts, hard, lists, mules::isExempt);
         byReason.put(Reason.RING, rings);
         byReason.put(Reason.NEAR_MULE, mules);
         byReason.put(Reason.HIGH_RISK_FLOW, new FlowCheck(keys, edges, facts, hard, lists, mules::rowMayBeHighRisk));
+        byReason.put(Reason.PASS_THROUGH, new PassCheck(keys, edges, facts, hard, mules::isExempt));
     }
 
     /** In the order of their reasons. */

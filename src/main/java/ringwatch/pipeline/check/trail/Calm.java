@@ -17,8 +17,7 @@ enum Calm {
 
     /** Those that can make a ring through this transfer strong. */
     static List<Calm> allFor(Subject subject) {
-        long large = subject.policy().rules().largeRingMinor();
-        return large != Rules.NO_AMOUNT && subject.transfer().amountMinor() >= large
+        return subject.policy().rules().isLargeRing(subject.transfer().amountMinor())
                 ? List.of(NOT_BUSY, NOT_CROWDED)
                 : List.of(NOT_BUSY);
     }

@@ -97,6 +97,11 @@ public final class FlowCheck implements Check {
         }
     }
 
+    /** The same, given the country in the payee's row. */
+    public static boolean paysHighRisk(Subject subject, @Nullable String rowsCountry) {
+        return saysHighRisk(subject) || isHighRisk(subject, rowsCountry);
+    }
+
     private void ifHighRisk(Subject subject, Reads reads, Consumer<Optional<Evidence>> done, Runnable then) {
         if (!mayFlow(subject) || !(saysHighRisk(subject) || rowMayBeHighRisk.test(subject))) {
             done.accept(Optional.empty());

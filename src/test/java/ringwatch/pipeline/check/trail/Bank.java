@@ -26,6 +26,7 @@ import ringwatch.store.Memory;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.MemoryFacts;
 import ringwatch.store.edges.RunEdgeStore;
+import ringwatch.store.reference.ReferenceData;
 
 /** Transfers in the words of a test, and both checks on them. */
 final class Bank {
@@ -66,11 +67,17 @@ final class Bank {
         edges = new CountedEdges(graph.edges(), mostEdges, exaggeration);
         hard = new HardSearches(keys, new RoundLoop(graph.reads()), hardLimits, heap);
         lists = new CachingNode(keys, CachingNode.TINY, Memory.HEAP);
-        rings = graph.start(new RingCheck(keys, edges, graph.facts(), hard, lists.cache, limits));
+        rings = graph.start(new RingCheck(keys, edges, graph.facts(), hard, lists.cache, this::isExempt, limits));
         lists.fillFrom(graph.edges(), rings.thinner());
         graph.startWithoutShards(new ListFollower(lists));
         // The ring check's node answers all that the flow check asks.
         flows = new FlowCheck(keys, edges, graph.facts(), hard, lists.cache, _ -> true);
+    }
+
+    /** Like a node whose table of flags is still loading, it knows of only some accounts. */
+    private Optional<Boolean> isExempt(long key, long position) {
+        var reference = new ReferenceData(graph.keys(), graph.facts());
+        return Optional.of(!reference.exemptAccounts(key, position).isEmpty()).filter(_ -> Long.bitCount(key) % 3 > 0);
     }
 
     /** Announces all that is saved, and lets the cache of lists get on by up to so many rounds. Until then it is empty. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
@@ -51,6 +52,37 @@ final class StrongFindingsTest {
         pad("C", othersOfC, 1000, HOUR + 2);
 
         assertThat(strengthOf(bank.ring(bank.pay("C", "A", 1000, HOUR + 3)))).isEqualTo(strength);
+    }
+
+    /** Both A and B are padded, and a ring may have one crowded account. */
+    @ParameterizedTest
+    @CsvSource({
+        "50000, 10, 50000, strong",
+        "50000, 11, 50000, weak",
+        "49999, 10, 50000, weak",
+        "50000, 11, 39999, strong",
+        "50000, 11, 40000, weak",
+        "50000, 11, 62500, weak",
+        "50000, 11, 62501, strong"
+    })
+    void aLargeRingIsWeakOnlyWithElevenRivalsAtTwoAccounts(long amount, int others, long size, String strength) {
+        bank.pay("A", "B", amount, 0);
+        pad("A", others, size, DAY);
+        pad("B", others, size, DAY);
+        bank.pay("B", "C", amount, 2 * DAY);
+
+        assertThat(strengthOf(bank.ring(bank.pay("C", "A", amount, 3 * DAY)))).isEqualTo(strength);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, strong", "true, weak"})
+    void aLargeRingMayRestInOneHubAndAnExemptAccountIsOne(boolean isExempt, String strength) {
+        bank.save(new Event.Flagged(Name.of("C"), Flag.EXEMPT_ACCOUNT, !isExempt));
+        bank.pay("A", "HUB", 50_000, 0);
+        pad("HUB", 1000, 50_000, DAY);
+        bank.pay("HUB", "C", 50_000, 20 * DAY);
+
+        assertThat(strengthOf(bank.ring(bank.pay("C", "A", 50_000, 21 * DAY)))).isEqualTo(strength);
     }
 
     @Test

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -97,6 +98,16 @@ public final class AccountTable {
             return Known.UNKNOWN;
         }
         return isSet(version) ? Known.YES : Known.NO;
+    }
+
+    /** Whether any account with this key is exempt, or empty if that is not known. */
+    public Optional<Boolean> hasExempt(long key, long position) {
+        // Read first: loading may end between the two.
+        boolean isWhole = has(EXEMPTIONS);
+        if (anyHas(Flag.EXEMPT_ACCOUNT, key, position)) {
+            return Optional.of(true);
+        }
+        return isWhole && hasRoom() ? Optional.of(false) : Optional.empty();
     }
 
     /** False also if that is not known. */
