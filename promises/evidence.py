@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from judge import MOST_LEGS, Leg, World
+from passing import Passing
 from record import Json
 from strength import Grader
 
@@ -17,6 +18,8 @@ def _is_strong(alert: Json, world: World) -> bool:
         return grader.is_strong_ring(cited)
     if alert["kind"] == "high_risk_flow":
         return grader.is_strong_chain(cited[-2])
+    if alert["kind"] == "pass_through":
+        return {*cited} in Passing(world, grader.judged).strong_proofs()
     ways = (steps for steps in grader.ways_along(alert["accounts"]) if {*steps} == {*cited, *alert["links"]})
     return any(grader.is_strong_path(alert["accounts"], steps) for steps in ways)
 
@@ -30,6 +33,8 @@ def _proves_reason(alert: Json, world: World) -> bool:
         return False
     if alert["kind"] in ("mule", "near_mule"):
         return _leads_to_mule(alert, judged, cited, world)
+    if alert["kind"] == "pass_through":
+        return accounts == [judged.payer, judged.payee] and any(p <= {*cited} for p in Passing(world, judged).proofs())
     if judged not in cited or len(cited) > MOST_LEGS or not all(b.follows(a) for a, b in pairwise(cited)):
         return False
     payers = [leg.payer for leg in cited]

@@ -72,7 +72,7 @@ class World:
             leg.payer != leg.payee and any(self.rings([leg], leg.position)),
             self.flagged(leg.payee, "mule", leg.position),
             any(self.paths_to_mules(leg.payee, leg.position)),
-            leg.payer != leg.payee and self._high_risk(leg) and bool(self.extensions([leg], leg.position)),
+            leg.payer != leg.payee and self.pays_high_risk(leg) and bool(self.extensions([leg], leg.position)),
         )
         return [reason for reason, found in zip(REASONS, holds, strict=True) if found]
 
@@ -141,7 +141,7 @@ class World:
         linked = {other for c in customers for other in self._ever["accounts", c] if links & self.links(other, at)}
         return (paid | linked) - {account}
 
-    def _high_risk(self, leg: Leg) -> bool:
+    def pays_high_risk(self, leg: Leg) -> bool:
         countries = (leg.payee_country, self._row(("account", leg.payee), leg.position).get("country"))
         return any(country and self._row(("high-risk", country), leg.position) for country in countries)
 

@@ -187,7 +187,8 @@ def one_case_for_each_key(history: History) -> Iterator[str]:
         if "case" not in alert:
             continue
         kind, accounts = alert["kind"].removeprefix("near_"), alert["accounts"]
-        cases_of[kind, *(sorted(accounts) if kind == "ring" else accounts[-1:])].add(alert["case"])
+        key = {"ring": sorted(accounts), "pass_through": accounts[:1]}.get(kind, accounts[-1:])
+        cases_of[kind, *key].add(alert["case"])
         gathered[alert["case"]].append(alert["id"])
     if len(cases_of) != len(gathered) or any(len(cases) > 1 for cases in cases_of.values()):
         yield f"{len(cases_of)} keys have {len(gathered)} cases: {[c for c in cases_of.values() if len(c) > 1]}"
@@ -311,7 +312,7 @@ def every_kind_of_answer_was_seen(history: History) -> Iterator[str]:
     seen |= {"long request"} if any(attempt.is_paced for attempt in history.decided) else set()
     seen |= {call.status for call in history.record.calls if call.sender.endswith((FRESH, REVOKED))}
     kinds = {"ring", "mule", "near_mule", "high_risk_flow", 200, 400, 409, "lookup", "committed", "bank", "staff"}
-    for missing in (kinds | {"long request", 401, 404}) - seen:
+    for missing in (kinds | {"pass_through", "long request", 401, 404}) - seen:
         yield f"the record has no {missing}"
 
 

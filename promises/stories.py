@@ -93,6 +93,17 @@ async def high_risk_chain(stage: Stage) -> None:
     await stage.deliver(legs)
 
 
+async def funnel(stage: Stage) -> None:
+    """Several pay one account, which passes on about as much as the rule asks, in one or two parts."""
+    rng, (account, payee) = stage.rng, stage.accounts(2)
+    sums = [rng.randrange(20_000, 100_000) for _ in range(rng.randint(3, 8))]
+    income = [stage.transfer(stage.name("A"), account, cents, at) for at, cents in enumerate(sums)]
+    outgo = rng.choice([-(-4 * sum(sums) // 5), (4 * sum(sums) - 1) // 5, sum(sums)])
+    parts = rng.choice([[outgo], [outgo // 2, outgo - outgo // 2]])
+    await stage.bank.pay(*income[1:])
+    await stage.deliver([income[0], *(stage.transfer(account, payee, cents, 10**6) for cents in parts)])
+
+
 async def mule_network(stage: Stage) -> None:
     """A line of accounts from a mule, paid before, while and after the flag is taken off."""
     line, refer = stage.accounts(4), stage.bank.refer
@@ -162,6 +173,7 @@ WEIGHTS: dict[Callable[[Stage], Awaitable[None]], int] = {
     ring: 8,
     near_miss: 3,
     high_risk_chain: 3,
+    funnel: 2,
     mule_network: 2,
     crowd: 1,
     rivals: 2,

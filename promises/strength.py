@@ -6,6 +6,7 @@ from itertools import chain, islice, pairwise, product
 from typing import NamedTuple
 
 from judge import Leg, World
+from passing import Passing
 
 HOUR = 3600 * 10**6
 BUSY_LIMIT = 5
@@ -13,6 +14,8 @@ BUSY_WINDOW = 90 * 24 * HOUR
 RECENT_WINDOW = 7 * 24 * HOUR
 MULE_MONEY = Decimal(1000)
 MOST_HOLDERS = 10
+LARGE_RING = Decimal(500)
+RIVAL_LIMIT = 10
 
 Step = Leg | str
 
@@ -24,13 +27,16 @@ class Grader(NamedTuple):
     def findings(self) -> tuple[list[str], list[str]]:
         """The strong reasons and the weak ones."""
         reasons = self.world.reasons(self.judged)
+        reasons += ["pass_through"] if any(Passing(self.world, self.judged).proofs()) else []
         strong = [reason for reason in reasons if self._is_strong(reason)]
         return strong, [reason for reason in reasons if reason not in strong]
 
     def is_strong_ring(self, legs: list[Leg]) -> bool:
         passages = [(legs[0].payer, legs[0], legs[-1]), *((b.payer, a, b) for a, b in pairwise(legs))]
         busy = [b.time - a.time for account, a, b in passages if self._is_busy(account, a.time, b.time, b.amount, legs)]
-        return len(busy) <= 1 and sum(busy) <= HOUR
+        if len(busy) <= 1 and sum(busy) <= HOUR:
+            return True
+        return self.judged.amount >= LARGE_RING and sum(self._is_crowded(*passage) for passage in passages) <= 1
 
     def is_strong_chain(self, before: Leg) -> bool:
         """Two legs make a chain, so the one before the judged transfer settles it."""
@@ -68,7 +74,15 @@ class Grader(NamedTuple):
         if reason == "near_mule":
             paths = world.paths_to_mules(self.judged.payee, at)
             return any(self.is_strong_path(path, steps) for path in paths for steps in self.ways_along(path))
+        if reason == "pass_through":
+            return any(Passing(world, self.judged).strong_proofs())
         return True
+
+    def _is_crowded(self, account: str, earlier: Leg, later: Leg) -> bool:
+        others = self._amounts(account, earlier.time, later.time, [earlier, later])
+        rivals = (paid for paid in others if 5 * paid >= 4 * later.amount and 4 * paid <= 5 * earlier.amount)
+        is_exempt = self.world.flagged(account, "exempt", self.judged.position)
+        return is_exempt or len(list(islice(rivals, RIVAL_LIMIT + 1))) > RIVAL_LIMIT
 
     def _is_recent(self, leg: Leg) -> bool:
         return abs(leg.time - self.judged.time) <= RECENT_WINDOW
@@ -77,7 +91,10 @@ class Grader(NamedTuple):
         return self._is_busy(account, self.judged.time - BUSY_WINDOW, self.judged.time + BUSY_WINDOW, amount, tested)
 
     def _is_busy(self, account: str, start: int, end: int, amount: Decimal, tested: list[Leg]) -> bool:
+        large = (paid for paid in self._amounts(account, start, end, tested) if 2 * paid >= amount)
+        return len(list(islice(large, BUSY_LIMIT + 1))) > BUSY_LIMIT
+
+    def _amounts(self, account: str, start: int, end: int, tested: list[Leg]) -> Iterator[Decimal]:
         others = set(self.world.legs_of(account, self.judged.position)) - {self.judged, *tested}
         live = (leg.amount for leg in others if start <= leg.time <= end)
-        large = (paid for paid in chain(live, self.world.amounts_of_spokes(account, start, end)) if 2 * paid >= amount)
-        return len(list(islice(large, BUSY_LIMIT + 1))) > BUSY_LIMIT
+        return chain(live, self.world.amounts_of_spokes(account, start, end))
