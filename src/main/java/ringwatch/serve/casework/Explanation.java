@@ -110,11 +110,15 @@ sealed interface Explanation {
 
         @Override
         public String strength(Exhibit exhibit, Rules rules, Currency currency) {
-            var calm = "no account was busy between its two legs, or only one, which passed the money on within an hour. Busy means more than %s%s"
-                    .formatted(others(rules), OF_HALF_THAT_SIZE);
+            var calm =
+                    "no account was busy between its two legs, or only one, which passed the money on within an hour. Busy means more than %s%s"
+                            .formatted(others(rules), OF_HALF_THAT_SIZE);
             return rules.isLargeRing(exhibit.alert().amountMinor())
                     ? "it is of %s or more, and at most one account was exempt or had over %s of about that size between its two legs, or because %s"
-                            .formatted(money(rules.largeRingMinor(), currency), count(rules.rivalLimit(), "other transfer"), calm)
+                            .formatted(
+                                    money(rules.largeRingMinor(), currency),
+                                    count(rules.rivalLimit(), "other transfer"),
+                                    calm)
                     : calm;
         }
 

@@ -39,9 +39,8 @@ record PassExplanation() implements Explanation.Graded {
 
     @Override
     public String lack(Rules rules) {
-        return
-                "the account had received as much before, within %s, or the money did not go abroad, through a funnel or a relay, or to a payee who gathers such sums"
-                        .formatted(span(rules.busyWindowMicros()));
+        return "the account had received as much before, within %s, or the money did not go abroad, through a funnel or a relay, or to a payee who gathers such sums"
+                .formatted(span(rules.busyWindowMicros()));
     }
 
     @Override
@@ -68,7 +67,8 @@ record PassExplanation() implements Explanation.Graded {
         var in = own(exhibit, Transfer::payee);
         if (further.isEmpty()) {
             int payers = distinct(in, Transfer::payer);
-            return payers >= Rules.FUNNELS_PAYERS && payers >= 2 * distinct(own(exhibit, Transfer::payer), Transfer::payee)
+            return payers >= Rules.FUNNELS_PAYERS
+                            && payers >= 2 * distinct(own(exhibit, Transfer::payer), Transfer::payee)
                     ? "the money of many payers went to few payees"
                     : "it went to a high-risk country";
         }

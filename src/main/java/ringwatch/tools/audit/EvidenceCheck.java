@@ -147,7 +147,9 @@ public final class EvidenceCheck {
     }
 
     private static List<Event> claimedBy(ShownAlert alert) {
-        if (alert.kind() == Reason.RING || alert.kind() == Reason.PASS_THROUGH || alert.accounts().isEmpty()) {
+        if (alert.kind() == Reason.RING
+                || alert.kind() == Reason.PASS_THROUGH
+                || alert.accounts().isEmpty()) {
             return List.of();
         }
         var last = alert.accounts().getLast();

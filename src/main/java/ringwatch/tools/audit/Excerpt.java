@@ -35,7 +35,9 @@ public final class Excerpt {
 
     /** Those that hold whatever transfers it lacks. A further part can take a {@code pass_through} away. */
     public List<Reason> reasons(long position) {
-        return oracle.reasons(position + shift).stream().filter(reason -> reason != Reason.PASS_THROUGH).toList();
+        return oracle.reasons(position + shift).stream()
+                .filter(reason -> reason != Reason.PASS_THROUGH)
+                .toList();
     }
 
     Optional<String> fault(long position, ShownAlert alert, long highestCited) {

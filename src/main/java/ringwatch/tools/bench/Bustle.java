@@ -71,7 +71,9 @@ final class Bustle {
         this.rules = rules;
         // A path may also be weak by an identifier's holders, and a span by earlier receipts. Those are not gathered.
         alerts.stream()
-                .filter(alert -> rules.graded() && alert.kind() != Reason.PASS_THROUGH && !(alert.weak() && alert.kind() == Reason.NEAR_MULE))
+                .filter(alert -> rules.graded()
+                        && alert.kind() != Reason.PASS_THROUGH
+                        && !(alert.weak() && alert.kind() == Reason.NEAR_MULE))
                 .forEach(this::watch);
         if (!byAccount.isEmpty()) {
             gather();

@@ -34,7 +34,10 @@ final class PlantScores {
 
     /** Of those whose answer is certain. */
     Score total() {
-        return scores.keySet().stream().filter(Plant.Kind::hasDemands).map(this::of).reduce(Score.NONE, Score::plus);
+        return scores.keySet().stream()
+                .filter(Plant.Kind::hasDemands)
+                .map(this::of)
+                .reduce(Score.NONE, Score::plus);
     }
 
     List<String> lines() {

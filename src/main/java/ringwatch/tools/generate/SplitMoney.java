@@ -42,7 +42,8 @@ final class SplitMoney {
         long start = block * Meridian.BLOCK;
         var legs = episode.endingAt(Meridian.liveTimeMicros(start + LAST_LEGS_PLACE));
         List<Long> indexes = LongStream.concat(
-                        LongStream.range(FIRST_PLACE, END_PLACE).limit(legs.size() - 1L), LongStream.of(LAST_LEGS_PLACE))
+                        LongStream.range(FIRST_PLACE, END_PLACE).limit(legs.size() - 1L),
+                        LongStream.of(LAST_LEGS_PLACE))
                 .mapToObj(place -> start + place)
                 .toList();
         return new Planted(new Plant(story.kind(), story.title(), story.title(), indexes), legs);

@@ -20,7 +20,9 @@ public final class WorkloadOptions {
             description = "Do only the Kth of N equal shares, so that N clients can work at once.")
     private Share share = Share.WHOLE;
 
-    @Option(names = "--evasive", description = "Also plant rings that are hard to tell, split money, and innocent look-alikes.")
+    @Option(
+            names = "--evasive",
+            description = "Also plant rings that are hard to tell, split money, and innocent look-alikes.")
     private boolean evasive;
 
     public Meridian meridian() {

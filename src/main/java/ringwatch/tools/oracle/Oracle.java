@@ -140,7 +140,9 @@ public final class Oracle {
             case RING -> large && new Rings(entry.leg, rules).existStrong(entry.strength());
             case NEAR_MULE -> large && mules.isNear(entry.leg, entry.strength()::isStrongPath);
             case HIGH_RISK_FLOW -> large && new Flows(entry.leg, rules).exist(entry.strength()::isStrongChain);
-            case PASS_THROUGH -> !rules.isBelowFloor(reason, entry.transfer) && passes(entry).strong().findAny().isPresent();
+            case PASS_THROUGH ->
+                !rules.isBelowFloor(reason, entry.transfer)
+                        && passes(entry).strong().findAny().isPresent();
             case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED -> true;
         };
     }

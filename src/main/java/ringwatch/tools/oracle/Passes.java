@@ -43,7 +43,9 @@ record Passes(Strength strength, boolean paysHighRisk) {
 
     /** The parts of each strong span, the earliest first, with what each of its shapes uses. */
     Stream<List<Leg>> strong() {
-        return largeSpans(false).filter(this::isUnusual).flatMap(span -> shapesOf(span).map(span::with));
+        return largeSpans(false)
+                .filter(this::isUnusual)
+                .flatMap(span -> shapesOf(span).map(span::with));
     }
 
     private Stream<List<Leg>> shapesOf(Span span) {
@@ -94,7 +96,9 @@ record Passes(Strength strength, boolean paysHighRisk) {
     private Stream<Span> largeSpans(boolean withUndone) {
         var judged = strength.judged();
         var least = BigInteger.valueOf(strength.rules().passMinMinor());
-        return !strength.rules().checks(Reason.PASS_THROUGH, judged.id) || least.signum() == 0 || judged.payer.equals(judged.payee)
+        return !strength.rules().checks(Reason.PASS_THROUGH, judged.id)
+                        || least.signum() == 0
+                        || judged.payer.equals(judged.payee)
                 ? Stream.empty()
                 : spans(judged, withUndone).filter(span -> sum(span.in).compareTo(least) >= 0);
     }
@@ -132,7 +136,9 @@ record Passes(Strength strength, boolean paysHighRisk) {
     }
 
     private static int compare(List<Leg> some, int times, List<Leg> others, int otherTimes) {
-        return sum(some).multiply(BigInteger.valueOf(times)).compareTo(sum(others).multiply(BigInteger.valueOf(otherTimes)));
+        return sum(some)
+                .multiply(BigInteger.valueOf(times))
+                .compareTo(sum(others).multiply(BigInteger.valueOf(otherTimes)));
     }
 
     private static BigInteger sum(List<Leg> legs) {

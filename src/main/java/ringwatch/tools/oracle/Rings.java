@@ -62,7 +62,8 @@ record Rings(Leg subject, Rules rules) {
         });
     }
 
-    private Stream<List<Leg>> quietWalks(List<Leg> walk, boolean onwards, int mostLegs, BiPredicate<Leg, Leg> isLoaded) {
+    private Stream<List<Leg>> quietWalks(
+            List<Leg> walk, boolean onwards, int mostLegs, BiPredicate<Leg, Leg> isLoaded) {
         var end = walk.getLast();
         var longer = beside(List.of(end), onwards).stream()
                 .filter(next -> walk.size() < mostLegs && adjoin(end, next, onwards) && isNewTo(walk, next))

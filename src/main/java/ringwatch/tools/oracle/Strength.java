@@ -28,11 +28,13 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
         var account = in.payee;
         return account.isExempt(judged.position)
                 || Stream.of(account.paid, account.received)
-                                .flatMap(list -> list.between(Math.min(in.amount, out.amount) * 4 / 5, Long.MAX_VALUE).stream())
+                                .flatMap(list ->
+                                        list.between(Math.min(in.amount, out.amount) * 4 / 5, Long.MAX_VALUE).stream())
                                 .filter(leg -> judged.sees(leg) && !leg.equals(in) && !leg.equals(out))
                                 .filter(leg -> 5 * leg.amount >= 4 * Math.min(in.amount, out.amount))
                                 .filter(leg -> 4 * leg.amount <= 5 * Math.max(in.amount, out.amount))
-                                .filter(leg -> leg.time >= Math.min(in.time, out.time) && leg.time <= Math.max(in.time, out.time))
+                                .filter(leg -> leg.time >= Math.min(in.time, out.time)
+                                        && leg.time <= Math.max(in.time, out.time))
                                 .limit(rules.rivalLimit() + 1L)
                                 .count()
                         > rules.rivalLimit();

@@ -39,6 +39,7 @@ final class BustleTest {
             .mapToObj(MERIDIAN::plants)
             .flatMap(List::stream)
             .filter(plant -> plant.liveIndexes().size() > 1 && plant.kind() != Plant.Kind.NEAR_MISS)
+            .filter(plant -> plant.kind().hasDemands())
             .toList();
 
     private final Answers answers =

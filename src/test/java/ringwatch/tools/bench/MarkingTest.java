@@ -132,7 +132,10 @@ final class MarkingTest {
     @Test
     void theSeparateSearchFindsEveryWrongApproval() {
         var answers = answers(truth -> truth == 0 ? Reasons.bit(Reason.TIMEOUT) : 0, _ -> 0);
-        var wronglyApproved = answers.decided().filter(turn -> TRUTH[turn] != 0).toArray();
+        // Transfers of other runs could take a pass_through away, so no excerpt can show one.
+        var wronglyApproved = answers.decided()
+                .filter(turn -> (TRUTH[turn] & ~Reasons.bit(Reason.PASS_THROUGH)) != 0)
+                .toArray();
 
         var checked = new Approvals(answers, TRANSFERS).check(Rules.DEFAULT, wrong);
 
@@ -140,7 +143,9 @@ final class MarkingTest {
                 .containsAll(List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW).stream()
                         .map(Reasons::bit)
                         .toList());
-        assertThat(wrong.count()).isEqualTo(wronglyApproved.length).isEqualTo(checked.exhaustive());
+        assertThat(wrong.count()).isEqualTo(wronglyApproved.length);
+        assertThat(checked.exhaustive())
+                .isEqualTo(answers.decided().filter(turn -> TRUTH[turn] != 0).count());
     }
 
     private Marking mark(Answers answers) {

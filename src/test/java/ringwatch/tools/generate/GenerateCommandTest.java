@@ -62,8 +62,8 @@ final class GenerateCommandTest {
 
         assertThat(read("evasive/history", parser::history)).isEqualTo(events(Part.HISTORY));
         assertThat(read("evasive/planted", row -> row.get("kind") + " " + row.get("must_give")))
-                .hasSize(15)
-                .endsWith("evasive_ring ring");
+                .hasSize(18)
+                .endsWith("split_money ", "evasive_ring ring");
     }
 
     @Test

@@ -21,7 +21,7 @@ import ringwatch.base.model.Transfer;
 
 @Tag("samples")
 class BasicExampleTest {
-    private final Oracle oracle = new Oracle(Rules.ofNewCluster(Currency.getInstance("EUR")));
+    private final Oracle oracle = new Oracle(Rules.first(5, Currency.getInstance("EUR")));
     private long position;
 
     @Test

@@ -39,7 +39,9 @@ record Part(Transfer transfer, long position, boolean isUndone) {
     }
 
     static BigInteger sumOfEdges(Collection<Edge> edges) {
-        return edges.stream().map(edge -> BigInteger.valueOf(edge.amountMinor())).reduce(BigInteger.ZERO, BigInteger::add);
+        return edges.stream()
+                .map(edge -> BigInteger.valueOf(edge.amountMinor()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
     }
 
     long time() {

@@ -77,7 +77,8 @@ final class Parts {
             return List.of();
         }
         var account = payment.payer();
-        var counted = all.stream().filter(part -> withUndone || !part.isUndone()).toList();
+        var counted =
+                all.stream().filter(part -> withUndone || !part.isUndone()).toList();
         // By name, since two accounts may share a key.
         var in = counted.stream()
                 .filter(part -> part.payee().equals(account) && part.time() < payment.time())

@@ -42,7 +42,8 @@ final class PassSearch {
         this.subject = subject;
         this.agenda = agenda;
         this.parts = Parts.ofJudged(keys, subject, agenda, others);
-        this.windowStart = Parts.windowStart(subject.transfer(), subject.policy().rules());
+        this.windowStart =
+                Parts.windowStart(subject.transfer(), subject.policy().rules());
     }
 
     void begin() {
@@ -95,7 +96,9 @@ final class PassSearch {
 
     private boolean isStrongAlone(Span span) {
         return span.givesPayeeOneIn(SHARE_OF_ABROAD_AND_FUNNEL)
-                && (FlowCheck.paysHighRisk(subject, Objects.requireNonNull(payee).country()) || span.isFunnel());
+                && (FlowCheck.paysHighRisk(
+                                subject, Objects.requireNonNull(payee).country())
+                        || span.isFunnel());
     }
 
     /** The further transfers that make an unusual span strong, if it is. */

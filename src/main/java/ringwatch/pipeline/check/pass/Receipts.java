@@ -18,7 +18,8 @@ import ringwatch.store.reference.ReferenceData;
 @WireId(451)
 record Receipts(Name account, long minAmount, long minTime, long maxTime, long forgottenThrough, long position)
         implements Question<Receipts.Found> {
-    record Found(List<Edge> edges, boolean isExempt, @Nullable String country) {
+    record Found(
+            List<Edge> edges, boolean isExempt, @Nullable String country) {
         boolean areTooMany() {
             return edges.size() > Parts.MOST;
         }
@@ -26,14 +27,15 @@ record Receipts(Name account, long minAmount, long minTime, long maxTime, long f
 
     /** From {@code busy_window} before a transfer. */
     static Receipts before(Transfer transfer, Subject subject, Name account, long minAmount, long maxTime) {
-        long minTime = Math.max(0, transfer.timeMicros() - subject.policy().rules().busyWindowMicros());
+        long minTime =
+                Math.max(0, transfer.timeMicros() - subject.policy().rules().busyWindowMicros());
         return new Receipts(account, minAmount, minTime, maxTime, subject.forgottenThrough(), subject.position());
     }
 
     Found in(Keys keys, Edges edges, ReferenceData reference) {
         var state = reference.account(account, ringwatch.store.reference.Span.at(position));
-        var band = new Edges.Band(
-                keys.key(account), Direction.IN, minAmount, Transfer.MAX_AMOUNT_MINOR, minTime, maxTime);
+        var band =
+                new Edges.Band(keys.key(account), Direction.IN, minAmount, Transfer.MAX_AMOUNT_MINOR, minTime, maxTime);
         return new Found(
                 maxTime < minTime
                         ? List.of()

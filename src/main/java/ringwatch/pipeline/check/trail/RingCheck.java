@@ -48,7 +48,14 @@ public final class RingCheck implements Check {
         this(keys, edges, facts, hard, lists, exemptions, DeadEnds.Limits.DEFAULT);
     }
 
-    RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, Exemptions exemptions, DeadEnds.Limits limits) {
+    RingCheck(
+            Keys keys,
+            Edges edges,
+            Facts facts,
+            HardSearches hard,
+            ListCache lists,
+            Exemptions exemptions,
+            DeadEnds.Limits limits) {
         this.quiet = new QuietReader(keys, lists, exemptions);
         this.lists = lists;
         this.keys = keys;
@@ -95,8 +102,8 @@ public final class RingCheck implements Check {
 
     private void searchAndGrade(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
         var nearest = new NearestLegs();
-        Grading.StrongSearch strongSearch = (judged, agenda) ->
-                StrongRingSearch.begin(quiet, judged, nearest, agenda, hard.limits.maxTrails());
+        Grading.StrongSearch strongSearch =
+                (judged, agenda) -> StrongRingSearch.begin(quiet, judged, nearest, agenda, hard.limits.maxTrails());
         var grading = new Grading(subject, hard, strongSearch, done);
         reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing));
         search(subject, reader, nearest, List.of(), grading::onOrdinarySearchEnded);

@@ -55,7 +55,10 @@ final class ShardQuestions {
     /** Both checks serve these, in the same way. */
     void serve(Answers answers) {
         answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing, null));
-        answers.serve(QuietLegs.class, QuietLegs.Found.class, (_, question) -> question.in(edges, () -> isExempt(question.account(), question.position())));
+        answers.serve(
+                QuietLegs.class,
+                QuietLegs.Found.class,
+                (_, question) -> question.in(edges, () -> isExempt(question.account(), question.position())));
         Activity.serve(answers, edges);
         Standing.serve(answers, keys, facts);
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);

@@ -29,7 +29,8 @@ final class StrongRingSearch {
 
     private boolean hasMetUndone;
 
-    private StrongRingSearch(QuietReader reader, Calm calm, Subject subject, NearestLegs nearest, Agenda agenda, long maxTrails) {
+    private StrongRingSearch(
+            QuietReader reader, Calm calm, Subject subject, NearestLegs nearest, Agenda agenda, long maxTrails) {
         this.nearest = nearest;
         this.keys = reader.keys();
         this.reader = reader;
@@ -50,7 +51,8 @@ final class StrongRingSearch {
 
     private void walk() {
         if (!barred.contains(scope.payer()) && !barred.contains(scope.payee())) {
-            new QuietWalk(reader, calm, subject, scope, nearest, agenda, maxTrails, hasMetUndone, this::confirm).begin();
+            new QuietWalk(reader, calm, subject, scope, nearest, agenda, maxTrails, hasMetUndone, this::confirm)
+                    .begin();
         }
     }
 

@@ -70,7 +70,9 @@ final class PassAgreementTest {
             for (int left = random.nextInt(8) == 0 ? 60 : 12; left > 0; left--) {
                 books.graph.announce();
                 long base = books.position;
-                var bunch = IntStream.range(0, random.nextInt(1, 8)).mapToObj(_ -> pay()).toList();
+                var bunch = IntStream.range(0, random.nextInt(1, 8))
+                        .mapToObj(_ -> pay())
+                        .toList();
                 if (books.tail.reaches(base)) {
                     bunch.forEach(subject -> compare(subject, afterHeadStart(subject, base)));
                 }
@@ -107,8 +109,10 @@ final class PassAgreementTest {
             switch (random.nextInt(5)) {
                 case 0 -> changeRules();
                 case 1 -> books.save(new Event.Flagged(account, Flag.EXEMPT_ACCOUNT, random.nextBoolean()));
-                case 2 -> books.save(new Event.Forgot(new Cutoff(books.position + 1, books.position / 4, 0, 0, 0, 0, 0)));
-                default -> books.save(new Event.Account(account, null, null, random.nextBoolean() ? Books.RISKY : "DE"));
+                case 2 ->
+                    books.save(new Event.Forgot(new Cutoff(books.position + 1, books.position / 4, 0, 0, 0, 0, 0)));
+                default ->
+                    books.save(new Event.Account(account, null, null, random.nextBoolean() ? Books.RISKY : "DE"));
             }
         }
 
@@ -139,9 +143,11 @@ final class PassAgreementTest {
                 assertThat(found.map(Evidence::transfers))
                         .as("seed %s, %s", seed, subject)
                         .isEqualTo(books.oracle.earliestPass(position));
-                assertThat(found.isPresent()).isEqualTo(books.oracle.reasons(position).contains(Reason.PASS_THROUGH));
+                assertThat(found.isPresent())
+                        .isEqualTo(books.oracle.reasons(position).contains(Reason.PASS_THROUGH));
             }
-            found.filter(evidence -> isExact || (!evidence.weak() && subject.policy().rules().graded()))
+            found.filter(evidence -> isExact
+                            || (!evidence.weak() && subject.policy().rules().graded()))
                     .ifPresent(evidence -> assertThat(books.oracle.fault(position, evidence))
                             .as("seed %s, %s: %s", seed, subject, evidence)
                             .isEmpty());

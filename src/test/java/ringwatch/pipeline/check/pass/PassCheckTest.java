@@ -24,7 +24,10 @@ final class PassCheckTest {
 
     @ParameterizedTest
     @CsvSource({
-        "200000, 160000, weak", "200000, 159999, none", "200000, 220000, weak", "200000, 220001, none",
+        "200000, 160000, weak",
+        "200000, 159999, none",
+        "200000, 220000, weak",
+        "200000, 220001, none",
         "199999, 199999, none"
     })
     void holdsWhenMostOfALargeIncomeIsPaidOn(long income, long outgo, String finding) {
@@ -68,7 +71,11 @@ final class PassCheckTest {
         var found = books.judge(books.pay("M", "B", 8900 * EURO, NOW)).orElseThrow();
 
         assertThat(found.weak()).isFalse();
-        assertThat(found.transfers()).map(Name::toString).startsWith("T10", "T9").endsWith("T1", "T11").hasSize(11);
+        assertThat(found.transfers())
+                .map(Name::toString)
+                .startsWith("T10", "T9")
+                .endsWith("T1", "T11")
+                .hasSize(11);
     }
 
     @Test
@@ -116,7 +123,8 @@ final class PassCheckTest {
 
     private String findingOf(Subject subject) {
         var found = books.judge(subject);
-        found.ifPresent(evidence -> assertThat(books.oracle.fault(subject.position(), evidence)).isEmpty());
+        found.ifPresent(evidence ->
+                assertThat(books.oracle.fault(subject.position(), evidence)).isEmpty());
         return found.map(Evidence::strength).orElse("none");
     }
 }
