@@ -80,7 +80,9 @@ function nodesOf(alert, steps) {
   const first = steps[0]?.from ?? "";
   const accounts = alert.accounts.includes(first) ? alert.accounts : [first, ...alert.accounts];
   const shape = REASONS[alert.kind].picture;
-  const end = { ring: "", trace: "", passing: "", path: "mule", trail: `high-risk: ${alert.countries.join(", ")}` }[shape];
+  const end = { ring: "", trace: "", passing: "", path: "mule", trail: `high-risk: ${alert.countries.join(", ")}` }[
+    shape
+  ];
   return accounts.map((id, index) => {
     const isEnd = end !== "" && index === accounts.length - 1;
     const role = isEnd ? end : id !== first ? "" : end === "mule" ? "payer" : "start";

@@ -66,7 +66,7 @@ record Screen(
         if (paid.size() == Parts.MOST) {
             return Result.TOO_MANY;
         }
-        double least = Math.max(leastIncome, amount * 100.0 / Span.MOST_PERCENT) / SLACK;
+        double least = Math.max((double) leastIncome, amount * 100.0 / Span.MOST_PERCENT) / SLACK;
         if (mostIncome(paid, -1) < least) {
             return Result.NOTHING;
         }
