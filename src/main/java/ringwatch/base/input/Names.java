@@ -44,6 +44,14 @@ public final class Names {
         return text;
     }
 
+    /** With a colon in it, one bank's ids could spell another's. */
+    public static String tokenName(String field, String text) {
+        if (id(field, text).contains(":") || !text.equals(text.strip())) {
+            throw new BadInput(field, text, "a name with no colon, and no space at either end");
+        }
+        return text;
+    }
+
     static String anyId(String field, String text) {
         if (!isPrintable(text, MAX_ID_CHARS)) {
             throw new BadInput(field, text, AN_ID);

@@ -55,7 +55,7 @@ public final class RuleValues {
     }
 
     /** People type these, and to many 10.000 is ten thousand. */
-    private static long amount(String name, String given, Currency currency) {
+    static long amount(String name, String given, Currency currency) {
         int decimals = currency.getDefaultFractionDigits();
         if (decimals < 3 && given.strip().matches(".*\\.\\d{3}")) {
             throw new BadInput(

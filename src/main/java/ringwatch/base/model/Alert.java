@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  *
  * @param number its place in the feed of alerts, from 1 and without gaps
  * @param position the transfer's, as is {@code amountMinor}
+ * @param watched it is strong, but the rules only watched its reason
  */
 public record Alert(
         long number,
@@ -20,8 +21,21 @@ public record Alert(
         long amountMinor,
         Evidence evidence,
         long announcedThrough,
-        long madeAtMicros) {
+        long madeAtMicros,
+        @Since(6) boolean watched) {
     private static final int CASE_ID_BYTES = 16;
+
+    /** One that is not watched. */
+    public Alert(
+            long number,
+            Name transfer,
+            long position,
+            long amountMinor,
+            Evidence evidence,
+            long announcedThrough,
+            long madeAtMicros) {
+        this(number, transfer, position, amountMinor, evidence, announcedThrough, madeAtMicros, false);
+    }
 
     /** Its number and its times are those of the place in the log at which the report is saved. */
     public static Alert ofReport(Transfer transfer, long position) {

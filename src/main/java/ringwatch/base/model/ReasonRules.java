@@ -118,8 +118,7 @@ public record ReasonRules(
         if (banks == null || banks.isEmpty()) {
             return null;
         }
-        var id = transfer.toString();
-        var sought = new Bank(id.substring(0, Math.max(0, id.indexOf(':'))), List.of(), List.of());
+        var sought = new Bank(Subject.senderOf(transfer), List.of(), List.of());
         int place = Collections.binarySearch(banks, sought, Comparator.comparing(Bank::name));
         return place < 0 ? null : banks.get(place);
     }

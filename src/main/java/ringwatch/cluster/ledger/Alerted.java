@@ -64,7 +64,15 @@ public final class Alerted implements Change {
     public Alert alert() {
         var transfer = block.transfer(position);
         var evidence = Outcomes.unpack(packed, evidenceOffset);
+        boolean watched = !weak && rules().watches(kind, transfer.id());
         return new Alert(
-                number, transfer.id(), position, transfer.amountMinor(), evidence, announcedThrough, madeAtMicros);
+                number,
+                transfer.id(),
+                position,
+                transfer.amountMinor(),
+                evidence,
+                announcedThrough,
+                madeAtMicros,
+                watched);
     }
 }

@@ -6,9 +6,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
@@ -24,8 +26,17 @@ public final class Citations {
     /** A transfer. Its position tells it from an earlier one with its id. */
     public record Cited(Name id, long position) {}
 
-    /** The first alert of a case that cites a transfer. */
-    public record Citation(Cited transfer, String caseId, long number, long announcedThrough) {}
+    /**
+     * The first alert of a case that cites a transfer.
+     *
+     * @param watched all that do are watched. Otherwise {@code announcedThrough} is that of the first that is not
+     */
+    public record Citation(
+            Cited transfer,
+            String caseId,
+            long number,
+            long announcedThrough,
+            @Since(6) boolean watched) {}
 
     /** The key comes first because the store's filters look only at the start of a prefix. */
     private record Id(long key, Name name) {}
@@ -35,6 +46,9 @@ public final class Citations {
 
     private static final Codec<Id> ID = Codec.of(Id.class);
     private static final Codec<Positions> POSITIONS = Codec.of(Positions.class);
+
+    /** Ends a case's id in the keys of watched alerts, which so stand together just before its others. UTF-8 never has it. */
+    private static final byte WATCHED = -2;
 
     private final Keys keys;
     private final Facts facts;
@@ -49,7 +63,10 @@ public final class Citations {
         return alert.cited().stream()
                 .filter(id -> alert.evidence().weak() || !id.equals(alert.transfer()))
                 .map(id -> new FactStore.Fact(
-                        shard, Table.CITATIONS, FactKey.of(prefix(keys, id, caseId), alert.number()), value))
+                        shard,
+                        Table.CITATIONS,
+                        FactKey.of(prefix(keys, id, caseId, alert.watched()), alert.number()),
+                        value))
                 .toList();
     }
 
@@ -67,17 +84,24 @@ public final class Citations {
             if (next.isEmpty()) {
                 break;
             }
-            found.add(next.get());
+            var one = next.get();
+            if (!found.isEmpty() && found.getLast().caseId.equals(one.caseId)) {
+                long first = Math.min(found.removeLast().number, one.number);
+                one = new Citation(transfer, one.caseId, first, one.announcedThrough, false);
+            }
+            found.add(one);
             // A step towards a mule may be cited by all of its case's alerts.
-            from = FactKey.of(prefix(keys, transfer.id, next.get().caseId), Long.MAX_VALUE);
+            from = FactKey.of(prefix(keys, transfer.id, one.caseId, one.watched), Long.MAX_VALUE);
         }
         return found;
     }
 
     /** On the case's shard. */
     public boolean isInCase(int shard, Cited transfer, String caseId) {
-        var prefix = prefix(keys, transfer.id, caseId);
-        return first(shard, transfer, Long.MAX_VALUE, prefix, prefix).isPresent();
+        return Stream.of(false, true)
+                .map(watched -> prefix(keys, transfer.id, caseId, watched))
+                .anyMatch(prefix ->
+                        first(shard, transfer, Long.MAX_VALUE, prefix, prefix).isPresent());
     }
 
     /** An alert below a transfer's position meant an earlier transfer with that id. */
@@ -87,8 +111,10 @@ public final class Citations {
             var alert = POSITIONS.decode(value);
             if (alert.position >= transfer.position && FactKey.number(key) <= through) {
                 int start = prefix(keys, transfer.id).length;
-                var caseId = new String(key, start, key.length - start - 1 - Long.BYTES, UTF_8);
-                found.add(new Citation(transfer, caseId, FactKey.number(key), alert.announcedThrough));
+                int end = key.length - 1 - Long.BYTES;
+                var caseId = new String(key, start, end - start, UTF_8);
+                found.add(new Citation(
+                        transfer, caseId, FactKey.number(key), alert.announcedThrough, key[end] == WATCHED));
             }
             return found.isEmpty();
         });
@@ -99,9 +125,12 @@ public final class Citations {
         return ID.encode(new Id(keys.key(id), id));
     }
 
-    private static byte[] prefix(Keys keys, Name id, String caseId) {
+    private static byte[] prefix(Keys keys, Name id, String caseId, boolean watched) {
         var start = prefix(keys, id);
         var end = AlertSink.prefix(caseId);
+        if (watched) {
+            end[end.length - 1] = WATCHED;
+        }
         return ByteBuffer.allocate(start.length + end.length)
                 .put(start)
                 .put(end)

@@ -23,7 +23,11 @@ public final class Indexes {
     public static final Codec<Action> ACTION = Codec.of(Action.class);
 
     /** One of a transfer's alerts. */
-    public record Finding(Reason kind, String caseId, long number) {
+    public record Finding(
+            Reason kind,
+            String caseId,
+            long number,
+            @Since(6) boolean watched) {
         public static final Codec<Finding> CODEC = Codec.of(Finding.class);
     }
 
@@ -99,7 +103,7 @@ public final class Indexes {
     /** On the shard of the transfer's id. */
     public static FactStore.Fact byTransfer(int shard, String caseId, Alert alert) {
         var key = FactKey.of(FactKey.of(alert.position()), alert.number());
-        var finding = new Finding(alert.evidence().kind(), caseId, alert.number());
+        var finding = new Finding(alert.evidence().kind(), caseId, alert.number(), alert.watched());
         return new FactStore.Fact(shard, Table.TRANSFER_ALERTS, key, Finding.CODEC.encode(finding));
     }
 

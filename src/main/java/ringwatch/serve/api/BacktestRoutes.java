@@ -4,6 +4,7 @@ import java.util.Currency;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Rules;
 import ringwatch.serve.Service;
 import ringwatch.serve.backtest.Backtests;
@@ -65,31 +66,41 @@ final class BacktestRoutes {
 
     private Json.Members view(Backtests.Result result) {
         return json -> {
-            Json.object(json, "in_force", RuleRoutes.settings(result.inForce(), Rules.Field.OF_CHECKS, currency));
-            Json.object(json, "tried", RuleRoutes.settings(result.tried(), Rules.Field.OF_CHECKS, currency));
-            Json.objects(json, "items", result.judged(), this::view);
+            Json.object(json, "in_force", RuleRoutes.inForce(result.inForce(), Rules.Field.OF_CHECKS, currency));
+            Json.object(json, "tried", RuleRoutes.inForce(result.tried(), Rules.Field.OF_CHECKS, currency));
+            Json.objects(json, "items", result.judged(), judged -> view(judged, result));
             json.writeArrayPropertyStart("left");
             result.left().forEach(json::writeNumber);
             json.writeEndArray();
         };
     }
 
-    private Json.Members view(Backtests.Judged judged) {
+    private Json.Members view(Backtests.Judged judged, Backtests.Result result) {
         return json -> {
             json.writeStringProperty("id", judged.transfer().id().toString());
             json.writeNumberProperty("position", judged.position());
             json.writeStringProperty("payer", judged.transfer().payer().toString());
             json.writeStringProperty("payee", judged.transfer().payee().toString());
             json.writeStringProperty("amount", Amounts.format(judged.transfer().amountMinor(), currency));
-            Json.object(json, "in_force", view(judged.inForce()));
-            Json.object(json, "tried", view(judged.tried()));
+            Json.object(
+                    json,
+                    "in_force",
+                    view(judged.inForce(), result.inForce(), judged.transfer().id()));
+            Json.object(
+                    json,
+                    "tried",
+                    view(judged.tried(), result.tried(), judged.transfer().id()));
         };
     }
 
-    private static Json.Members view(Backtests.Outcome outcome) {
+    private static Json.Members view(Backtests.Outcome outcome, Rules rules, Name id) {
         return json -> {
             json.writeBooleanProperty("finished", outcome.finished());
-            Json.objects(json, "findings", outcome.findings(), Views::evidence);
+            Json.objects(json, "findings", outcome.findings(), finding -> _ -> {
+                Views.evidence(finding).write(json);
+                json.writeStringProperty(
+                        "action", rules.effectOf(finding.kind(), id).label());
+            });
             Json.strings(json, "busy", outcome.busy(), Object::toString);
             Json.strings(json, "busy_at_amount", outcome.busyAtAmount(), Object::toString);
         };

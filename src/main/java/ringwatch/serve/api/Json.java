@@ -78,6 +78,6 @@ final class Json {
 
     /** The array or object at whose start the parser stands, as compact text. */
     static String copy(JsonParser parser) {
-        return new String(bytes(json -> json.copyCurrentStructure(parser)), UTF_8);
+        return new String(bytes(json -> json.copyCurrentStructureExact(parser)), UTF_8);
     }
 }

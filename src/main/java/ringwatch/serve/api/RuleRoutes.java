@@ -3,10 +3,12 @@ package ringwatch.serve.api;
 import java.util.Currency;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.ReasonRulesJson;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Policy;
@@ -14,6 +16,7 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.TextRule;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Read;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Shows and changes the settings of the checks. */
 final class RuleRoutes {
@@ -66,6 +69,7 @@ final class RuleRoutes {
         return call.read(service.results().policy(), Policy::rules).thenCompose(inForce -> {
             // A resend finds its own change.
             boolean isInForce = texts.isEmpty()
+                    && inForce.with(change.values().reasonRules()).equals(inForce)
                     && change.fields().stream()
                             .allMatch(field ->
                                     inForce.get(field) == change.values().get(field));
@@ -104,13 +108,17 @@ final class RuleRoutes {
                 fields.stream()
                         .filter(field -> !Rules.Field.in(5).contains(field))
                         .map(Rules.Field::label));
+        requireFormat6(format, ReasonRulesJson.NAMES.stream().filter(row::has));
+        var ofReasons = ReasonRulesJson.parse(
+                name -> row.json(name).or(() -> Optional.of("{}").filter(_ -> row.has(name))), currency);
         var others = Rules.DEFAULT.completed(currency);
         return new Event.RulesChanged(
                 Rules.in(
-                        format,
-                        field -> fields.contains(field)
-                                ? RuleValues.parse(field, text(row, field), currency)
-                                : others.get(field)),
+                                format,
+                                field -> fields.contains(field)
+                                        ? RuleValues.parse(field, text(row, field), currency)
+                                        : others.get(field))
+                        .with(ofReasons),
                 fields);
     }
 
@@ -147,14 +155,26 @@ final class RuleRoutes {
     private Json.Members view(Rules rules) {
         return json -> {
             json.writeNumberProperty("version", rules.version());
-            settings(rules, Rules.Field.ALL, currency).write(json);
+            inForce(rules, Rules.Field.ALL, currency).write(json);
             TextRules.all(rules).write(json);
         };
     }
 
-    static Json.Members settings(Rules stored, List<Rules.Field> fields, Currency currency) {
+    /** Some fields, and what each reason does. */
+    static Json.Members inForce(Rules rules, List<Rules.Field> fields, Currency currency) {
+        return settings(rules, fields, ReasonRulesJson.inForce(rules.reasonRules(), currency), currency);
+    }
+
+    /** Those that a change sets, but for its {@link TextRules}. */
+    static Json.Members settings(Rules change, List<Rules.Field> fields, Currency currency) {
+        return settings(change, fields, ReasonRulesJson.setBy(change.reasonRules(), currency), currency);
+    }
+
+    private static Json.Members settings(
+            Rules stored, List<Rules.Field> fields, ObjectNode ofReasons, Currency currency) {
         var rules = stored.completed(currency);
         return json -> {
+            ofReasons.forEachEntry((name, value) -> json.writeName(name).writeRawValue(value.toString()));
             for (var field : fields) {
                 json.writeName(field.label());
                 switch (RuleValues.shown(field, rules, currency)) {

@@ -152,13 +152,8 @@ final class TokenRoutes {
         return grants.stream().filter(grant -> grant.id().equals(id)).findFirst();
     }
 
-    /** With a colon in it, one bank's ids could spell another's. */
     private static String name(JsonRow row) {
-        var name = Names.id("name", Objects.requireNonNullElse(row.get("name"), ""));
-        if (name.contains(":") || !name.equals(name.strip())) {
-            throw new BadInput("name", name, "a name with no colon, and no space at either end");
-        }
-        return name;
+        return Names.tokenName("name", Objects.requireNonNullElse(row.get("name"), ""));
     }
 
     private static Grant.Role role(JsonRow row) {

@@ -25,6 +25,7 @@ final class Views {
             json.writeStringProperty("decision", row.decision().label());
             Json.strings(json, "reasons", row.reasons(), Reason::label);
             Json.strings(json, "weak_reasons", row.weakReasons(), Reason::label);
+            Json.strings(json, "watched_reasons", row.watchedReasons(), Reason::label);
             json.writeStringProperty("decided_at", Times.format(row.decidedAtMicros()));
             json.writeNumberProperty("rules_version", row.rulesVersion());
         };
@@ -77,6 +78,9 @@ final class Views {
             evidence(alert.evidence()).write(json);
             if (!alert.evidence().weak()) {
                 json.writeStringProperty("case", alert.caseId());
+            }
+            if (alert.watched()) {
+                json.writeBooleanProperty("watched", true);
             }
             json.writeNumberProperty("announced_through", alert.announcedThrough());
             json.writeStringProperty("made_at", Times.format(alert.madeAtMicros()));

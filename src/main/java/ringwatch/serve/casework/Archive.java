@@ -246,7 +246,8 @@ final class Archive {
         var weak = AlertSink.weakOf(facts, shard, position, Long.MAX_VALUE);
         var opened = weak.stream()
                 .filter(alert -> history.hasOpened(alert.number()))
-                .map(alert -> new Indexes.Finding(alert.evidence().kind(), OpenedCases.idOf(alert), alert.number()));
+                .map(alert ->
+                        new Indexes.Finding(alert.evidence().kind(), OpenedCases.idOf(alert), alert.number(), false));
         return new TransferFile(
                 new StoredTransfer(position, payment, row == null ? null : RowSink.rowIn(row)),
                 Stream.concat(findings(shard, position).stream(), opened).toList(),

@@ -26,7 +26,7 @@ final class DueTransfers {
     /**
      * @param decidedBy the latest time of a decision that is due
      * @param through every transfer through this position is decided
-     * @param withoutAlerts weak ones do not count
+     * @param withoutAlerts weak and watched ones do not count
      */
     record Wanted(long decidedBy, long through, boolean withoutAlerts, int most) {}
 
@@ -64,7 +64,7 @@ final class DueTransfers {
                 } else if (row != null
                         && file.isWaiting()
                         && row.timedOut() == byRow
-                        && (!ask.wanted.withoutAlerts || file.strongFindings().isEmpty())) {
+                        && (!ask.wanted.withoutAlerts || !file.hasStoppingFinding())) {
                     items.add(new Due(key, row.id(), position));
                 }
             }

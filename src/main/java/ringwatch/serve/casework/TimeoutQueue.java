@@ -154,7 +154,7 @@ public final class TimeoutQueue {
     }
 
     private static LateCheck checkOf(TransferFile file, long checkedThrough) {
-        if (!file.findings().isEmpty()) {
+        if (!file.unwatchedFindings().isEmpty()) {
             return LateCheck.SUSPECT;
         }
         return file.isBeingChecked(checkedThrough) ? LateCheck.RUNNING : LateCheck.CLEAN;

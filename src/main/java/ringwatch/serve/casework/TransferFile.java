@@ -54,6 +54,16 @@ public record TransferFile(
                 .toList();
     }
 
+    /** A watched one bars no release. */
+    List<Indexes.Finding> unwatchedFindings() {
+        return findings.stream().filter(finding -> !finding.watched()).toList();
+    }
+
+    /** Whether its checks have found what would have stopped it in time. */
+    boolean hasStoppingFinding() {
+        return strongFindings().stream().anyMatch(finding -> !finding.watched());
+    }
+
     boolean hasAlertIn(String caseId) {
         return findings.stream().anyMatch(finding -> finding.caseId().equals(caseId));
     }
@@ -67,7 +77,7 @@ public record TransferFile(
 
     /** The checks of all transfers through the position have ended, and their alerts are stored. */
     boolean isBeingChecked(long checkedThrough) {
-        return findings.isEmpty() && stored.position() > checkedThrough;
+        return unwatchedFindings().isEmpty() && stored.position() > checkedThrough;
     }
 
     public Movement movement() {

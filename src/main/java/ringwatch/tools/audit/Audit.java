@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import ringwatch.base.model.Digests;
 import ringwatch.base.model.Name;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One audit. It fixes how long the feeds are at its start and reads that far, so it may run while transfers arrive. The
@@ -27,7 +28,7 @@ final class Audit {
     private final Lateness lateness = new Lateness();
     private final SecondJudgement secondJudgement;
     private final Effort effort;
-    private final boolean hasOldNames;
+    private final PastRules rules;
     private final Faults incomplete = new Faults();
 
     /** All that is kept of one node's copy of a feed, up to the length that it must have. */
@@ -42,8 +43,8 @@ final class Audit {
         this.nodes = nodes;
         records = nodes.firstEntry().getValue();
         this.effort = effort;
-        this.hasOldNames = hasOldNames;
-        rows = new RowAudit(effort);
+        rules = new PastRules(records, hasOldNames);
+        rows = new RowAudit(effort, rules);
         alerts = new AlertAudit(effort);
         secondJudgement = new SecondJudgement(effort);
     }
@@ -68,7 +69,6 @@ final class Audit {
         findings.addAll(rows.findings(records).toList());
         findings.addAll(alerts.findings(records, rows, totals, forgotten).toList());
         findings.addAll(List.of(lateness.finding(), cases.finding(!forgotten.any()), agreement(contents)));
-        var rules = new PastRules(records, forgotten, hasOldNames);
         findings.addAll(secondJudgement
                 .findings(List.copyOf(nodes.values()), rules, alerts::reasonsOf, totals.settled())
                 .toList());
@@ -122,14 +122,22 @@ final class Audit {
         return new Finding("Every node shows the same feeds", nodes.size() + " nodes", faults);
     }
 
+    /** During an upgrade, some nodes' rows lack a list that is empty on the others. */
+    private static JsonNode asOfAnyRelease(JsonNode item) {
+        return item instanceof ObjectNode row && row.path("watched_reasons").isEmpty()
+                ? row.without("watched_reasons")
+                : item;
+    }
+
     private static Contents read(Records node, String name, long skipped, long through, Consumer<JsonNode> reader) {
         long length = Math.max(0, through - skipped);
         var digest = Digests.sha256();
         var feed = new Feed(node.client(), name).skip(skipped);
         long found = feed.read(length, item -> {
             // A case gains alerts between two readings, so only its id has to be the same.
-            digest.update(
-                    (name.equals("cases") ? item.path("id") : item).toString().getBytes(UTF_8));
+            digest.update((name.equals("cases") ? item.path("id") : asOfAnyRelease(item))
+                    .toString()
+                    .getBytes(UTF_8));
             reader.accept(item);
         });
         return new Contents(

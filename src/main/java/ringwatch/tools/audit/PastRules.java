@@ -4,53 +4,69 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.ReasonRules;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Rules.Field;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The settings that decide whether a reason holds, by the version of the rules that a row names, as far as the API shows them. */
+/** The rules by the version that a row names, as far as the API shows them. For one thread. */
 final class PastRules {
-    private static final int MAX_CHANGES = 100_000;
-    private static final List<String> FIELDS =
-            List.of(Field.RING_WINDOW, Field.FLOW_WINDOW, Field.FLOW_MIN_LEGS, Field.RING_SKIPS_EXEMPT).stream()
-                    .map(Field::label)
-                    .toList();
+    /** Those that decide whether a reason holds. */
+    private static final List<String> FIELDS = List.of(
+            Field.RING_WINDOW.label(),
+            Field.FLOW_WINDOW.label(),
+            Field.FLOW_MIN_LEGS.label(),
+            Field.RING_SKIPS_EXEMPT.label());
 
-    private final Map<Long, ObjectNode> byVersion = new HashMap<>();
-    private long firstChange = Long.MAX_VALUE;
-    private final boolean hasOldNames;
+    /** The same for the reasons that can be off. A cluster in format 5 has them all off, and takes none of these. */
+    private static final List<String> FURTHER_FIELDS =
+            List.of(ReasonRules.ACTIONS, ReasonRules.BANKS, Field.PASS_MIN.label(), Field.PASS_WINDOW.label());
 
-    /** The feed of changes is whole unless a retention has cut it, or the cluster is older than it, as one with old names is. */
-    PastRules(Records records, Forgotten forgotten, boolean hasOldNames) {
-        this.hasOldNames = hasOldNames;
-        var settings = JsonMapper.shared()
-                .createObjectNode()
-                .putNull(Field.RING_WINDOW.label())
-                .putNull(Field.FLOW_WINDOW.label())
-                .put(Field.FLOW_MIN_LEGS.label(), 2)
-                .put(Field.RING_SKIPS_EXEMPT.label(), false);
-        byVersion.put(0L, settings.deepCopy());
-        var present = records.get("/v1/rules");
-        boolean replays =
-                !forgotten.any() && !hasOldNames && present.required("version").asLong() > 0;
-        new Feed(records.client(), "changes").read(replays ? MAX_CHANGES : 1, change -> {
-            long position = change.required("position").asLong();
-            firstChange = Math.min(firstChange, position);
-            if (replays && change.required("kind").asString().equals("rules")) {
-                settings.setAll(only(change.required("what")));
-                byVersion.put(position, settings.deepCopy());
-            }
+    private record Version(JsonNode json, Rules rules) {}
+
+    private final Records records;
+    private final Map<Long, Optional<Version>> byVersion = new HashMap<>();
+    private final Rules present;
+
+    /** Rows through it are from before accounts were respelt, and their transfers have since moved between accounts. */
+    private long respeltThrough;
+
+    PastRules(Records records, boolean hasOldNames) {
+        this.records = records;
+        this.present = records.rules();
+        if (hasOldNames) {
+            respeltThrough = Long.MAX_VALUE;
+            new Feed(records.client(), "changes")
+                    .read(
+                            1,
+                            change ->
+                                    respeltThrough = change.required("position").asLong());
+        }
+    }
+
+    /** A version that is not on record is older than any setting of what a reason does. */
+    Rules of(long version) {
+        return find(version).map(Version::rules).orElse(Rules.DEFAULT);
+    }
+
+    /** What a backtest must be given to find the reasons of a row, if that is known. */
+    Optional<ObjectNode> settingsOf(long version, long position) {
+        return find(version).filter(_ -> position > respeltThrough).map(then -> {
+            boolean hasFurther = hasFurtherReasons(then.rules) || hasFurtherReasons(present);
+            var names = Stream.concat(FIELDS.stream(), FURTHER_FIELDS.stream().filter(_ -> hasFurther));
+            return ((ObjectNode) then.json.deepCopy()).retain(names.toList());
         });
-        byVersion.put(present.required("version").asLong(), only(present));
     }
 
-    /** Empty also for a row from before accounts were respelt, whose transfers have since moved between accounts. */
-    Optional<ObjectNode> of(long version, long position) {
-        return Optional.ofNullable(byVersion.get(version)).filter(_ -> !hasOldNames || position > firstChange);
+    private Optional<Version> find(long version) {
+        return byVersion.computeIfAbsent(
+                version, _ -> records.rulesOf(version).map(json -> new Version(json, records.rulesIn(json))));
     }
 
-    private static ObjectNode only(JsonNode rules) {
-        return ((ObjectNode) rules.deepCopy()).retain(FIELDS);
+    private static boolean hasFurtherReasons(Rules rules) {
+        return Reason.CHECKED.stream().filter(Reason::canBeOff).anyMatch(rules.reasonRules()::isOnForAny);
     }
 }

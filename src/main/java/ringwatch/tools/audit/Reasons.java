@@ -20,7 +20,7 @@ public final class Reasons {
         return reasons >>> Short.SIZE;
     }
 
-    /** With the timeout, if there is one. */
+    /** With the watched ones, and the timeout if there is one. */
     public static int strong(int reasons) {
         return reasons & 0xFFFF & ~weak(reasons);
     }
@@ -36,6 +36,9 @@ public final class Reasons {
     public static int of(JsonNode row) {
         int reasons = 0;
         for (var label : row.required("reasons")) {
+            reasons |= bit(ShownAlert.reason(label));
+        }
+        for (var label : row.path("watched_reasons")) {
             reasons |= bit(ShownAlert.reason(label));
         }
         for (var label : row.path("weak_reasons")) {

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import ringwatch.base.input.Amounts;
+import ringwatch.base.input.ReasonRulesJson;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Event;
@@ -52,13 +53,22 @@ public record Records(RingwatchClient client, Currency currency) {
 
     /** A setting that the nodes do not know has no effect. So one client can measure two releases side by side. */
     public Rules rules() {
-        var json = get("/v1/rules");
+        return rulesIn(get("/v1/rules"));
+    }
+
+    /** Empty if they are not on record. */
+    Optional<JsonNode> rulesOf(long version) {
+        return find("/v1/rules?version=" + version);
+    }
+
+    Rules rulesIn(JsonNode json) {
         return Rules.of(json.path("version").asLong(0), field -> {
-            var value = json.path(field.label());
-            return value.isMissingNode()
-                    ? Rules.DEFAULT.get(field)
-                    : RuleValues.parse(field, value.isNull() ? null : value.asString(), currency);
-        });
+                    var value = json.path(field.label());
+                    return value.isMissingNode()
+                            ? Rules.DEFAULT.get(field)
+                            : RuleValues.parse(field, value.isNull() ? null : value.asString(), currency);
+                })
+                .with(ReasonRulesJson.parse(name -> json.optional(name).map(JsonNode::toString), currency));
     }
 
     /** Whether transfers leave the graph, or ever have. */

@@ -9,11 +9,13 @@ import java.util.stream.Stream;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Rules;
 import tools.jackson.databind.JsonNode;
 
 /** Takes every row of the feed of decisions, and remembers each transfer's reasons. */
 final class RowAudit {
-    private static final List<String> FIELDS = List.of("position", "decision", "reasons", "weak_reasons", "decided_at");
+    private static final List<String> FIELDS =
+            List.of("position", "decision", "reasons", "weak_reasons", "watched_reasons", "decided_at");
 
     /** About 80 bytes for each row: the one part of an audit that grows with the cluster's age. */
     final Object2IntMap<Name> reasons = new Object2IntOpenHashMap<>();
@@ -23,9 +25,11 @@ final class RowAudit {
     private final Faults malformed = new Faults();
     private final Sample<JsonNode> sample;
     private final Effort effort;
+    private final PastRules rules;
     private long rows;
 
-    RowAudit(Effort effort) {
+    RowAudit(Effort effort, PastRules rules) {
+        this.rules = rules;
         this.effort = effort;
         sample = new Sample<>(effort.items());
     }
@@ -36,17 +40,10 @@ final class RowAudit {
         repeated.unless(!reasons.containsKey(id), () -> "transfer " + id + " has two rows");
         repeated.unless(positions.add(position), () -> "position " + position + " has two rows");
         int bits = Reasons.of(row);
-        malformed.unless(
-                isWellFormed(
-                        row,
-                        new Row(
-                                id,
-                                position,
-                                Reasons.list(Reasons.strong(bits)),
-                                0,
-                                0,
-                                Reasons.list(Reasons.weak(bits)))),
-                () -> "the row " + row + " contradicts itself");
+        var judgedBy = rules.of(row.path("rules_version").asLong(0));
+        var due = Row.under(
+                judgedBy, id, position, Reasons.list(Reasons.strong(bits)), Reasons.list(Reasons.weak(bits)), 0);
+        malformed.unless(isWellFormed(row, due, judgedBy), () -> "the row " + row + " contradicts itself or its rules");
         reasons.put(id, bits);
         sample.offer(row);
         rows++;
@@ -71,16 +68,18 @@ final class RowAudit {
                 Finding.ofSome("Rows agree with lookups", compared, rows, "rows", differing));
     }
 
-    private static boolean isWellFormed(JsonNode json, Row row) {
+    private static boolean isWellFormed(JsonNode json, Row row, Rules rules) {
         int bits = Reasons.of(json);
         return listed(json, "reasons").equals(row.reasons())
                 && listed(json, "weak_reasons").equals(row.weakReasons())
                 && json.required("decision").asString().equals(row.decision().label())
-                && row.weakReasons().stream().allMatch(Reason::isGraded)
+                && listed(json, "watched_reasons").equals(row.watchedReasons())
+                && row.weakReasons().stream()
+                        .allMatch(reason -> reason.isGraded() || rules.floorMinor(reason, row.id()) > 0)
                 && !(Reasons.has(bits, Reason.MULE) && Reasons.has(bits, Reason.NEAR_MULE));
     }
 
     private static List<Reason> listed(JsonNode row, String field) {
-        return row.required(field).valueStream().map(ShownAlert::reason).toList();
+        return row.path(field).valueStream().map(ShownAlert::reason).toList();
     }
 }

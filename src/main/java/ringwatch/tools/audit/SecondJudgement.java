@@ -59,7 +59,7 @@ final class SecondJudgement {
     Stream<Finding> findings(List<Records> nodes, PastRules rules, ToIntFunction<Name> alerted, boolean settled) {
         var subjects = newest.stream()
                 .filter(row -> settled || !Reasons.has(row.reasons, Reason.TIMEOUT))
-                .flatMap(row -> rules.of(row.rulesVersion, row.position).stream()
+                .flatMap(row -> rules.settingsOf(row.rulesVersion, row.position).stream()
                         .map(settings ->
                                 new Subject(row.id, row.position, row.reasons | alerted.applyAsInt(row.id), settings)))
                 .toList();

@@ -4,13 +4,16 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import ringwatch.base.model.Reason;
 import ringwatch.tools.backtest.Causes.Cause;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** What a backtest found, with its {@code top} accounts and identifiers, as a table or as JSON. */
 record Report(Selection selection, Tally tally, int top) {
     private static final String ROW = "%-40s %18s %18s";
+    private static final String NONE = "none";
 
     List<String> lines() {
         var lines = new ArrayList<String>();
@@ -31,10 +35,20 @@ record Report(Selection selection, Tally tally, int top) {
         section(
                 lines,
                 "Rules",
-                tally.rules(Side.IN_FORCE).propertyNames().stream()
-                        .map(field -> row(field, side -> setting(side, field))));
+                Stream.of(Side.values())
+                        .flatMap(side -> settings(side).keySet().stream())
+                        .distinct()
+                        .map(field -> row(field, side -> settings(side).getOrDefault(field, NONE))));
         section(lines, "Decisions", Tally.DECISIONS.stream().map(this::rateRow));
         section(lines, "Reasons", Tally.REASONS.stream().map(this::rateRow));
+        section(
+                lines,
+                "Watched reasons",
+                Tally.REASONS.stream()
+                        .filter(reason ->
+                                Stream.of(Side.values()).anyMatch(side -> tally.count(side, Tally.watched(reason)) > 0))
+                        .map(reason -> row(
+                                reason, side -> share(tally.count(side, Tally.watched(reason)), tally.transfers()))));
         section(
                 lines,
                 "Weak reasons",
@@ -80,6 +94,11 @@ record Report(Selection selection, Tally tally, int top) {
                     Tally.REASONS,
                     label -> tally.count(side, Tally.weak(label)),
                     tally.transfers());
+            putRates(
+                    part.putObject("watched_reasons"),
+                    Tally.REASONS,
+                    label -> tally.count(side, Tally.watched(label)),
+                    tally.transfers());
             putRates(part, BusyAccounts.MEASURES, label -> tally.busy.count(side, label), tally.busy.accounts());
         }
         putCauses(json.putArray("accounts"), tally.accounts);
@@ -106,9 +125,19 @@ record Report(Selection selection, Tally tally, int top) {
         }
     }
 
-    private String setting(Side side, String field) {
-        var value = tally.rules(side).required(field);
-        return value.isNull() ? "none" : value.asString();
+    /** Each value by its path, such as {@code actions.ring}. */
+    private Map<String, String> settings(Side side) {
+        var all = new LinkedHashMap<String, String>();
+        tally.rules(side).forEachEntry((name, value) -> addSettings(name, value, all));
+        return all;
+    }
+
+    private static void addSettings(String path, JsonNode value, Map<String, String> into) {
+        if (value.isObject()) {
+            value.forEachEntry((name, inner) -> addSettings(path + "." + name, inner, into));
+        } else {
+            into.put(path, value.isNull() ? NONE : value.asString());
+        }
     }
 
     static String share(long count, long whole) {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import ringwatch.base.model.Decision;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Reason;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -20,7 +21,7 @@ final class Tally {
     /** Held, or sent to review. */
     static final String STOPPED = "stopped";
 
-    /** Approved, with a weak alert. */
+    /** Approved, with a weak or watched alert. */
     static final String ONLY_WEAK = "only_weak";
 
     static final List<String> DECISIONS =
@@ -49,6 +50,11 @@ final class Tally {
     /** The label under which a reason's weak findings are counted. */
     static String weak(String reason) {
         return "weak " + reason;
+    }
+
+    /** The label under which a reason's strong findings are counted where it is only watched. */
+    static String watched(String reason) {
+        return "watched " + reason;
     }
 
     static boolean isFinished(JsonNode item) {
@@ -116,10 +122,11 @@ final class Tally {
             if (finding.required("strength").asString().equals("weak")) {
                 countOne(side, weak(reason.label()));
             } else {
-                decision = reason.usualEffect().decision().compareTo(decision) > 0
-                        ? reason.usualEffect().decision()
-                        : decision;
-                countOne(side, reason.label());
+                var action =
+                        finding.path("action").asString(reason.usualEffect().label());
+                var effect = Effect.valueOf(action.toUpperCase(Locale.ROOT));
+                decision = effect.decision().compareTo(decision) > 0 ? effect.decision() : decision;
+                countOne(side, effect == Effect.WATCH ? watched(reason.label()) : reason.label());
                 names(finding.required("accounts")).forEach(name -> accounts.add(name, side, reason));
                 names(finding.path("links")).forEach(name -> identifiers.add(name, side, reason));
             }

@@ -21,7 +21,7 @@ record Bookmark(
         Map<String, Mark> feeds,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String backfillThrough) {
     private static final int FIRST_FORMAT = 1;
-    static final int FORMAT = 4;
+    static final int FORMAT = 5;
 
     /** {@link CaseCursor#rest} is the fingerprint in a mark of its own, which an exporter of 0.2.0 keeps and ignores. */
     private static final String OPENED_CASES = "opened-cases";

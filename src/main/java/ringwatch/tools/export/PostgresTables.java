@@ -41,25 +41,30 @@ final class PostgresTables {
                 position bigint PRIMARY KEY, changed_at timestamptz NOT NULL, who text NOT NULL, token_id text,
                 approved_by text, kind text NOT NULL, what jsonb NOT NULL)""";
 
+    private static final String ADD_WATCHED = "ALTER TABLE decisions ADD watched_reasons text[] NOT NULL DEFAULT '{}'";
+
     /** A node that is yet to be upgraded names no strength, and all its findings are strong. */
     private static final String INSERT_DECISIONS = """
             INSERT INTO decisions (
                 id, position, decision, reasons, decided_at, rules_version, payer, payee, amount, currency, time,
-                weak_reasons)
+                weak_reasons, watched_reasons)
             SELECT id, position, decision, reasons, decided_at, rules_version, payer, payee, amount, currency, time,
-                coalesce(weak_reasons, '{}')
+                coalesce(weak_reasons, '{}'), coalesce(watched_reasons, '{}')
             FROM json_to_recordset(current_setting('%s')::json) AS item(
                 id text, position bigint, decision text, reasons text[], decided_at timestamptz, rules_version bigint,
-                payer text, payee text, amount numeric, currency text, time timestamptz, weak_reasons text[])""";
+                payer text, payee text, amount numeric, currency text, time timestamptz, weak_reasons text[],
+                watched_reasons text[])""";
 
     private static final String FILL_DECISIONS = """
-            UPDATE decisions SET (payer, payee, amount, currency, time, weak_reasons)
-                = (item.payer, item.payee, item.amount, item.currency, item.time, coalesce(item.weak_reasons, '{}'))
+            UPDATE decisions SET (payer, payee, amount, currency, time, weak_reasons, watched_reasons)
+                = (item.payer, item.payee, item.amount, item.currency, item.time, coalesce(item.weak_reasons, '{}'),
+                    coalesce(item.watched_reasons, '{}'))
             FROM json_to_recordset(current_setting('%s')::json) AS item(
                 id text, position bigint, payer text, payee text, amount numeric, currency text, time timestamptz,
-                weak_reasons text[])
+                weak_reasons text[], watched_reasons text[])
             WHERE decisions.id = item.id AND decisions.position = item.position
-                AND (decisions.payer IS NULL OR decisions.weak_reasons <> item.weak_reasons)""";
+                AND (decisions.payer IS NULL OR decisions.weak_reasons <> item.weak_reasons
+                    OR decisions.watched_reasons <> item.watched_reasons)""";
 
     private static final String INSERT_RESOLUTIONS = """
             INSERT INTO resolutions (id, position, action, resolved_by, why, resolved_at, approved_by)
@@ -95,7 +100,7 @@ final class PostgresTables {
 
     /** New tables begin in the first format too. No step rewrites a row, so the lock is brief. */
     static List<String> upgradesFrom(int format) {
-        return List.of(ADD_TRANSFERS, ADD_STRENGTH, ADD_OUTCOMES).subList(format - 1, Bookmark.FORMAT - 1);
+        return List.of(ADD_TRANSFERS, ADD_STRENGTH, ADD_OUTCOMES, ADD_WATCHED).subList(format - 1, Bookmark.FORMAT - 1);
     }
 
     static String insertInto(Feed feed) {

@@ -13,14 +13,21 @@ import java.util.Locale;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.input.ImportChunk;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.ReasonRules;
+import ringwatch.base.model.ReasonRules.Bank;
+import ringwatch.base.model.ReasonRules.Does;
+import ringwatch.base.model.ReasonRules.Floor;
 import ringwatch.base.model.Rules;
 import ringwatch.base.wire.Codec;
 import ringwatch.pipeline.ingest.Receipt;
@@ -98,6 +105,47 @@ class CallsTest {
 
         assertThat(statuses).hasSize(5000).startsWith(200).contains(504).endsWith(429);
         assertThat(node.saved).hasSize(statuses.indexOf(429));
+    }
+
+    @Test
+    void aChangeOfWhatReasonsDoHasOnlyWhatItGives() {
+        admin.post("/v1/rules", "{'actions':{'reported':'off','ring':'watch','mule':null}}")
+                .ok();
+        admin.post(
+                        "/v1/rules",
+                        "{'min_amounts':null,'banks':{'b':{'min_amounts':{'mule':1e2}},'a':{'actions':{'ring':'review'}}}}")
+                .ok();
+
+        assertThat(node.saved)
+                .map(saved -> ((Event.RulesChanged) saved).values().reasonRules())
+                .containsExactly(
+                        ReasonRules.of(
+                                List.of(new Does(Reason.RING, Effect.WATCH), new Does(Reason.REPORTED, Effect.OFF))),
+                        new ReasonRules(
+                                List.of(),
+                                List.of(),
+                                List.of(
+                                        new Bank("a", List.of(new Does(Reason.RING, Effect.REVIEW)), List.of()),
+                                        new Bank("b", List.of(), List.of(new Floor(Reason.MULE, 10_000))))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'actions':{'ring':'off'}                        | actions.ring:
+            'actions':{'timeout':'watch'}                   | actions:
+            'actions':{'ring':'hold','ring':'watch'}        | actions:
+            'actions':['ring']                              | actions:
+            'min_amounts':{'ring':0}                        | min_amounts.ring:
+            'min_amounts':{'ring':1e999999999}              | min_amounts.ring:
+            'min_amounts':{'ring':10.000}                   | min_amounts.ring:
+            'banks':{'a:b':{}}                              | banks:
+            'banks':{'a':{'policy':'strict'}}               | banks.a:
+            'banks':{'a':{'actions':{'mule':'off'}}}        | banks.a.actions.mule:
+            """)
+    void aMistakeInWhatReasonsDoIsNamedAndSavesNothing(String member, String field) {
+        admin.post("/v1/rules", "{" + member + "}").isProblem(400, field);
+
+        assertThat(node.saved).isEmpty();
     }
 
     @Test

@@ -45,7 +45,7 @@ class TransfersTest {
     void eachOutcomeHasItsStatus() {
         outcomesFollowIds();
         assertThat(admin.submit(transfer("held")).ok()).isEqualTo(tree("""
-                {'id':'held','position':5,'decision':'hold','reasons':['ring','mule'],'weak_reasons':[],
+                {'id':'held','position':5,'decision':'hold','reasons':['ring','mule'],'weak_reasons':[],'watched_reasons':[],
                  'decided_at':'1970-01-01T00:00:00.000000Z','rules_version':3}"""));
         var waiting = admin.submit(transfer("waiting"));
         assertThat(waiting.status()).isEqualTo(202);

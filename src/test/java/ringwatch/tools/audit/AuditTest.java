@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.json.JsonMapper;
 
 final class AuditTest {
     private final CannedRecords records = new CannedRecords();
@@ -109,14 +107,20 @@ final class AuditTest {
         missTheRing();
         records.holding.remove(3);
         records.rows.forEach(row -> row.put("rules_version", 1));
-        records.changes.add(JsonMapper.shared()
-                .valueToTree(Map.of("position", 1, "kind", "rules", "what", Map.of("ring_window", window))));
+        records.pastRules.put("1", records.rules.deepCopy().put("version", 1).put("ring_window", window));
         records.rules.put("version", 9);
 
         var audit = audit();
 
         assertThat(audit.status()).as(audit.text()).isEqualTo(status);
         assertThat(audit.text()).contains("No ring of live transfers was missed (5 of 5 rows)");
+    }
+
+    @Test
+    void aRowIsHeldToWhatItsReasonsDidAtTheTime() throws IOException {
+        records.rules.putObject("actions").put("ring", "watch");
+
+        assertFails("contradicts itself or its rules");
     }
 
     @Test

@@ -29,7 +29,7 @@ final class CannedRecords {
     long announcedThrough = 5;
     long forgottenThrough;
     final ObjectNode rules = JSON.createObjectNode().put("version", 0).putNull("ring_window");
-    final List<ObjectNode> changes = new ArrayList<>();
+    final Map<String, ObjectNode> pastRules = new HashMap<>();
 
     /** What a backtest finds, by position. */
     final Map<Integer, String> holding = new HashMap<>(Map.of(3, "ring", 4, "near_mule", 5, "high_risk_flow"));
@@ -61,8 +61,7 @@ final class CannedRecords {
             return;
         }
         Object body = switch (request.path()) {
-            case "/v1/rules" -> rules;
-            case "/v1/changes" -> page(request, changes);
+            case "/v1/rules" -> pastRules.getOrDefault(request.getParam("version", ""), rules);
             case "/readyz", "/healthz" -> "ok";
             case "/v1/totals" -> totals;
             case "/v1/retention" ->

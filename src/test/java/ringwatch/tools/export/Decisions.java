@@ -11,7 +11,7 @@ final class Decisions {
     static Page after(long cursor, int count) {
         var items = LongStream.rangeClosed(cursor + 1, cursor + count)
                 .mapToObj(number -> JsonMapper.shared().readTree("""
-                        {"id":"T%1$d","position":%1$d,"decision":"approve","reasons":[],"weak_reasons":[],
+                        {"id":"T%1$d","position":%1$d,"decision":"approve","reasons":[],"weak_reasons":[],"watched_reasons":[],
                          "decided_at":"2027-01-05T10:00:00.000001Z","rules_version":0}""".formatted(number)))
                 .toList();
         return new Page(Feed.DECISIONS, Long.toString(cursor), items, Long.toString(cursor + count));

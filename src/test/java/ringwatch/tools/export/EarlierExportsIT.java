@@ -122,7 +122,8 @@ class EarlierExportsIT {
 
     private static List<ObjectNode> commonPartOf(List<JsonNode> items) {
         return items.stream()
-                .map(item -> ((ObjectNode) item).remove(List.of("weak_reasons", "strength", "alerts")))
+                .map(item ->
+                        ((ObjectNode) item).remove(List.of("weak_reasons", "watched_reasons", "strength", "alerts")))
                 .toList();
     }
 
