@@ -138,8 +138,7 @@ public final class ChangeRequest {
                 .toList();
         // A second name is shown the standing, and answers for it.
         if (!loosening.isEmpty() && !service.rules().hasSecondApprovals()) {
-            return service.casework()
-                    .loosenedBy(loosening)
+            return service.loosenedBy(loosening)
                     .thenComposeAsync(
                             found -> found instanceof Read.Found<Map<Event.Flagged, AccountStanding>>(var standings)
                                     ? offerUnwarned(premise, standings, from, to, triesLeft)

@@ -1,9 +1,11 @@
 package ringwatch.serve;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import ringwatch.base.config.FolderSecrets;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.TextRule;
@@ -13,6 +15,7 @@ import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.backtest.Backtests;
+import ringwatch.serve.casework.AccountStanding;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.metrics.Outlook;
@@ -34,6 +37,10 @@ public interface Service {
 
     default CompletableFuture<Read<Boolean>> isExpiryPaused() {
         return casework().isExpiryPaused();
+    }
+
+    default CompletableFuture<Read<Map<Event.Flagged, AccountStanding>>> loosenedBy(List<Event.Flagged> rows) {
+        return casework().loosenedBy(rows);
     }
 
     Backtests backtests();

@@ -50,6 +50,7 @@ import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Controls;
 import ringwatch.serve.Service;
 import ringwatch.serve.backtest.Backtests;
+import ringwatch.serve.casework.AccountStanding;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.OutcomeHistory;
@@ -148,6 +149,11 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public CompletableFuture<Read<Boolean>> isExpiryPaused() {
         return found(false);
+    }
+
+    @Override
+    public CompletableFuture<Read<Map<Event.Flagged, AccountStanding>>> loosenedBy(List<Event.Flagged> rows) {
+        return found(Map.of());
     }
 
     @Override
