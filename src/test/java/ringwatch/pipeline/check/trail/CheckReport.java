@@ -54,7 +54,7 @@ final class CheckReport {
         print(
                 "ring, none in one round",
                 only(one -> one.check == Reason.RING && one.meter.probes <= 3 && one.finding.equals("none")));
-        for (double share : new double[] {0.01, 0.001, 0.0001}) {
+        for (double share : new double[] {0.01, 0.003, 0.001}) {
             printTail("slowest", share, Outcome::millis);
             printTail("most rounds", share, Outcome::rounds);
         }
@@ -83,6 +83,7 @@ final class CheckReport {
         row("rounds", some, all -> last(all, Outcome::rounds).rounds);
         row("questions", some, sum(meter -> meter.questions));
         row("urgent ones", some, sum(meter -> meter.urgentQuestions));
+        row("hedges", some, sum(meter -> meter.hedges));
         row("probes", some, sum(meter -> meter.probes));
         row("edges", some, sum(meter -> meter.edges));
         row("transfers read", some, sum(meter -> meter.transfersRead));

@@ -29,6 +29,7 @@ final class Meter {
     int edges;
     int questions;
     int urgentQuestions;
+    int hedges;
     int transfersRead;
     long wireBytes;
     long allocatedBytes;
@@ -41,13 +42,13 @@ final class Meter {
     String cause = "";
 
     private final ModelledTime time;
-    private final ModelledTime.Luck luck;
+    private final Luck luck;
     private final OneProcessReads.Node node;
 
     /** Its steps take time, which delays nothing else. */
     private double busyUntil;
 
-    Meter(ModelledTime time, ModelledTime.Luck luck, OneProcessReads.Node node) {
+    Meter(ModelledTime time, Luck luck, OneProcessReads.Node node) {
         this.time = time;
         this.luck = luck;
         this.node = node;
@@ -57,9 +58,14 @@ final class Meter {
         return Math.max(time.now(), busyUntil);
     }
 
-    /** The reads of a job that began at this time. */
-    Reads job(double beganAt) {
-        return new Job(beganAt);
+    /** A check's reads, as of the notice that this node had at {@code noticeAt}. */
+    Reads job(double dueAt, double noticeAt) {
+        return new Job(dueAt, noticeAt, true);
+    }
+
+    /** The reads of work that begins at a notice. */
+    Reads background() {
+        return new Job(now() + 110, now(), false);
     }
 
     void at(double at, int roundsBefore, String what, Runnable step) {
@@ -74,18 +80,30 @@ final class Meter {
         });
     }
 
+    /** It follows the courier's rules for urgency and hedges. */
     private final class Job implements Reads {
-        private final double beganAt;
+        private static final double HURRY = Integer.getInteger("hurry", 25);
+        private static final double HEDGE = 28;
+        private static final double EARLY_HEDGE = Integer.getInteger("earlyHedge", 5);
+        private static final double PER_DOUBLING = Integer.getInteger("perDoubling", 0);
+        private static final double PER_ROUND = Integer.getInteger("perRound", 0);
+        private static final boolean NO_NAMES = Boolean.getBoolean("noNames");
 
+        private final double dueAt;
+        private final double noticeAt;
+        private final boolean hasDeadline;
         private boolean isHurried;
+        private int width = 1;
+
+        Job(double dueAt, double noticeAt, boolean hasDeadline) {
+            this.dueAt = dueAt;
+            this.noticeAt = noticeAt;
+            this.hasDeadline = hasDeadline;
+        }
 
         @Override
         public void hurry() {
             isHurried = true;
-        }
-
-        Job(double beganAt) {
-            this.beganAt = beganAt;
         }
 
         @Override
@@ -96,9 +114,8 @@ final class Meter {
             questions++;
             probes += size;
             transfersRead += kind.equals("TransferAt") || kind.equals("LegAt") || kind.equals("Standing") ? 1 : 0;
-            double age = isHurried ? Double.MAX_VALUE : now() - beganAt;
-            urgentQuestions += ModelledTime.isUrgent(age) ? 1 : 0;
-            double due = now() + question.delayNanos() / 1e6 + luck.roundTrip(age, size);
+            double sentAt = now() + question.delayNanos() / 1e6;
+            double due = NO_NAMES && kind.equals("TransferAt") ? sentAt : answeredAt(sentAt, shard % GROUPS, size);
             at(due, rounds + 1, kind, () -> {
                 var answer = node.answer(shard, question, bytes -> wireBytes += bytes);
                 int before = edges;
@@ -110,11 +127,34 @@ final class Meter {
             });
         }
 
+        private double answeredAt(double sentAt, int group, int size) {
+            double slack = sentAt > dueAt ? Double.MAX_VALUE : dueAt - sentAt - (isHurried ? HURRY : 0)
+                    + PER_DOUBLING * Math.log(width) / Math.log(2) - PER_ROUND * rounds;
+            boolean isFree = isHurried && !hasDeadline;
+            boolean isUrgent = isFree || time.urgency.covers(slack);
+            if (isUrgent && !isFree) {
+                time.urgency.spend();
+            }
+            urgentQuestions += isUrgent ? 1 : 0;
+            double firstAt = luck.answeredAt(sentAt, group, isUrgent, noticeAt, size);
+            boolean isPressed = isUrgent && (isFree || time.earlyHedges.covers(slack));
+            double hedgedAt = sentAt + (isPressed ? EARLY_HEDGE : HEDGE);
+            if (firstAt <= luck.running(Luck.ASKER, hedgedAt)) {
+                return firstAt;
+            } else if (isPressed && !isFree) {
+                time.earlyHedges.spend();
+            }
+            hedges++;
+            return Math.min(firstAt, luck.answeredAt(hedgedAt, GROUPS + group, true, noticeAt, size));
+        }
+
         @Override
         public <A> void askGroups(int[] shards, Function<int[], Question<A>> question, BiConsumer<int[], A> then) {
             var groups = new int[shards.length];
             Arrays.setAll(groups, item -> shards[item] % GROUPS);
+            width = (int) Arrays.stream(groups).distinct().count();
             Reads.super.askGroups(groups, question, then);
+            width = 1;
         }
 
         @Override

@@ -21,6 +21,7 @@ import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.LogTail;
 import ringwatch.pipeline.check.OneProcessReads;
 import ringwatch.pipeline.check.RecentLegs;
+import ringwatch.pipeline.check.Timeline;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.check.lists.CachingNode;
@@ -29,7 +30,6 @@ import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.CheckReport.Outcome;
-import ringwatch.pipeline.check.trail.ModelledTime.Luck;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.tools.generate.Meridian;
 import ringwatch.tools.generate.Part;
@@ -44,6 +44,8 @@ public final class SearchBenchmark {
     private static final int PER_MILLI = Integer.getInteger("rate", 60_000) / 1000;
     private static final boolean HEAD_START = !Boolean.getBoolean("noHeadStart");
     private static final int ENTRY_MILLIS = 4;
+    private static final double ADMIT_MILLIS = 3.6;
+    private static final double BASE_AGE_MILLIS = 25;
 
     /** About what the nine hubs' lists take. A larger cache would hold more of a small graph than a node can of a full one. */
     private static final long CACHE_BYTES = Long.getLong("cacheMegabytes", 400) << 20;
@@ -61,7 +63,7 @@ public final class SearchBenchmark {
             new Event.Live(new Transfer(Name.of("A"), Name.of("A"), Name.of("A"), 1, 1, false, null));
 
     private final MeridianGraph graph;
-    private final ModelledTime time = new ModelledTime();
+    private final ModelledTime time = new ModelledTime((double) PER_MILLI / NODES);
     private final OneProcessReads.Node node = new OneProcessReads.Node();
     private final Policy policy;
     private final Checks checks;
@@ -136,7 +138,7 @@ public final class SearchBenchmark {
         var events = graph.saveLive(ENTRY_MILLIS * PER_MILLI);
         long through = graph.announced();
         savedAt += ENTRY_MILLIS;
-        announcedAt = Math.max(announcedAt, savedAt + new Luck(-first).tripThroughLog());
+        announcedAt = Math.max(announcedAt, savedAt + new Luck(-first, savedAt).tripThroughLog());
         time.at(savedAt, () -> save(first, through, events));
         time.at(announcedAt, () -> announce(through, events));
         for (var saved : events) {
@@ -165,9 +167,9 @@ public final class SearchBenchmark {
 
     private void announce(long through, List<Saved> events) {
         Consumer<Consumer<Reads>> background = work -> {
-            var meter = new Meter(time, new Luck(Double.doubleToLongBits(time.now())), node);
+            var meter = new Meter(time, new Luck(Double.doubleToLongBits(time.now()), time.now()), node);
             stage.addBackground(meter);
-            time.at(time.now(), () -> work.accept(meter.job(time.now())));
+            time.at(time.now(), () -> work.accept(meter.background()));
         };
         checks.all().forEach(check -> check.onNotice(through, events, background));
         checks.all().forEach(check -> check.onAnnounced(through, events, background));
@@ -179,8 +181,8 @@ public final class SearchBenchmark {
 
     private void planChecks(Saved saved, long base, CheckReport report) {
         var subject = new Subject(saved.position(), ((Event.Live) saved.event()).transfer(), policy);
-        var luck = new Luck(saved.position());
-        double arrivedAt = savedAt - 1 - luck.tripThroughLog();
+        var luck = new Luck(saved.position(), savedAt - LEAD_MILLIS);
+        double arrivedAt = savedAt - ADMIT_MILLIS - luck.tripThroughLog();
         var outcomes = new ArrayList<Outcome>();
         checks.byReason().forEach((reason, check) -> {
             var meter = new Meter(time, luck, node);
@@ -196,12 +198,13 @@ public final class SearchBenchmark {
     private void plan(
             Check check, Subject subject, long base, double arrivedAt, Meter meter, Consumer<Optional<Evidence>> done) {
         var atBase = new Subject(base, subject.transfer(), policy);
-        var unsaved = meter.job(arrivedAt);
-        var early = meter.job(savedAt);
-        var announced = meter.job(announcedAt);
+        double dueAt = arrivedAt + Timeline.BUDGET_NANOS / 1e6;
+        var unsaved = meter.job(dueAt, arrivedAt - BASE_AGE_MILLIS);
+        var early = meter.job(dueAt, arrivedAt - BASE_AGE_MILLIS);
+        var announced = meter.job(dueAt, announcedAt);
         var start = new HeadStart[1];
         if (HEAD_START && tail.reaches(base)) {
-            meter.at(arrivedAt, 0, "arrival", () -> start[0] = check.headStart(atBase, unsaved));
+            meter.at(arrivedAt + ADMIT_MILLIS, 0, "arrival", () -> start[0] = check.headStart(atBase, unsaved));
         }
         meter.at(savedAt, 1, "saving", () -> {
             if (start[0] != null) {
