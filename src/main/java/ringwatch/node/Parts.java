@@ -1,5 +1,6 @@
 package ringwatch.node;
 
+import ringwatch.pipeline.check.mule.ComingNeighbours;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -234,7 +235,11 @@ final class Parts {
         var helpers = new Helpers(id, () -> ledger.placement().checkers(), presence::canCheck);
         headStarts = new HeadStarts(front, ledger, worker, new LogTail(keys));
         dispatcher = new Dispatcher(front, id, worker, headStarts, helpers, recorder, stages, deadline);
-        outbox.setOwner(dispatcher);
+        var comingNeighbours = new ComingNeighbours(front, mesh, ledger, mules.filters());
+        outbox.setOwner((transfers, deadlineNanos) -> {
+            comingNeighbours.onSent(transfers);
+            return dispatcher.onSent(transfers, deadlineNanos);
+        });
         worker.setListener(dispatcher);
         takeover = new Takeover(id, ledger, presence, worker, deadline, front.nowNanos());
         clock = new ClusterClock(machine::wallMicros, () -> ledger.placement().seats());

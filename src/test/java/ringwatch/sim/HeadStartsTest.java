@@ -5,6 +5,13 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Event;
+import java.util.List;
+import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
@@ -26,5 +33,36 @@ class HeadStartsTest {
         assertThat(cluster.decide(cluster.hosts.getLast(), ring.closingLeg()).reasons())
                 .containsExactly(Reason.RING);
         cluster.healAndCheck();
+    }
+
+    /** Every node reads four links in a row. Begun when the mule's transfer is saved, that would hold the next transfer up for too long. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aMulesNewNeighbourTimesNoStrangerOutOnASlowNetwork(long seed) {
+        var cluster = SimulatedCluster.withSeed(seed, TWELVE_NODES);
+        var events = new ArrayList<Event>(List.of(new Event.Flagged(Name.of("MULE"), Flag.MULE, false)));
+        for (var account : List.of("NEW", "PAL")) {
+            events.add(new Event.Account(Name.of(account), Name.of("owner of " + account), null, null));
+            events.add(new Event.Identifier(Name.of("owner of " + account), Name.of("device:shared"), false));
+        }
+        cluster.clients.save(cluster.leader(), null, events);
+        cluster.runUntil("they are saved", cluster.clients::areIdle);
+        cluster.save(List.of(transfer("SOME", "OTHER")));
+        cluster.hosts.forEach(host -> cluster.faults.slowNetwork(host, Nanos.millis(13)));
+        cluster.runFor(ofSeconds(2));
+
+        var bystander = transfer("BUYER", "SHOP");
+        cluster.clients.submitOnce(cluster.hosts.getLast(), List.of(transfer("MULE", "NEW"), bystander), _ -> {});
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(cluster.rows())
+                .filteredOn(row -> row.id().equals(bystander.id()))
+                .extracting(Row::timedOut)
+                .containsExactly(false);
+        cluster.healAndCheck();
+    }
+
+    private static Transfer transfer(String payer, String payee) {
+        return new Transfer(Name.of(payer + " pays " + payee), Name.of(payer), Name.of(payee), 100, 1, false, null);
     }
 }

@@ -1,5 +1,7 @@
 package ringwatch.pipeline.check.mule.filter;
 
+import ringwatch.base.model.Transfer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -136,12 +138,28 @@ public final class Filters {
         }
     }
 
+    /** The accounts that these transfers would make neighbours of a mule, and whose links would then have to be read. */
+    public List<Name> newNeighboursIn(List<Transfer> transfers) {
+        var accounts = new ArrayList<Name>(0);
+        for (var transfer : transfers) {
+            addIfNewNeighbour(transfer.payer(), transfer.payee(), accounts);
+            addIfNewNeighbour(transfer.payee(), transfer.payer(), accounts);
+        }
+        return accounts;
+    }
+
+    /** Begins to read their links. It changes nothing but speed. */
+    public void expectNeighbours(List<Name> accounts) {
+        accounts.forEach(account -> readAhead(Level.NEIGHBOUR, account));
+    }
+
     public synchronized void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         notices.background = background;
         if (start < 0) {
             begin(through);
         }
         take(through, events);
+        notices.onTaken();
         if (tape != null) {
             tape.add(through, events);
             tape = isWarm() ? null : tape;
@@ -310,24 +328,30 @@ public final class Filters {
 
     private void prefetch(Saved saved) {
         if (saved.event() instanceof Event.Live live) {
-            prefetch(live.transfer().payer(), live.transfer().payee());
-            prefetch(live.transfer().payee(), live.transfer().payer());
+            expectNeighbours(newNeighboursIn(List.of(live.transfer())));
         } else if (saved.event() instanceof Event.Flagged(Name mule, Flag flag, boolean remove)
                 && flag == Flag.MULE
-                && !remove
-                && !generations.isEmpty()) {
-            notices.change(() -> generations.context.prefetch().start(generations.newest().graph, Level.MULE, mule));
+                && !remove) {
+            readAhead(Level.MULE, mule);
         }
     }
 
-    private void prefetch(Name mule, Name other) {
+    private void readAhead(Level level, Name account) {
+        notices.change(() -> {
+            if (!generations.isEmpty()) {
+                generations.context.prefetch().start(generations.newest().graph, level, account);
+            }
+        });
+    }
+
+    private void addIfNewNeighbour(Name mule, Name other, List<Name> accounts) {
         if (watches(keys.key(mule))) {
-            notices.change(() -> {
+            synchronized (this) {
                 var filter = generations.newest();
-                if (filter.legs.keepsLegsOf(mule, notices.through)) {
-                    generations.context.prefetch().start(filter.graph, Level.NEIGHBOUR, other);
+                if (filter.legs.keepsLegsOf(mule, notices.through) && !filter.graph.hasLeg(other)) {
+                    accounts.add(other);
                 }
-            });
+            }
         }
     }
 

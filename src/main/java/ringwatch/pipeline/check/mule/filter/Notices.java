@@ -31,8 +31,21 @@ final class Notices {
 
     Consumer<Consumer<Reads>> background = _ -> {};
 
+    /** Reads as of the first notice that had {@link #settledFor} as its last reference. Every writer has seen that, if it is old. */
+    private Consumer<Consumer<Reads>> settled = _ -> {};
+
+    private long settledFor = -1;
+
     Notices(Object lock) {
         this.lock = lock;
+    }
+
+    /** A notice's events have been followed. */
+    void onTaken() {
+        if (isCurrent && settledFor != lastReference) {
+            settledFor = lastReference;
+            settled = background;
+        }
     }
 
     /** No check at or above a position sees the transfers through the one that this returns. */
@@ -57,9 +70,9 @@ final class Notices {
                 reads -> reads.ask(shard, question, answer -> change(() -> then.accept(answer))));
     }
 
-    /** The same, for one of a few quick reads in a row that all checks are about to wait for. */
+    /** The same, for one of a few quick reads in a row that all checks are about to wait for. It may read only reference data. */
     <A> void askInAHurry(int shard, Question<A> question, Consumer<A> then) {
-        send(false, reads -> {
+        (settledFor == lastReference ? settled : background).accept(reads -> {
             reads.hurry();
             reads.ask(shard, question, answer -> change(() -> then.accept(answer)));
         });

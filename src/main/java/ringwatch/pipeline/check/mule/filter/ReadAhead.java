@@ -14,8 +14,8 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.store.reference.Span;
 
 /**
- * Reads the links of a new mule, or of a mule's new neighbour, when the event is saved: one trip through the log before it is
- * announced. Every check above that event needs them, and they take up to four rounds. An answer is kept until an event names its
+ * Reads the links of a new mule, or of a mule's new neighbour, before the event is announced: when it is saved, or when its
+ * transfer arrives at any node. Every check above that event needs them, and they take up to four rounds. An answer is kept until an event names its
  * subject. Used under the lock.
  */
 final class ReadAhead {
