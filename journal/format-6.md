@@ -20,6 +20,8 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `PaymentOutcome.message`, `PaymentOutcome.Kind.RETURN_REJECTED` | A return that is itself rejected | `OutcomeRequest`, `OutcomeRoutes` |
 | `Archives.Note.Remounted`, `Archives.State.forks` | [The original of a clone](a-clone-of-an-archive.md) | `Archiver` |
 | A restore lists the sessions of a backup of format 4 | The feed of changes | `LedgerState.restoredInto`, by the format that the new cluster is made in |
+| `Outcomes.Kind.ONLY_WEAK`, an approval in `Recorded.Timeout` and `SomeAlerts`, the message `Worker.OnlyWeak` | [A row before its weak alerts](stacking-the-small-cures.md) | `Worker` |
+| The message `ComingNeighbours.Arriving` | A mule's new neighbour is read from its transfer's arrival | `ComingNeighbours` |
 
 ## What is planned for it
 

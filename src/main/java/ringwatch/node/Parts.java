@@ -1,6 +1,5 @@
 package ringwatch.node;
 
-import ringwatch.pipeline.check.mule.ComingNeighbours;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +46,7 @@ import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.lists.ListKeeper;
 import ringwatch.pipeline.check.lists.ListQuestions;
 import ringwatch.pipeline.check.mule.ComingFlags;
+import ringwatch.pipeline.check.mule.ComingNeighbours;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.mule.filter.FilterExchange;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
@@ -61,8 +62,13 @@ record BuggyCheck(
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> then) {
+        judge(subject, reads, _ -> {}, then);
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Reason> onWeak, Consumer<Optional<Evidence>> then) {
         toil.run();
-        judge(subject, reads, then, done -> real.judge(subject, reads, done));
+        judgeBy(subject, reads, then, done -> real.judge(subject, reads, observed(subject, onWeak), done));
     }
 
     @Override
@@ -80,19 +86,30 @@ record BuggyCheck(
 
             @Override
             public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> then) {
-                BuggyCheck.this.judge(subject, reads, then, done -> start.judge(subject, reads, done));
+                judge(subject, reads, _ -> {}, then);
+            }
+
+            @Override
+            public void judge(
+                    Subject subject, Reads reads, Consumer<Reason> onWeak, Consumer<Optional<Evidence>> then) {
+                judgeBy(subject, reads, then, done -> start.judge(subject, reads, observed(subject, onWeak), done));
             }
         };
     }
 
-    private void judge(
+    /** Its searches have ended when it has a result, or lacks only a weak finding's evidence. */
+    private <T> Consumer<T> observed(Subject subject, Consumer<T> then) {
+        var seen = then.andThen(_ -> observer.accept(
+                new Seen.CheckEnded(subject.position(), real.getClass().getSimpleName())));
+        return result -> ending.accept(() -> seen.accept(result));
+    }
+
+    private void judgeBy(
             Subject subject,
             Reads reads,
             Consumer<Optional<Evidence>> then,
             Consumer<Consumer<Optional<Evidence>>> work) {
-        var seen = then.andThen(_ -> observer.accept(
-                new Seen.CheckEnded(subject.position(), real.getClass().getSimpleName())));
-        Consumer<Optional<Evidence>> done = found -> ending.accept(() -> seen.accept(found));
+        var done = observed(subject, then);
         var bug = planted.get();
         if (bug == null || !bug.transfer.equals(subject.transfer().id())) {
             work.accept(done);

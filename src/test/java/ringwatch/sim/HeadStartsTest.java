@@ -5,17 +5,17 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ringwatch.base.model.Row;
-import ringwatch.base.model.Transfer;
-import ringwatch.base.model.Name;
-import ringwatch.base.model.Flag;
-import ringwatch.base.model.Event;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
 
 /** Searches use the time that their transfers spend in the log. */
 class HeadStartsTest {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Debts {
     static final byte UNDECIDED = 0;
-    static final byte TIMED_OUT = 1;
+    static final byte HAS_ROW = 1;
     static final byte SETTLED = 2;
 
     /** About a second's entries. */
@@ -27,7 +27,8 @@ final class Debts {
         final BatchId batch;
 
         private final byte[] states;
-        private long[] timedOutMicros = {};
+        private long[] rowMicros = {};
+        private int[] rowBits = {};
         private int owed;
         private int undecided;
 
@@ -51,8 +52,12 @@ final class Debts {
             return states[block.indexOf(position)];
         }
 
-        long timedOutMicros(long position) {
-            return timedOutMicros[block.indexOf(position)];
+        long rowMicros(long position) {
+            return rowMicros[block.indexOf(position)];
+        }
+
+        int rowBits(long position) {
+            return rowBits[block.indexOf(position)];
         }
 
         boolean canTimeOut() {
@@ -60,12 +65,14 @@ final class Debts {
         }
 
         /** It must be undecided. */
-        void timeOut(long position, long atMicros) {
-            if (timedOutMicros.length == 0) {
-                timedOutMicros = new long[states.length];
+        void giveRow(long position, int bits, long atMicros) {
+            if (rowMicros.length == 0) {
+                rowMicros = new long[states.length];
+                rowBits = new int[states.length];
             }
-            timedOutMicros[block.indexOf(position)] = atMicros;
-            states[block.indexOf(position)] = TIMED_OUT;
+            rowBits[block.indexOf(position)] = bits;
+            rowMicros[block.indexOf(position)] = atMicros;
+            states[block.indexOf(position)] = HAS_ROW;
             undecided--;
         }
     }
@@ -201,8 +208,8 @@ final class Debts {
 
     private static Page copyOut(Page page, long position) {
         var single = new Page(Block.of(page.block.subject(position)), page.batch);
-        if (page.state(position) == TIMED_OUT) {
-            single.timeOut(position, page.timedOutMicros(position));
+        if (page.state(position) == HAS_ROW) {
+            single.giveRow(position, page.rowBits(position), page.rowMicros(position));
         }
         return single;
     }

@@ -65,9 +65,10 @@ public record LedgerState(
     public sealed interface Recorded {
         record Nothing() implements Recorded {}
 
+        /** From format 6 the row may be an approval instead, whose weak alerts are still to come. */
         record Timeout(Row row) implements Recorded {}
 
-        /** The row is a timeout, and these reasons have raised their alerts. */
+        /** The same, and these reasons have raised their alerts. */
         record SomeAlerts(Row row, List<Reason> reasons) implements Recorded {}
     }
 

@@ -2,6 +2,7 @@ package ringwatch.cluster.ledger;
 
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
+import java.util.List;
 import java.util.function.ToIntFunction;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Reason;
@@ -32,7 +33,12 @@ public final class Outcomes {
         /** The owner had no verdict by the deadline. */
         TIMED_OUT,
         /** What some checks found while others still run. It raises those alerts, the row is a timeout, and the rest stays owed. */
-        PARTIAL
+        PARTIAL,
+        /**
+         * From format 6: every search had ended before the deadline, with only weak findings. It gives the row, and their alerts stay owed.
+         * It is stored as {@link #TIMED_OUT} with reasons, and has no evidence.
+         */
+        ONLY_WEAK
     }
 
     /** Packs outcomes. */
@@ -45,20 +51,24 @@ public final class Outcomes {
         }
 
         /** A timeout is a verdict with no findings. */
-        @SuppressWarnings("EnumOrdinal") // The order of the kinds is fixed.
         public Writer add(Kind kind, Verdict verdict) {
             int reasons = 0;
             for (var evidence : verdict.findings()) {
                 reasons |= Rows.bitsOf(evidence);
             }
-            out.writeVarLong(verdict.position(), true);
-            out.writeVarInt(reasons << KIND_BITS | kind.ordinal(), true);
+            writeHeader(verdict.position(), kind, reasons);
             for (var evidence : verdict.findings()) {
                 var bytes = EVIDENCE.encode(evidence);
                 out.writeVarInt(evidence.weak() ? NO_SHARD : caseShard.applyAsInt(evidence), false);
                 out.writeVarInt(bytes.length, true);
                 out.writeBytes(bytes);
             }
+            return this;
+        }
+
+        /** There must be a reason. */
+        public Writer addOnlyWeak(long position, List<Reason> reasons) {
+            writeHeader(position, Kind.TIMED_OUT, Rows.bitsOfWeak(reasons));
             return this;
         }
 
@@ -71,6 +81,12 @@ public final class Outcomes {
             var judged = new Proposal.Judged(out.toBytes());
             out.reset();
             return judged;
+        }
+
+        @SuppressWarnings("EnumOrdinal") // The order of the kinds is fixed.
+        private void writeHeader(long position, Kind kind, int rowBits) {
+            out.writeVarLong(position, true);
+            out.writeVarInt(rowBits << KIND_BITS | kind.ordinal(), true);
         }
     }
 
@@ -103,7 +119,7 @@ public final class Outcomes {
         }
         position = in.readVarLong(true);
         header = in.readVarInt(true);
-        reasonsLeft = reasons();
+        reasonsLeft = kind() == Kind.ONLY_WEAK ? 0 : reasons();
         return true;
     }
 
@@ -112,7 +128,8 @@ public final class Outcomes {
     }
 
     public Kind kind() {
-        return KINDS[header & ((1 << KIND_BITS) - 1)];
+        var stored = KINDS[header & ((1 << KIND_BITS) - 1)];
+        return stored == Kind.TIMED_OUT && rowBits() != 0 ? Kind.ONLY_WEAK : stored;
     }
 
     /** Strong or weak, as bits: see {@link Rows#bitOf}. */

@@ -20,7 +20,7 @@ import ringwatch.cluster.ledger.LedgerState.Recorded;
 /**
  * The live transfers whose verdict is not in the log yet, and the rule that gives each exactly one row: a verdict or a
  * timeout, whichever the log has first. A transfer that timed out stays owed, so its alerts still come, each with the
- * first verdict that has its reason.
+ * first verdict that has its reason. So does one whose weak findings are known before their evidence is.
  */
 public final class OwedChecks {
     private static final int TIMEOUT = Rows.bitOf(Reason.TIMEOUT);
@@ -55,9 +55,9 @@ public final class OwedChecks {
             var page = debts.add(Block.of(debt.subject()), debt.batch());
             switch (debt.recorded()) {
                 case Recorded.Nothing _ -> {}
-                case Recorded.Timeout(var row) -> markTimedOut(page, row.position(), row.decidedAtMicros());
+                case Recorded.Timeout(var row) -> restore(page, row);
                 case Recorded.SomeAlerts(var row, var reasons) -> {
-                    markTimedOut(page, row.position(), row.decidedAtMicros());
+                    restore(page, row);
                     alerted.put(row.position(), Rows.bitsOf(reasons));
                 }
             }
@@ -69,7 +69,7 @@ public final class OwedChecks {
         long position = outcome.position();
         return switch (outcome.kind()) {
             case VOUCHED, UNVOUCHED -> !contains(position);
-            case TIMED_OUT -> !isUndecided(position);
+            case TIMED_OUT, ONLY_WEAK -> !isUndecided(position);
             case PARTIAL -> !contains(position) || (outcome.reasons() & ~alerted.get(position)) == 0;
         };
     }
@@ -89,9 +89,9 @@ public final class OwedChecks {
         return Objects.requireNonNull(debts.find(position)).block.subject(position);
     }
 
-    /** The row of a transfer that timed out and is still owed its check. */
-    public Optional<Row> timeoutRow(long position) {
-        return Optional.ofNullable(debts.find(position)).map(page -> timeoutRow(page, position));
+    /** The row of a transfer that is still owed its check. */
+    public Optional<Row> rowOf(long position) {
+        return Optional.ofNullable(debts.find(position)).map(page -> rowOf(page, position));
     }
 
     /** Visits the positions that are owed through a position, oldest first. */
@@ -167,8 +167,8 @@ public final class OwedChecks {
         beginRows(0);
         debts.forEach(from, moment.announcedThrough, (page, position) -> {
             liveTransfers++;
-            if (page.state(position) == Debts.TIMED_OUT) {
-                addRow(page, position, TIMEOUT, page.timedOutMicros(position), moment);
+            if (page.state(position) == Debts.HAS_ROW) {
+                addRow(page, position, TIMEOUT, page.rowMicros(position), moment);
             }
         });
     }
@@ -188,6 +188,7 @@ public final class OwedChecks {
                     settle(page, outcome, moment);
                 }
                 case TIMED_OUT -> timeOut(page, position, moment);
+                case ONLY_WEAK -> approve(page, outcome, moment);
                 case PARTIAL -> settleInPart(page, outcome, moment);
             }
         }
@@ -218,7 +219,7 @@ public final class OwedChecks {
     }
 
     private Recorded recorded(Page page, long position) {
-        var row = timeoutRow(page, position);
+        var row = rowOf(page, position);
         if (row == null) {
             return new Recorded.Nothing();
         }
@@ -227,8 +228,24 @@ public final class OwedChecks {
                 : new Recorded.Timeout(row);
     }
 
+    private void restore(Page page, Row row) {
+        if (row.timedOut()) {
+            markTimedOut(page, row.position(), row.decidedAtMicros());
+        } else {
+            page.giveRow(row.position(), Rows.bitsOfWeak(row.weakReasons()), row.decidedAtMicros());
+        }
+    }
+
+    private void approve(Page page, Outcomes outcome, Moment moment) {
+        long position = outcome.position();
+        if (page.state(position) == Debts.UNDECIDED) {
+            page.giveRow(position, outcome.rowBits(), moment.wallMicros);
+            addRow(page, position, outcome.rowBits(), moment.wallMicros, moment);
+        }
+    }
+
     private void markTimedOut(Page page, long position, long atMicros) {
-        page.timeOut(position, atMicros);
+        page.giveRow(position, TIMEOUT, atMicros);
         highestTimeout = Math.max(highestTimeout, position);
     }
 
@@ -291,9 +308,9 @@ public final class OwedChecks {
         newRows.add(page.block, position, reasons, atMicros);
     }
 
-    private static @Nullable Row timeoutRow(Page page, long position) {
-        return page.state(position) == Debts.TIMED_OUT
-                ? Rows.row(page.block, position, TIMEOUT, page.timedOutMicros(position))
+    private static @Nullable Row rowOf(Page page, long position) {
+        return page.state(position) == Debts.HAS_ROW
+                ? Rows.row(page.block, position, page.rowBits(position), page.rowMicros(position))
                 : null;
     }
 }

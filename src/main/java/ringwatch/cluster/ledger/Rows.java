@@ -49,6 +49,10 @@ public final class Rows implements Change {
         return bitOf(finding.kind()) | (finding.weak() ? bitOf(finding.kind()) << FIRST_WEAK_BIT : 0);
     }
 
+    static int bitsOfWeak(List<Reason> reasons) {
+        return bitsOf(reasons) | bitsOf(reasons) << FIRST_WEAK_BIT;
+    }
+
     static int all(int bits) {
         return bits & ((1 << FIRST_WEAK_BIT) - 1);
     }

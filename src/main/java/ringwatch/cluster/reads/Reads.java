@@ -40,6 +40,11 @@ public interface Reads {
      */
     default void hurry() {}
 
+    /** The same reads, for questions that no row waits for. Those are never urgent. */
+    default Reads atLeisure() {
+        return this;
+    }
+
     /** From any thread: whether nobody wants the job's result any more. */
     default boolean isCalledOff() {
         return false;

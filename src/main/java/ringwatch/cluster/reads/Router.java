@@ -101,6 +101,13 @@ public final class Router {
         }
 
         @Override
+        public Reads atLeisure() {
+            var relaxed = job.asOf(job.index());
+            relaxed.markLate();
+            return new JobReads(relaxed, quickLane);
+        }
+
+        @Override
         public boolean isCalledOff() {
             return job.isCalledOff();
         }

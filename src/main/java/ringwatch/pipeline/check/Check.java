@@ -1,26 +1,18 @@
 package ringwatch.pipeline.check;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Cutoff;
-import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 
 /** One of the tests that each live transfer gets. A node has one of each, shared by all its threads. */
-public interface Check {
+public interface Check extends Judge {
     /** Says how this node answers the check's questions. Called once, first. */
     void serve(Answers answers);
-
-    /**
-     * Runs to the end however long that takes, unless the reads are called off: the deadline is the log's business.
-     * {@code done} is called once, from any thread, with the evidence or with nothing if the reason does not hold.
-     */
-    void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done);
 
     /**
      * Begins to judge a transfer that is not announced yet, or returns null if this check waits for the notice.

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Reason;
 import ringwatch.cluster.reads.Router;
 
 /**
@@ -41,6 +43,9 @@ final class CheckLoop {
     /** Nor do they once one is so far past its deadline: it may have spent most of its alerts' five seconds waiting to be let in. */
     private static final long ALERTS_DUE_NANOS = Nanos.seconds(3);
 
+    /** Until a check has only so much time left, its row waits for its weak findings' evidence, so that the log gets both at once. */
+    private static final long PRESSED_NANOS = Timeline.BUDGET_NANOS / 2;
+
     private record Waiting(CheckRun run, long addedNanos) implements Comparable<Waiting> {
         @Override
         public int compareTo(Waiting other) {
@@ -51,6 +56,7 @@ final class CheckLoop {
     private final Router router;
     private final Loop loop;
     private final List<Check> checks;
+    private final BiConsumer<CheckRun, List<Reason>> onOnlyWeak;
     private final Consumer<CheckRun> onEnded;
     private final Coalescer beginning;
 
@@ -65,8 +71,13 @@ final class CheckLoop {
     private volatile boolean hasLate;
     private long giveWayUntilNanos;
 
-    /** {@code onEnded} is called from any thread. */
-    CheckLoop(Router router, List<Check> checks, Consumer<CheckRun> onEnded) {
+    /** {@code onOnlyWeak} is called on its loop, for a check whose row should not wait for its end, and {@code onEnded} from any thread. */
+    CheckLoop(
+            Router router,
+            List<Check> checks,
+            BiConsumer<CheckRun, List<Reason>> onOnlyWeak,
+            Consumer<CheckRun> onEnded) {
+        this.onOnlyWeak = onOnlyWeak;
         this.router = router;
         this.loop = router.loop();
         this.checks = checks;
@@ -206,10 +217,22 @@ final class CheckLoop {
         run.spentNanos = loop.nowNanos() - begunNanos;
     }
 
+    /** From any thread. */
+    private void tellOncePressed(CheckRun run, List<Reason> reasons) {
+        long leftNanos = run.deadlineNanos - loop.nowNanos();
+        if (leftNanos > 0) {
+            loop.after(Math.max(0, leftNanos - PRESSED_NANOS), () -> {
+                if (run.verdict == null) {
+                    onOnlyWeak.accept(run, reasons);
+                }
+            });
+        }
+    }
+
     private void begin(CheckRun run) {
         var early = run.early;
         List<@Nullable HeadStart> starts = early == null ? List.of() : early.starts;
-        var judgement = new Judgement(checks, run.subject, verdict -> {
+        var judgement = new Judgement(checks, run.subject, reasons -> tellOncePressed(run, reasons), verdict -> {
             run.verdict = verdict;
             onEnded.accept(run);
         });

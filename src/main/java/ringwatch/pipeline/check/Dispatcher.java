@@ -139,7 +139,10 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
         }
         timeline.end(Stage.QUEUE, now - workedNanos);
         timeOutIfDue(timeline, now);
-        if (timeline.hasEnded(Stage.CHECK)) {
+        if (timeline.awaitsEvidence) {
+            timeline.awaitsEvidence = false;
+            recorder.addVouched(verdict);
+        } else if (timeline.hasEnded(Stage.CHECK)) {
             return; // A hedged check has come back twice.
         } else if (timeline.isJudged) {
             recorder.addUnvouched(verdict);
@@ -147,6 +150,19 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
             timeline.isJudged = true;
             timeline.end(Stage.CHECK, now);
             recorder.addVouched(verdict);
+        }
+    }
+
+    @Override
+    public void onOnlyWeak(long position, List<Reason> reasons, long workedNanos) {
+        long now = loop.nowNanos();
+        var timeline = own.get(position);
+        if (timeline != null && !timeline.isJudged && now - timeline.deadlineNanos <= 0) {
+            timeline.isJudged = true;
+            timeline.awaitsEvidence = true;
+            timeline.end(Stage.QUEUE, now - workedNanos);
+            timeline.end(Stage.CHECK, now);
+            recorder.addOnlyWeak(position, reasons);
         }
     }
 

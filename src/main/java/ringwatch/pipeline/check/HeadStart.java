@@ -1,9 +1,5 @@
 package ringwatch.pipeline.check;
 
-import java.util.Optional;
-import java.util.function.Consumer;
-import ringwatch.base.model.Evidence;
-import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Reads;
 
 /**
@@ -11,14 +7,11 @@ import ringwatch.cluster.reads.Reads;
  * <em>base</em>, and takes the legs since then from memory. It may be dropped at any point before {@link #judge}. All calls
  * come on the loop where it began.
  */
-public interface HeadStart {
+public interface HeadStart extends Judge {
     /**
      * The transfer has this position. Nothing between the base and it bears on a search, but the recent legs.
      *
      * @param reads as of the base, for use from now on
      */
     void onSaved(long position, RecentLegs recent, Reads reads);
-
-    /** Takes the place of {@link Check#judge}, and gives the same answer. */
-    void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done);
 }

@@ -5,9 +5,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.ledger.Verdict;
 import ringwatch.cluster.reads.Reads;
@@ -18,14 +20,21 @@ final class Judgement {
 
     private final List<Check> checks;
     private final Subject subject;
+    private final Consumer<List<Reason>> onOnlyWeak;
     private final Consumer<Verdict> done;
     private final List<Evidence> findings = new ArrayList<>(0);
+    /** The weak findings of unfinished checks, which lack only their evidence. */
+    private final List<Reason> unread = new ArrayList<>(0);
+
     private int unfinished;
+    private boolean hasToldWeak;
 
     /** So many of the findings have been in a partial verdict. */
     private int taken;
 
-    Judgement(List<Check> checks, Subject subject, Consumer<Verdict> done) {
+    /** {@code onOnlyWeak} gets the reasons if all searches end before the verdict, and found nothing strong. */
+    Judgement(List<Check> checks, Subject subject, Consumer<List<Reason>> onOnlyWeak, Consumer<Verdict> done) {
+        this.onOnlyWeak = onOnlyWeak;
         this.checks = checks;
         this.subject = subject;
         this.unfinished = checks.size();
@@ -36,11 +45,8 @@ final class Judgement {
     void begin(List<@Nullable HeadStart> starts, Reads reads) {
         for (int i = 0; i < checks.size(); i++) {
             var start = starts.isEmpty() ? null : starts.get(i);
-            if (start != null) {
-                start.judge(subject, reads, this::onEnded);
-            } else {
-                checks.get(i).judge(subject, reads, this::onEnded);
-            }
+            var part = new Part();
+            (start != null ? start : checks.get(i)).judge(subject, reads, part::onWeak, part);
         }
     }
 
@@ -55,7 +61,7 @@ final class Judgement {
     }
 
     /** Checks end on different threads when some have gone to the long lane. */
-    private synchronized void onEnded(Optional<Evidence> found) {
+    private void onEnded(Optional<Evidence> found) {
         found.ifPresent(evidence -> {
             Invariant.checkWork(
                     evidence.highestPosition() <= subject.position(),
@@ -66,6 +72,42 @@ final class Judgement {
         if (--unfinished == 0) {
             findings.sort(BY_REASON);
             done.accept(new Verdict(subject.position(), findings));
+        } else {
+            tellIfOnlyWeak();
+        }
+    }
+
+    private void tellIfOnlyWeak() {
+        if (unfinished == unread.size() && !hasToldWeak && findings.stream().allMatch(Evidence::weak)) {
+            hasToldWeak = true;
+            onOnlyWeak.accept(Stream.concat(unread.stream(), findings.stream().map(Evidence::kind))
+                    .sorted()
+                    .toList());
+        }
+    }
+
+    /** Hears from one check. Its end may overtake its word of a weak finding, on another thread. */
+    private final class Part implements Consumer<Optional<Evidence>> {
+        private @Nullable Reason weak;
+        private boolean hasEnded;
+
+        void onWeak(Reason reason) {
+            synchronized (Judgement.this) {
+                if (!hasEnded) {
+                    weak = reason;
+                    unread.add(reason);
+                    tellIfOnlyWeak();
+                }
+            }
+        }
+
+        @Override
+        public void accept(Optional<Evidence> found) {
+            synchronized (Judgement.this) {
+                hasEnded = true;
+                unread.remove(weak);
+                onEnded(found);
+            }
         }
     }
 }

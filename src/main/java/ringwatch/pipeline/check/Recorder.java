@@ -6,6 +6,7 @@ import java.util.function.ToIntFunction;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Outcomes;
 import ringwatch.cluster.ledger.Proposal;
@@ -58,6 +59,10 @@ public final class Recorder {
         add(Outcomes.Kind.PARTIAL, verdict);
     }
 
+    void addOnlyWeak(long position, List<Reason> reasons) {
+        onAdded(outcomes.addOnlyWeak(position, reasons));
+    }
+
     void addTimeout(long position) {
         add(Outcomes.Kind.TIMED_OUT, new Verdict(position, List.of()));
     }
@@ -80,8 +85,12 @@ public final class Recorder {
     }
 
     private void add(Outcomes.Kind kind, Verdict verdict) {
-        if (outcomes.add(kind, verdict).bytes() >= PROPOSAL_BYTES) {
-            unsent.add(outcomes.take());
+        onAdded(outcomes.add(kind, verdict));
+    }
+
+    private void onAdded(Outcomes.Writer gathered) {
+        if (gathered.bytes() >= PROPOSAL_BYTES) {
+            unsent.add(gathered.take());
         }
         uplink.wakeForOwnLoop();
     }

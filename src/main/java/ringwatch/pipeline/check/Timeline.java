@@ -48,6 +48,9 @@ public final class Timeline {
     /** This node has vouched for a verdict or called the timeout. It never does both. */
     boolean isJudged;
 
+    /** It has vouched for the row alone. */
+    boolean awaitsEvidence;
+
     private final long[] stageNanos = new long[Stage.RECORD.ordinal() + 1];
     private int stagesEnded;
     private long stageBeganNanos;

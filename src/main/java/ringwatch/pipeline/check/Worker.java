@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
@@ -59,10 +60,16 @@ public final class Worker {
     /** The alerts of a check that has run this long are due, even if it has no deadline, as after a restore. */
     private static final long OVERDUE_NANOS = Nanos.seconds(1);
 
+    /** The first in which a row may come before its weak alerts. */
+    private static final int ONLY_WEAK_FORMAT = 6;
+
     /** Gets the verdicts of the checks that this node asked for, wherever they ran. */
     public interface Listener {
         /** The check had run for so long. */
         void onVerdict(Verdict verdict, long workedNanos);
+
+        /** All its searches have ended with these weak findings and no other. The verdict follows. */
+        void onOnlyWeak(long position, List<Reason> reasons, long workedNanos);
 
         /** Of a late check that runs on this node, whoever asked for it. */
         void onPartialVerdict(Verdict verdict);
@@ -78,6 +85,10 @@ public final class Worker {
 
     @WireId(221)
     record Returned(List<Result> results, Helpers.Load load) {}
+
+    /** From {@link #ONLY_WEAK_FORMAT}. */
+    @WireId(222)
+    record OnlyWeak(long position, List<Reason> reasons, long workedNanos) {}
 
     private record Early(int asker, Assigned assigned) {}
 
@@ -124,10 +135,11 @@ public final class Worker {
         this.loops = checks.isEmpty()
                 ? List.of()
                 : routers.stream()
-                        .map(router -> new CheckLoop(router, checks, this::onEnded))
+                        .map(router -> new CheckLoop(router, checks, this::onOnlyWeak, this::onEnded))
                         .toList();
         mesh.listen(Assigned.class, loop, this::onAssigned);
         mesh.listen(Returned.class, loop, this::onReturned);
+        mesh.listen(OnlyWeak.class, loop, (_, weak) -> tell(weak));
         uplink.addSource(this::returnVerdicts);
     }
 
@@ -353,6 +365,24 @@ public final class Worker {
     private void onEnded(CheckRun run) {
         ended.add(run);
         uplink.wake();
+    }
+
+    /** From any thread. */
+    private void onOnlyWeak(CheckRun run, List<Reason> reasons) {
+        loop.execute(() -> {
+            var weak = new OnlyWeak(run.subject.position(), reasons, loop.nowNanos() - run.begunNanos);
+            if (ledger.format() < ONLY_WEAK_FORMAT) {
+                return;
+            } else if (run.asker == mesh.self()) {
+                tell(weak);
+            } else {
+                mesh.send(run.asker, weak, Transport.Way.AT_ONCE);
+            }
+        });
+    }
+
+    private void tell(OnlyWeak weak) {
+        Objects.requireNonNull(listener).onOnlyWeak(weak.position, weak.reasons, weak.workedNanos);
     }
 
     private void returnVerdicts() {

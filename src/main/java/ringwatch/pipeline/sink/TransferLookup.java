@@ -96,7 +96,7 @@ public final class TransferLookup {
                 then.accept(Optional.ofNullable(stored));
             } else if (ledger.owed().contains(stored.position())) {
                 // A timeout reaches the shard only after the notice, and until then only the ledger has its row.
-                var row = ledger.owed().timeoutRow(stored.position()).orElse(null);
+                var row = ledger.owed().rowOf(stored.position()).orElse(null);
                 then.accept(Optional.of(new StoredTransfer(stored.position(), stored.payment(), row)));
             } else {
                 find(id, orMixed, lane, job, then); // It was decided while the answer was on its way.

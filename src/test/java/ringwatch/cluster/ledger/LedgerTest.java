@@ -159,6 +159,30 @@ class LedgerTest {
     }
 
     @Test
+    void aRowThatCameBeforeItsWeakAlertsStandsAndTheyStayOwed() {
+        var onlyWeak = new Outcomes.Writer(_ -> 3)
+                .addOnlyWeak(1, List.of(Reason.RING, Reason.HIGH_RISK_FLOW))
+                .addOnlyWeak(2, List.of(Reason.RING))
+                .take();
+        apply(batch(1, "T1", "T2"), new Proposal.Notice(0, 2, new long[0]));
+        apply(outcome(Outcomes.Kind.TIMED_OUT, List.of(), 2), onlyWeak, onlyWeak, partial(FLOW.asWeak()));
+        var row = ledger.owed().rowOf(1).orElseThrow();
+        restart();
+        apply(new Proposal.Overdue(2), expiry());
+
+        assertThat(ledger.owed().rowOf(1)).contains(row);
+        assertThat(row.decision()).isEqualTo(Decision.APPROVE);
+        assertThat(row.weakReasons()).containsExactly(Reason.RING, Reason.HIGH_RISK_FLOW);
+
+        apply(outcome(Outcomes.Kind.UNVOUCHED, List.of(RING.asWeak(), FLOW.asWeak()), 1));
+
+        assertThat(rows().map(Row::decision)).containsExactly(Decision.REVIEW, Decision.APPROVE);
+        assertThat(changesOf(Alerted.class).map(Alerted::alert).map(Alert::id))
+                .containsExactly("T1/high_risk_flow", "T1/ring");
+        assertThat(ledger.owed().contains(1)).isFalse();
+    }
+
+    @Test
     void aVouchedVerdictCountsUnderALaterLeader() {
         apply(batch(1, "T1"), new Proposal.Notice(0, 1, new long[0]));
         restart();

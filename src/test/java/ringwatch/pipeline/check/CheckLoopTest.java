@@ -38,7 +38,7 @@ final class CheckLoopTest {
     @ValueSource(booleans = {false, true})
     void aCheckThatIsStillOwedDoesNotKeepItsHeadStarts(boolean isLate) {
         var check = new Endless();
-        var checkLoop = new CheckLoop(router(), List.of(check), _ -> {});
+        var checkLoop = new CheckLoop(router(), List.of(check), (_, _) -> {}, _ -> {});
         var transfer = new Transfer(Name.of("T1"), Name.of("A"), Name.of("B"), 100, 1, false, null);
         var early = new EarlyRun(new Subject(1, transfer, Policy.DEFAULT), checkLoop, 1, loop);
         var run = new CheckRun(new Subject(2, transfer, Policy.DEFAULT), 2, 0, early);
@@ -60,7 +60,7 @@ final class CheckLoopTest {
     @Test
     void aCheckDoesNotOvertakeItsOwnHeadStartInTheTurnOfAnEarlierOne() {
         var check = new Endless();
-        var checkLoop = new CheckLoop(router(), List.of(check), _ -> {});
+        var checkLoop = new CheckLoop(router(), List.of(check), (_, _) -> {}, _ -> {});
         var transfer = new Transfer(Name.of("T1"), Name.of("A"), Name.of("B"), 100, 1, false, null);
         var early = new EarlyRun(new Subject(1, transfer, Policy.DEFAULT), checkLoop, 1, loop);
         var earlier = new CheckRun(new Subject(2, transfer, Policy.DEFAULT), 2, 0, _ -> {});

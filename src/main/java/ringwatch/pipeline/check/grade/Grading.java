@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.grade;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +24,29 @@ public final class Grading {
     private final Subject subject;
     private final Turns.Giver turns;
     private final StrongSearch search;
+    private final @Nullable Runnable onWeak;
     private final Consumer<Optional<Evidence>> done;
     private boolean hasBegun;
 
     // Changed under this object's lock.
     private @Nullable Evidence finding;
+    private boolean lacksOnlyEvidence;
     private volatile boolean hasNothingStrong;
     private volatile boolean hasEnded;
 
     /** Only the subject's transfer and policy are used, so it may be that of a head start. */
     public Grading(Subject subject, Turns.Giver turns, StrongSearch search, Consumer<Optional<Evidence>> done) {
+        this(subject, turns, search, null, done);
+    }
+
+    /** {@code onWeak} runs if the finding is known to be weak while its evidence is still being read. */
+    public Grading(
+            Subject subject,
+            Turns.Giver turns,
+            StrongSearch search,
+            @Nullable Runnable onWeak,
+            Consumer<Optional<Evidence>> done) {
+        this.onWeak = onWeak;
         this.subject = subject;
         this.turns = turns;
         this.search = search;
@@ -45,10 +59,49 @@ public final class Grading {
      * must be announced at this position, and the reads as of that.
      */
     public void beginStrongSearch(long position, Reads reads) {
-        if (!hasBegun && !hasEnded && subject.policy().rules().graded() && !isBelowFloor()) {
-            hasBegun = true;
-            start(search, position, reads, this::onStrongSearchEnded);
+        if (takeStrongSearch()) {
+            searchAfterAll(position, reads);
         }
+    }
+
+    /** For a head start of the strong search. If this returns true, it must end in {@link #onNothingStrong} or {@link #searchAfterAll}. */
+    public boolean takeStrongSearch() {
+        boolean isNeeded = !hasBegun && !hasEnded && subject.policy().rules().graded() && !isBelowFloor();
+        hasBegun |= isNeeded;
+        return isNeeded;
+    }
+
+    /** The transfer must be announced at this position, and the reads as of that. */
+    public void searchAfterAll(long position, Reads reads) {
+        start(search, position, reads, strong -> strong.ifPresentOrElse(_ -> end(strong), this::onNothingStrong));
+    }
+
+    public void onNothingStrong() {
+        boolean isWeak;
+        synchronized (this) {
+            hasNothingStrong = true;
+            isWeak = lacksOnlyEvidence && finding == null;
+        }
+        tellIf(isWeak);
+        endIfWeak();
+    }
+
+    /** The ordinary search has ended with a finding, and now reads its evidence. Returns whether no row need wait for that. */
+    public boolean onUnreadFinding() {
+        if (onWeak == null || !subject.policy().rules().graded()) {
+            return false;
+        }
+        boolean isWeak;
+        synchronized (this) {
+            isWeak = hasNothingStrong && !lacksOnlyEvidence;
+            lacksOnlyEvidence = true;
+        }
+        tellIf(isWeak);
+        return true;
+    }
+
+    public boolean hasEnded() {
+        return hasEnded;
     }
 
     /** Likewise, for a quick look that may find strong evidence sooner than the search, and rules none out. */
@@ -77,14 +130,9 @@ public final class Grading {
         new Agenda(turns, judged, task).start(reads, then);
     }
 
-    private void onStrongSearchEnded(Optional<Evidence> strong) {
-        if (strong.isPresent()) {
-            end(strong);
-        } else {
-            synchronized (this) {
-                hasNothingStrong = true;
-            }
-            endIfWeak();
+    private void tellIf(boolean isWeak) {
+        if (isWeak && !hasEnded) {
+            Objects.requireNonNull(onWeak).run();
         }
     }
 

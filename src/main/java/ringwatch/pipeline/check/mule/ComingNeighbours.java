@@ -1,10 +1,10 @@
 package ringwatch.pipeline.check.mule;
 
 import java.util.List;
-import ringwatch.base.model.Name;
-import ringwatch.base.model.Transfer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.HeadStart;
@@ -12,6 +13,8 @@ import ringwatch.pipeline.check.RecentLegs;
 /** Tells a search's reader how its transfer gets on in the log, and keeps the result back until the notice. */
 final class EarlySearch implements HeadStart {
     private final Reader reader;
+    private @Nullable Reason weak;
+    private Consumer<Reason> onWeak = _ -> {};
     private boolean hasEnded;
     private Optional<Evidence> result = Optional.empty();
     private @Nullable Consumer<Optional<Evidence>> done;
@@ -29,6 +32,11 @@ final class EarlySearch implements HeadStart {
         }
     }
 
+    void onWeak(Reason reason) {
+        weak = reason;
+        onWeak.accept(reason);
+    }
+
     boolean hasFoundNothing() {
         return hasEnded && result.isEmpty();
     }
@@ -40,11 +48,20 @@ final class EarlySearch implements HeadStart {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> then) {
+        judge(subject, reads, onWeak, then);
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Reason> ifWeak, Consumer<Optional<Evidence>> then) {
         if (hasEnded) {
             then.accept(result);
-        } else {
-            done = then;
-            reader.onAnnounced(reads);
+            return;
         }
+        done = then;
+        onWeak = ifWeak;
+        if (weak != null) {
+            ifWeak.accept(weak);
+        }
+        reader.onAnnounced(reads);
     }
 }

@@ -5,19 +5,16 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Reason;
 
 /** What the checks of many transfers took, each alone and all together, and which kinds make up the tail. */
 final class CheckReport {
     /** How one check of one transfer ended. Its meter may count on, for a search that the verdict did not wait for. */
     record Outcome(Reason check, String finding, String lastWait, int rounds, double millis, Meter meter) {
-        static Outcome of(Reason check, Optional<Evidence> found, Meter meter, double arrivedAt) {
-            var finding = found.map(one -> one.weak() ? "weak" : "strong").orElse("none");
+        static Outcome of(Reason check, String finding, Meter meter, double arrivedAt) {
             return new Outcome(check, finding, meter.cause, meter.rounds, meter.now() - arrivedAt, meter);
         }
 

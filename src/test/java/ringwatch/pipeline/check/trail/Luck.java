@@ -86,7 +86,7 @@ final class Luck {
         return machines.computeIfAbsent(number, _ -> new Machine(number));
     }
 
-    private double oneWay(boolean isUrgent) {
+    double oneWay(boolean isUrgent) {
         return (isUrgent ? 0 : random.nextDouble(LONGEST_REST)) + slowness * ONE_WAY * spread(ONE_WAY_SIGMA);
     }
 

@@ -63,9 +63,9 @@ final class Meter {
         return new Job(dueAt, noticeAt, true);
     }
 
-    /** The reads of work that begins at a notice. */
-    Reads background() {
-        return new Job(now() + 110, now(), false);
+    /** The reads of work with no deadline. */
+    Reads background(double noticeAt) {
+        return new Job(now() + 110, noticeAt, false);
     }
 
     void at(double at, int roundsBefore, String what, Runnable step) {
@@ -87,7 +87,6 @@ final class Meter {
         private static final double EARLY_HEDGE = Integer.getInteger("earlyHedge", 5);
         private static final double PER_DOUBLING = Integer.getInteger("perDoubling", 0);
         private static final double PER_ROUND = Integer.getInteger("perRound", 0);
-        private static final boolean NO_NAMES = Boolean.getBoolean("noNames");
 
         private final double dueAt;
         private final double noticeAt;
@@ -99,6 +98,11 @@ final class Meter {
             this.dueAt = dueAt;
             this.noticeAt = noticeAt;
             this.hasDeadline = hasDeadline;
+        }
+
+        @Override
+        public Reads atLeisure() {
+            return Boolean.getBoolean("noLeisure") ? this : new Job(0, noticeAt, true);
         }
 
         @Override
@@ -115,7 +119,7 @@ final class Meter {
             probes += size;
             transfersRead += kind.equals("TransferAt") || kind.equals("LegAt") || kind.equals("Standing") ? 1 : 0;
             double sentAt = now() + question.delayNanos() / 1e6;
-            double due = NO_NAMES && kind.equals("TransferAt") ? sentAt : answeredAt(sentAt, shard % GROUPS, size);
+            double due = answeredAt(sentAt, shard % GROUPS, size);
             at(due, rounds + 1, kind, () -> {
                 var answer = node.answer(shard, question, bytes -> wireBytes += bytes);
                 int before = edges;
@@ -128,8 +132,13 @@ final class Meter {
         }
 
         private double answeredAt(double sentAt, int group, int size) {
-            double slack = sentAt > dueAt ? Double.MAX_VALUE : dueAt - sentAt - (isHurried ? HURRY : 0)
-                    + PER_DOUBLING * Math.log(width) / Math.log(2) - PER_ROUND * rounds;
+            double slack = sentAt > dueAt
+                    ? Double.MAX_VALUE
+                    : dueAt
+                            - sentAt
+                            - (isHurried ? HURRY : 0)
+                            + PER_DOUBLING * Math.log(width) / Math.log(2)
+                            - PER_ROUND * rounds;
             boolean isFree = isHurried && !hasDeadline;
             boolean isUrgent = isFree || time.urgency.covers(slack);
             if (isUrgent && !isFree) {
@@ -137,11 +146,11 @@ final class Meter {
             }
             urgentQuestions += isUrgent ? 1 : 0;
             double firstAt = luck.answeredAt(sentAt, group, isUrgent, noticeAt, size);
-            boolean isPressed = isUrgent && (isFree || time.earlyHedges.covers(slack));
+            boolean isPressed = isUrgent && !isFree && time.earlyHedges.covers(slack);
             double hedgedAt = sentAt + (isPressed ? EARLY_HEDGE : HEDGE);
             if (firstAt <= luck.running(Luck.ASKER, hedgedAt)) {
                 return firstAt;
-            } else if (isPressed && !isFree) {
+            } else if (isPressed) {
                 time.earlyHedges.spend();
             }
             hedges++;

@@ -5,11 +5,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
@@ -27,6 +29,7 @@ import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.check.lists.CachingNode;
 import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
+import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.pipeline.check.suite.Checks;
 import ringwatch.pipeline.check.trail.CheckReport.Outcome;
@@ -44,6 +47,7 @@ public final class SearchBenchmark {
     private static final int PER_MILLI = Integer.getInteger("rate", 60_000) / 1000;
     private static final boolean HEAD_START = !Boolean.getBoolean("noHeadStart");
     private static final int ENTRY_MILLIS = 4;
+    private static final double BUDGET_MILLIS = Timeline.BUDGET_NANOS / 1e6;
     private static final double ADMIT_MILLIS = 3.6;
     private static final double BASE_AGE_MILLIS = 25;
 
@@ -67,6 +71,7 @@ public final class SearchBenchmark {
     private final OneProcessReads.Node node = new OneProcessReads.Node();
     private final Policy policy;
     private final Checks checks;
+    private final Filters filters;
     private final LogTail tail;
     private final CachingNode lists;
     private int notices;
@@ -88,6 +93,7 @@ public final class SearchBenchmark {
                 rules.with(Rules.Field.RING_WINDOW, window).with(Rules.Field.FLOW_WINDOW, window), countries.toList());
         this.checks = new Checks(graph.keys, graph, facts, Bank.neverHard(graph.keys), lists.cache, mules);
         lists.fillFrom(graph, checks.rings().thinner());
+        this.filters = mules.filters();
         this.tail = new LogTail(graph.keys);
         checks.all().forEach(check -> check.serve(node));
         for (int notice = 0; notice < 2; notice++) {
@@ -142,11 +148,21 @@ public final class SearchBenchmark {
         time.at(savedAt, () -> save(first, through, events));
         time.at(announcedAt, () -> announce(through, events));
         for (var saved : events) {
+            tellOfNeighbours(saved);
             if (report != null && isOurs(saved)) {
                 planChecks(saved, first - RECENT, report);
             }
         }
         time.runUntil(savedAt - LEAD_MILLIS);
+    }
+
+    /** The node that takes a transfer tells all others. */
+    private void tellOfNeighbours(Saved saved) {
+        var accounts = filters.newNeighboursIn(List.of(((Event.Live) saved.event()).transfer()));
+        if (!accounts.isEmpty() && !Boolean.getBoolean("noHerald")) {
+            var luck = new Luck(saved.position(), savedAt - LEAD_MILLIS);
+            time.at(savedAt - luck.tripThroughLog() + luck.oneWay(true), () -> filters.expectNeighbours(accounts));
+        }
     }
 
     /** By a hash, because plants have fixed places in the traffic. */
@@ -166,10 +182,13 @@ public final class SearchBenchmark {
     }
 
     private void announce(long through, List<Saved> events) {
+        double noticeAt = time.now();
         Consumer<Consumer<Reads>> background = work -> {
             var meter = new Meter(time, new Luck(Double.doubleToLongBits(time.now()), time.now()), node);
             stage.addBackground(meter);
-            time.at(time.now(), () -> work.accept(meter.background()));
+            time.at(
+                    time.now(),
+                    () -> work.accept(meter.background(Boolean.getBoolean("noSettled") ? time.now() - 2 : noticeAt)));
         };
         checks.all().forEach(check -> check.onNotice(through, events, background));
         checks.all().forEach(check -> check.onAnnounced(through, events, background));
@@ -186,19 +205,40 @@ public final class SearchBenchmark {
         var outcomes = new ArrayList<Outcome>();
         checks.byReason().forEach((reason, check) -> {
             var meter = new Meter(time, luck, node);
-            plan(check, subject, base, arrivedAt, meter, found -> {
-                outcomes.add(Outcome.of(reason, found, meter, arrivedAt));
-                if (outcomes.size() == checks.byReason().size()) {
-                    report.add(outcomes);
+            var hasEnded = new AtomicBoolean();
+            Consumer<String> end = finding -> {
+                if (!hasEnded.getAndSet(true)) {
+                    outcomes.add(Outcome.of(reason, finding, meter, arrivedAt));
+                    if (outcomes.size() == checks.byReason().size()) {
+                        report.add(outcomes);
+                    }
                 }
-            });
+            };
+            Consumer<Reason> onWeak = _ -> time.at(
+                    Math.max(meter.now(), arrivedAt + (Boolean.getBoolean("noRow") ? 1000 : BUDGET_MILLIS / 2)),
+                    () -> end.accept("weak"));
+            plan(
+                    check,
+                    subject,
+                    base,
+                    arrivedAt,
+                    meter,
+                    onWeak,
+                    found -> end.accept(
+                            found.map(one -> one.weak() ? "weak" : "strong").orElse("none")));
         });
     }
 
     private void plan(
-            Check check, Subject subject, long base, double arrivedAt, Meter meter, Consumer<Optional<Evidence>> done) {
+            Check check,
+            Subject subject,
+            long base,
+            double arrivedAt,
+            Meter meter,
+            Consumer<Reason> onWeak,
+            Consumer<Optional<Evidence>> done) {
         var atBase = new Subject(base, subject.transfer(), policy);
-        double dueAt = arrivedAt + Timeline.BUDGET_NANOS / 1e6;
+        double dueAt = arrivedAt + BUDGET_MILLIS;
         var unsaved = meter.job(dueAt, arrivedAt - BASE_AGE_MILLIS);
         var early = meter.job(dueAt, arrivedAt - BASE_AGE_MILLIS);
         var announced = meter.job(dueAt, announcedAt);
@@ -213,9 +253,9 @@ public final class SearchBenchmark {
         });
         meter.at(announcedAt, 2, "notice", () -> {
             if (start[0] != null) {
-                start[0].judge(subject, announced, done);
+                start[0].judge(subject, announced, onWeak, done);
             } else {
-                check.judge(subject, announced, done);
+                check.judge(subject, announced, onWeak, done);
             }
         });
     }

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.mule.filter;
 
-import ringwatch.base.model.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +16,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
 import ringwatch.cluster.ledger.ReferenceRows;
 import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.reads.Reads;
