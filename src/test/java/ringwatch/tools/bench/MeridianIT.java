@@ -29,12 +29,12 @@ import ringwatch.tools.generate.Part;
 import ringwatch.tools.oracle.Oracle;
 import tools.jackson.databind.JsonNode;
 
-/** A million transfers of history on real processes, with every answer held against the oracle. */
+/** A million transfers of history on seven real nodes, with every answer held against the oracle. */
 final class MeridianIT {
     private static final String SEED = "77";
     private static final String SCALE = "0.0007";
 
-    private final Meridian meridian = new Meridian(Long.parseLong(SEED), Double.parseDouble(SCALE));
+    private final Meridian meridian = new Meridian(Long.parseLong(SEED), Double.parseDouble(SCALE), true);
     private final Oracle oracle = new Oracle(Rules.ofNewCluster(Blueprint.DEFAULT_CURRENCY));
 
     /** The oracle's own positions. They keep the cluster's order among live transfers, which is all that matters. */
@@ -43,7 +43,7 @@ final class MeridianIT {
     @Test
     void everyDecisionAndAlertAgreesWithTheOracle(@TempDir Path scratch) throws Exception {
         assertThat(meridian.size(Part.HISTORY)).isGreaterThanOrEqualTo(1_000_000);
-        try (var cluster = LocalCluster.up(scratch, 5)) {
+        try (var cluster = LocalCluster.up(scratch, 7)) {
             var first = cluster.spawn("generate", "--seed", SEED, "--scale", SCALE, "--part", "1/2");
             cluster.run("generate", "--seed", SEED, "--scale", SCALE, "--part", "2/2")
                     .succeeded();
@@ -76,6 +76,7 @@ final class MeridianIT {
                 5,
                 "--lines",
                 lines,
+                "--evasive",
                 "--approvals",
                 50);
         assertThat(bench.out()).as(bench.err()).contains("3 of 3 rings alerted", "3 of 3 near misses", " wrong=0 ");
