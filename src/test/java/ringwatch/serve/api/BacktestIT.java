@@ -45,7 +45,11 @@ class BacktestIT {
 
     private static final Meridian MERIDIAN = new Meridian(Long.parseLong(SEED), Double.parseDouble(SCALE));
     private static final Rules IN_FORCE = Rules.ofNewCluster(Blueprint.DEFAULT_CURRENCY);
-    private static final Rules TRIED = new Rules(0, TimeUnit.DAYS.toMicros(30), TimeUnit.DAYS.toMicros(7), 3, true);
+    private static final Rules TRIED = IN_FORCE.with(Rules.Field.POLICY, 0)
+            .with(Rules.Field.RING_WINDOW, TimeUnit.DAYS.toMicros(30))
+            .with(Rules.Field.FLOW_WINDOW, TimeUnit.DAYS.toMicros(7))
+            .with(Rules.Field.FLOW_MIN_LEGS, 3)
+            .with(Rules.Field.RING_SKIPS_EXEMPT, 1);
     private static final Map<String, Oracle> ORACLES = new HashMap<>();
 
     private static LocalCluster cluster;
@@ -95,7 +99,8 @@ class BacktestIT {
         ORACLES.forEach((side, oracle) -> {
             var due =
                     saved.stream().map(each -> oracle.reasons(each.position())).toList();
-            for (var reason : List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW)) {
+            for (var reason :
+                    List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW, Reason.PASS_THROUGH)) {
                 long strong = report.at("/" + side + "/reasons/" + reason.label() + "/count")
                         .asLong();
                 long weak = report.at("/" + side + "/weak_reasons/" + reason.label() + "/count")

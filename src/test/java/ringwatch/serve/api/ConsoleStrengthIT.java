@@ -15,9 +15,10 @@ import tools.jackson.databind.JsonNode;
 /** Strong and weak findings as an analyst meets them, and the page of the rules that grade them. */
 class ConsoleStrengthIT extends ConsoleStory {
     @BeforeEach
-    void gradeByTheDefaults() {
+    void gradeByTheDefaultsWithNoRingLarge() {
         changeRules(
                 "{'policy':'graded','strong_min_amount':null,'busy_limit':5,'recent_window':'P7D','mule_money':1000}");
+        changeRules("{'large_ring':null}");
     }
 
     @Test

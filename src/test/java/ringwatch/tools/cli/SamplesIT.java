@@ -32,6 +32,10 @@ class SamplesIT {
     @Test
     void bothSamplesGiveTheirKnownAnswers() throws Exception {
         try (var cluster = LocalCluster.up(scratch, 5)) {
+            // Their answers were worked out for the first four reasons.
+            var firstChecks = """
+                    {"actions":{"from_mule":"off","reported":"off","pass_through":"off"},"large_ring":null}""";
+            cluster.client().post("/v1/rules", firstChecks).join().orThrow();
             basicGivesItsExpectedDecisions(cluster);
             amlsimRaisesRingAlertsForExactlyItsClosingTransfers(cluster);
         }
