@@ -1,7 +1,11 @@
 package ringwatch.pipeline.check;
 
+import static ringwatch.store.Edges.Slice.STRIDE;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
+import ringwatch.store.Edge;
 import ringwatch.store.Edges;
 
 /**
@@ -26,6 +30,18 @@ public final class RecentLegs {
                 index.find(band, base, below, edges);
             }
         }
+    }
+
+    /** The same as objects. */
+    public List<Edge> within(Edges.Band band, long below) {
+        var found = new LongArrayList(0);
+        find(band, below, found);
+        var edges = new ArrayList<Edge>(found.size() / STRIDE);
+        long[] longs = found.elements();
+        for (int at = 0; at < found.size(); at += STRIDE) {
+            edges.add(new Edge(band.direction(), longs[at], longs[at + 1], longs[at + 2], longs[at + 3]));
+        }
+        return edges;
     }
 
     /** For a position that is announced. */

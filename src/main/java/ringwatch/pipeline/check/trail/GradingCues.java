@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.check.RecentLegs;
 import ringwatch.pipeline.check.grade.Grading;
 import ringwatch.store.Edges;
 
@@ -19,6 +20,7 @@ final class GradingCues {
     private final Keys keys;
     private final Grading grading;
     private final Consumer<Weighing> weigh;
+    private final @Nullable EarlyWalk early;
 
     /** After so many more rounds, a finding is likely enough to begin the search for a strong one. */
     private int roundsLeft;
@@ -28,6 +30,11 @@ final class GradingCues {
 
     /** The strong search is due once the ordinary one has gone past so many rounds, or reads transfers. */
     GradingCues(Keys keys, Grading grading, int rounds, Consumer<Weighing> weigh) {
+        this(keys, grading, rounds, weigh, null);
+    }
+
+    GradingCues(Keys keys, Grading grading, int rounds, Consumer<Weighing> weigh, @Nullable EarlyWalk early) {
+        this.early = early;
         this.keys = keys;
         this.grading = grading;
         this.roundsLeft = rounds + 1;
@@ -46,11 +53,26 @@ final class GradingCues {
         roundsLeft = 0;
     }
 
-    /** Slow legs that were found in a crowd are nearly always an accident. */
-    void onFound(List<Leg> legs, long judgedMicros) {
+    /** Returns whether no row need wait for their transfers. */
+    boolean onFound(List<Leg> legs, long judgedMicros) {
+        // Slow legs that were found in a crowd are nearly always an accident.
         if (!hasMetCrowd
                 || legs.stream().allMatch(leg -> Math.abs(leg.timeMicros() - judgedMicros) <= Rules.BUSY_SPAN_MICROS)) {
             unweighed = legs;
+        }
+        return grading.onUnreadFinding();
+    }
+
+    /** The transfer is saved at this position, and not yet announced. */
+    void beginEarlyIfDue(long position, RecentLegs recent, Reads asOfBase) {
+        if (early != null && roundsLeft == 0) {
+            early.begin(position, recent, asOfBase);
+        }
+    }
+
+    void onAnnounced(Reads asOfNotice) {
+        if (early != null) {
+            early.onAnnounced(asOfNotice);
         }
     }
 

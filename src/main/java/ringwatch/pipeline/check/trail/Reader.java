@@ -46,6 +46,7 @@ final class Reader {
     private long judged;
     private boolean isAnnounced = true;
 
+    private boolean isAtLeisure;
     private @Nullable GradingCues cues;
     private @Nullable ListCache cache;
 
@@ -86,7 +87,6 @@ final class Reader {
         return this;
     }
 
-    /** Nothing is graded before the transfer is announced. */
     void gradeBy(GradingCues itsCues) {
         cues = itsCues;
     }
@@ -94,7 +94,7 @@ final class Reader {
     /** For legs between keys, just before their transfers are read. */
     void onFound(List<Leg> legs, long judgedMicros) {
         if (cues != null) {
-            cues.onFound(legs, judgedMicros);
+            isAtLeisure = cues.onFound(legs, judgedMicros);
         }
     }
 
@@ -113,6 +113,9 @@ final class Reader {
     void onAnnounced(Reads announced) {
         isAnnounced = true;
         asOfNotice = announced;
+        if (cues != null) {
+            cues.onAnnounced(announced);
+        }
         gradeIfDue();
         var step = afterNotice;
         afterNotice = null;
@@ -221,7 +224,8 @@ final class Reader {
     void transfers(long[] refs, Consumer<List<Transfer>> then) {
         cue(GradingCues::onReadingTransfers);
         var boxed = LongStream.of(refs).boxed().toList();
-        reads.askAll(boxed, Ref::idShard, ref -> new ShardQuestions.TransferAt(Ref.position(ref), lane), then);
+        (isAtLeisure ? reads.atLeisure() : reads)
+                .askAll(boxed, Ref::idShard, ref -> new ShardQuestions.TransferAt(Ref.position(ref), lane), then);
     }
 
     /** Gives those of the keys that an exempt account has. */
@@ -269,6 +273,8 @@ final class Reader {
         if (cues != null && isAnnounced) {
             var announced = asOfNotice != null ? asOfNotice : reads;
             cues.beginWhatIsDue(judged, lane == Lane.SLOW ? announced.inSlowLane() : announced);
+        } else if (cues != null && recent != null) {
+            cues.beginEarlyIfDue(judged, recent, reads);
         }
     }
 

@@ -37,7 +37,7 @@ public final class RingCheck implements Check {
     private final ShardQuestions shards;
     private final HardSearches hard;
     private final ListCache lists;
-    private final QuietReader quiet;
+    private final QuietReader.Stored quiet;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
     public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
@@ -56,7 +56,7 @@ public final class RingCheck implements Check {
             ListCache lists,
             Exemptions exemptions,
             DeadEnds.Limits limits) {
-        this.quiet = new QuietReader(keys, lists, exemptions);
+        this.quiet = new QuietReader.Stored(keys, lists, exemptions);
         this.lists = lists;
         this.keys = keys;
         this.shards = new ShardQuestions(keys, edges, facts);
@@ -89,23 +89,32 @@ public final class RingCheck implements Check {
 
     @Override
     public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        searchAndGrade(subject, new Reader(keys, subject, reads).withCache(lists), done);
+        judge(subject, reads, _ -> {}, done);
+    }
+
+    @Override
+    public void judge(Subject subject, Reads reads, Consumer<Reason> onWeak, Consumer<Optional<Evidence>> done) {
+        searchAndGrade(subject, new Reader(keys, subject, reads).withCache(lists), onWeak, done);
     }
 
     @Override
     public HeadStart headStart(Subject atBase, Reads reads) {
         var reader = Reader.ahead(keys, atBase, reads).withCache(lists);
         var early = new EarlySearch(reader);
-        searchAndGrade(atBase, reader, early::onEnded);
+        searchAndGrade(atBase, reader, early::onWeak, early::onEnded);
         return early;
     }
 
-    private void searchAndGrade(Subject subject, Reader reader, Consumer<Optional<Evidence>> done) {
+    private void searchAndGrade(
+            Subject subject, Reader reader, Consumer<Reason> onWeak, Consumer<Optional<Evidence>> done) {
         var nearest = new NearestLegs();
         Grading.StrongSearch strongSearch =
                 (judged, agenda) -> StrongRingSearch.begin(quiet, judged, nearest, agenda, hard.limits.maxTrails());
-        var grading = new Grading(subject, hard, strongSearch, done);
-        reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing));
+        // Only its accounts' names can tell whether a ring keeps off the exempt ones.
+        Runnable ifWeak = subject.policy().rules().ringSkipsExempt() ? null : () -> onWeak.accept(Reason.RING);
+        var grading = new Grading(subject, hard, strongSearch, ifWeak, done);
+        var early = new EarlyWalk(quiet, subject, nearest, grading, hard.limits);
+        reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing, early));
         search(subject, reader, nearest, List.of(), grading::onOrdinarySearchEnded);
     }
 

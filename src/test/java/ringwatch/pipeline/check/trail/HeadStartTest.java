@@ -63,7 +63,8 @@ final class HeadStartTest {
     void agreesOnStrength() {
         IntStream.range(0, GRAPHS / 2).parallel().forEach(seed -> new Trial(seed, new Keys(seed, 4), true, true).run());
 
-        assertThat(seen).contains("strong RING", "weak RING", "strong HIGH_RISK_FLOW", "weak HIGH_RISK_FLOW");
+        assertThat(seen)
+                .contains("strong RING", "weak RING", "strong HIGH_RISK_FLOW", "weak HIGH_RISK_FLOW", "told weak");
     }
 
     /** The cache is at the base when a search begins, and beyond it once the notice has come. */
@@ -79,6 +80,39 @@ final class HeadStartTest {
         });
 
         assertThat(seen).contains("CACHE", "NOT_CACHED", "THINNED", "RING of 8 with a recent leg at 4");
+    }
+
+    /** A cached list counts its recent legs, so a void one could make its account seem busy. */
+    @Test
+    void agreesOnStrengthWhileListsAreCached() {
+        IntStream.range(GRAPHS, GRAPHS + GRAPHS / 3).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4), true, true);
+            trial.cachesLists = true;
+            trial.run();
+        });
+
+        assertThat(seen).contains("strong RING", "weak RING");
+    }
+
+    @Test
+    void aWeakRingNeedsNoReadAfterItsNotice() {
+        var bank = new Bank();
+        bank.save(Graded.change(Graded.DEFAULTS));
+        bank.pay("A", "B", 100, DAYS.toMicros(1));
+        long base = bank.pay("B", "C", 100, DAYS.toMicros(3)).position();
+        for (int i = 0; i <= Graded.DEFAULTS.busyLimit(); i++) {
+            base = bank.pay("B", "SHOP" + i, 100, DAYS.toMicros(2)).position();
+        }
+        bank.graph.announce();
+        var closing = bank.pay("C", "A", 100, DAYS.toMicros(4));
+        var start = runAhead(bank, bank.rings, closing, base);
+        bank.graph.announce();
+        var verdicts = new ArrayList<Optional<Evidence>>();
+
+        start.judge(closing, bank.graph.reads(), verdicts::add);
+
+        assertThat(verdicts).hasSize(1);
+        assertThat(verdicts.getFirst().orElseThrow().weak()).isTrue();
     }
 
     /** Every guess is made before the recent legs are known, and before a void one is. */
@@ -246,6 +280,7 @@ final class HeadStartTest {
                 case ShardQuestions.TransferAt at -> at.position();
                 case ShardQuestions.Describe describe -> describe.position();
                 case ShardQuestions.ExemptAmong among -> among.position();
+                case QuietLegs quiet -> quiet.position();
                 default -> throw new AssertionError(question);
             };
             assertThat(asked).isLessThanOrEqualTo(position);
@@ -265,7 +300,12 @@ final class HeadStartTest {
 
     /** One graph's transfers, in bunches that begin together, are saved together and share a notice. */
     private final class Trial {
-        private record Begun(Reason kind, Subject subject, HeadStart start, List<Optional<Evidence>> verdicts) {}
+        private record Begun(
+                Reason kind,
+                Subject subject,
+                HeadStart start,
+                List<Reason> toldWeak,
+                List<Optional<Evidence>> verdicts) {}
 
         private final int seed;
         private final boolean isExact;
@@ -358,7 +398,8 @@ final class HeadStartTest {
             runRounds(random.nextInt(12));
             tail.onAnnounced(voids.stream().mapToLong(position -> position).toArray());
             bank.graph.announce();
-            begun.forEach(one -> one.start.judge(one.subject, bank.graph.reads(), one.verdicts::add));
+            begun.forEach(
+                    one -> one.start.judge(one.subject, bank.graph.reads(), one.toldWeak::add, one.verdicts::add));
             finish(bank);
             begun.forEach(this::compare);
         }
@@ -366,7 +407,7 @@ final class HeadStartTest {
         private void begin(Check check, Reason kind, Subject subject, UpTo reads, List<Begun> begun) {
             var start = check.headStart(new Subject(reads.position, subject.transfer(), subject.policy()), reads);
             if (start != null) {
-                begun.add(new Begun(kind, subject, start, new ArrayList<>()));
+                begun.add(new Begun(kind, subject, start, new ArrayList<>(), new ArrayList<>()));
             }
         }
 
@@ -374,6 +415,11 @@ final class HeadStartTest {
             long position = one.subject.position();
             assertThat(one.verdicts).as("seed %s, %s", seed, one.subject).hasSize(1);
             var found = one.verdicts.getFirst();
+            if (isExact && !one.toldWeak.isEmpty()) {
+                seen.add("told weak");
+                assertThat(one.toldWeak).containsExactly(one.kind);
+                assertThat(found.map(Evidence::weak)).as("seed %s", seed).contains(true);
+            }
             if (isExact) {
                 assertThat(found.isPresent())
                         .as("seed %s, %s: %s", seed, one.subject, found)
