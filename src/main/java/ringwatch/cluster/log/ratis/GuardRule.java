@@ -11,22 +11,22 @@ import java.util.stream.Stream;
 import ringwatch.base.config.ClusterConfig;
 
 /**
- * The guard's rule, applied to one round of reports. A member that starts may have forgotten entries that it
- * acknowledged. Each committed one is on two other members, and at most one of those has forgotten it too. So it shows
- * in the reports of all four others, or of any three that count.
+ * The guard's rule, applied to one round of reports. A member that starts may have forgotten entries that it acknowledged, and at
+ * most two have at once. A committed entry is on a majority of the seats. So it shows in the reports unless the silent members, with
+ * two of those that do not count yet, could be that majority. Of five seats that takes all five, or three that count. Of six it takes
+ * any five, or three that count. Of four it takes all four, or two that count. {@code GuardModelTest} tries every order of events.
  *
- * <p>With three, the silent member may be a leader that still holds a forgotten acknowledgement and needs just one more.
- * So the three must have left its term: they are <em>fenced</em> to a higher one, unless they already follow a leader
- * that has itself reported.
+ * <p>A silent member may be a leader that still holds forgotten acknowledgements and needs just one more. So those that report must
+ * have left its term: they are <em>fenced</em> to a higher one, unless they already follow a leader that has itself reported.
  *
- * <p>Four members also do if each counts or was stopped in order, and their {@link Acquaintance}s agree. A disk that was put back to a
+ * <p>Four of five also do if each counts or was stopped in order, and their {@link Acquaintance}s agree. A disk that was put back to a
  * planned stop has had a later incarnation, which asked three other members before it passed. Two of those are among the four,
  * and at most one of the two has a bad disk as well. The other tells. With members declared lost it may have asked fewer, but their
  * disks do not come back.
  *
- * <p>Three of any five former members saw their seats begin to move, and at most two disks are bad at once. The third shows the
- * move in its log, or, if it has had a bad disk since, a {@link Landmark} beyond it. So only the newest seats can pass. A member
- * that is declared lost uses up that margin, so then every node must be heard or declared lost.
+ * <p>A majority of any former seats saw them begin to move, so one that reports shows the move in its log, or, if it has had a bad
+ * disk since, a {@link Landmark} beyond it. So only the newest seats can pass. A member that is declared lost uses up that margin,
+ * so then every node must be heard or declared lost.
  *
  * @param others the reports that came, by node
  * @param lost the members whose disks an operator has given up
@@ -35,7 +35,8 @@ import ringwatch.base.config.ClusterConfig;
 record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer> lost, long fence) {
     static final long NO_FENCE = 0;
 
-    private static final int MAJORITY = ClusterConfig.LOG_SEATS / 2 + 1;
+    /** So many disks may be old or empty at once. */
+    private static final int BAD_DISKS = 2;
 
     sealed interface Ruling {}
 
@@ -74,6 +75,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
 
     Ruling rule(Seating seating) {
         // What only a node without a seat holds was never committed, and no member could reach such a floor.
+        // Nor will it be, since a leader always has a seat.
         var seated = reports()
                 .filter(report -> report.equals(own) || seating.holds(report.node()))
                 .toList();
@@ -83,17 +85,17 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                 .orElseThrow();
         var electorates = resumed(seating).isEmpty() ? seating.electorates() : List.<List<Seat>>of();
         for (var seats : electorates) {
-            if (!allAnswered(seats) && counting(seats, 0) < MAJORITY) {
+            if (!allAnswered(seats) && !showEveryCommit(seats, 0)) {
                 return new Unheard(unheard(seats));
             }
             var emptied = nodes(seats, node -> !lost.contains(node) && lostItsDisk(node));
-            if (emptied.size() >= MAJORITY) {
+            if (emptied.size() > BAD_DISKS) {
                 return new Emptied(emptied);
             }
-            if (!allAnswered(seats) && counting(seats, settledTerm(term)) < MAJORITY) {
+            if (!allAnswered(seats) && !showEveryCommit(seats, settledTerm(term))) {
                 return new Fence(term + 1);
             }
-            if (restsOnTheOperatorsWord(seats) && !unheard(everyNode()).isEmpty()) {
+            if (!showEveryCommit(seats, 0) && !unheard(everyNode()).isEmpty()) {
                 return new Unheard(unheard(everyNode()));
             }
         }
@@ -116,7 +118,8 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     List<Integer> resumed(Seating seating) {
         var heard = reports().filter(report -> seating.holds(report.node())).toList();
         var starting = heard.stream().filter(report -> !report.counts()).toList();
-        boolean isProven = heard.size() > MAJORITY
+        boolean isProven = seating.current().size() == ClusterConfig.LOG_SEATS
+                && heard.size() > Seating.majorityOf(seating.current())
                 && starting.contains(own)
                 && heard.stream()
                         .allMatch(report -> report.seating().electorates().equals(List.of(seating.current())))
@@ -125,7 +128,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     }
 
     /**
-     * Whom a member must hear before it gives up a log that the nodes in {@code lacking} cannot mend. With three of those counting,
+     * Whom a member must hear before it gives up a log that the nodes in {@code lacking} cannot mend. With a majority of those counting,
      * the log goes on without it. Otherwise its guard would wait for the same nodes anyway.
      */
     List<Integer> mayYetMend(Seating seating, Set<Integer> lacking) {
@@ -133,7 +136,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                 && others.containsKey(node)
                 && others.get(node).counts();
         if (seating.electorates().stream()
-                .allMatch(seats -> nodes(seats, vouches).size() >= MAJORITY)) {
+                .allMatch(seats -> nodes(seats, vouches).size() >= Seating.majorityOf(seats))) {
             return List.of();
         }
         boolean areSeatsKnown = reports()
@@ -167,10 +170,6 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                 .allMatch(other -> other.acquaintance().confirms(member.node(), member.acquaintance()));
     }
 
-    private boolean restsOnTheOperatorsWord(List<Seat> seats) {
-        return counting(seats, 0) < MAJORITY && !seats.stream().map(Seat::node).allMatch(this::answered);
-    }
-
     private List<Integer> unheard(List<Seat> among) {
         return nodes(among, node -> !answered(node) && !lost.contains(node));
     }
@@ -184,13 +183,23 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     }
 
     private boolean allAnswered(List<Seat> seats) {
-        return nodes(seats, this::answered).size() >= MAJORITY && unheard(seats).isEmpty();
+        return nodes(seats, this::answered).size() >= Seating.majorityOf(seats) && unheard(seats).isEmpty();
     }
 
-    private long counting(List<Seat> seats, long fromTerm) {
-        return others.values().stream()
-                .filter(report -> report.counts() && report.term() >= fromTerm && Seat.among(seats, report.node()))
-                .count();
+    /**
+     * A member below the term is as good as silent. An empty one may be unable to move there, and need not, since it is one of the
+     * bad disks anyway. But a majority must be there, or the term itself could be forgotten.
+     */
+    private boolean showEveryCommit(List<Seat> seats, long fromTerm) {
+        Predicate<GuardReport> isInTerm = report -> report.term() >= fromTerm || report.node() == own.node();
+        var heard = reports()
+                .filter(report -> Seat.among(seats, report.node()))
+                .filter(isInTerm.or(GuardReport::lostItsDisk))
+                .toList();
+        long suspects = heard.stream().filter(report -> !report.counts()).count();
+        int majority = Seating.majorityOf(seats);
+        return heard.stream().filter(isInTerm).count() >= majority
+                && seats.size() - heard.size() + Math.min(BAD_DISKS, suspects) < majority;
     }
 
     private boolean answered(int node) {

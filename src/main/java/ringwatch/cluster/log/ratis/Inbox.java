@@ -345,9 +345,7 @@ final class Inbox {
     /** Answers another member's guard. */
     private GuardReport report(int from, Message.Ask ask) throws IOException {
         peers.onAsked(from, ask);
-        if (gate.counts()) {
-            moveToTerm(ask.fence());
-        }
+        moveToTerm(ask.fence());
         return report();
     }
 
@@ -379,8 +377,11 @@ final class Inbox {
         var division = division();
         if (division.getInfo().getCurrentTerm() < term
                 && division.getInfo().getLifeCycleState().isRunning()) {
+            // It heeds only one that has a seat, and an old disk may not list its own member.
+            var seats = Seating.of(division.getRaftConf()).current();
+            int candidate = seats.isEmpty() || Seat.among(seats, context.node()) ? context.node() : seats.getFirst().node();
             voteInOrder(RequestVoteRequestProto.newBuilder()
-                    .setServerRequest(headerFrom(Seat.id(context.node())))
+                    .setServerRequest(headerFrom(Seat.id(candidate)))
                     .setCandidateTerm(term)
                     .setCandidateLastEntry(TermIndexProto.newBuilder().setIndex(-1))
                     .build());

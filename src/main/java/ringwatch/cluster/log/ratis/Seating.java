@@ -33,6 +33,10 @@ record Seating(long index, List<Seat> current, List<Seat> previous) {
                 .toList();
     }
 
+    static int majorityOf(Collection<?> seats) {
+        return seats.size() / 2 + 1;
+    }
+
     /** The sets in each of which a commit or an election needs a majority. */
     List<List<Seat>> electorates() {
         return previous.isEmpty() ? List.of(current) : List.of(current, previous);

@@ -50,6 +50,17 @@ class GuardRuleTest {
                 .isEqualTo(new GuardRule.Fence(5));
     }
 
+    /** With three, one could forget the fence, and then hear only the others. */
+    @Test
+    void aNewcomerFencesAMajorityOfSix() {
+        var six = new Seating(0, seats(1, 2, 3, 4, 5, 6), List.of());
+
+        assertThat(survey(4, follower(1, 4), follower(2, 4), follower(3, 4)).rule(six))
+                .isEqualTo(new GuardRule.Unheard(List.of(4, 5, 6)));
+        assertThat(survey(4, follower(1, 4), follower(2, 4), follower(3, 4), follower(4, 4)).rule(six))
+                .isEqualTo(new GuardRule.Floor(4, NEW));
+    }
+
     @Test
     void threeEmptyDisksMayHaveHeldACommitSoTheOtherTwoWait() {
         var nothing = Place.NOWHERE;
