@@ -8,7 +8,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No node is ready"}
       - alert: RingwatchLogAtItsLimit
-        expr: max(ringwatch_log_seats_ready) <= 3
+        expr: max(ringwatch_log_members_that_may_fail) <= 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "One more member of the log down stops the cluster"}

@@ -1,5 +1,7 @@
 # A fourth seat while a site is away
 
+This is what a log of five seats does. [Six seats](six-seats.md) have replaced it wherever format 6 is in force.
+
 ## The problem
 
 When a site with two of the five seats is away, every commit needs all three other members. At full size and 30,000 a second, one of them lost two cores to its host 20 s after the cut. Trips grew from 19 ms to 35, and 9,000 transfers timed out. On busier hosts, 6% did throughout.

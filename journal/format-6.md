@@ -15,6 +15,7 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `LogRule.REQUESTS_WRITE_THEIR_SUBJECT` | A release does not pass a request that it has not seen | The rule |
 | `Rules.texts` | Settings that are no number, such as `field_names` | `RuleRoutes`, `UpgradeRoutes` |
 | `Placement.lost` | Declared losses, known to every later leader | `PlacementController` |
+| A sixth seat in `Placement.seats`, and a log of four | [Going on after two faults](six-seats.md) | `ClusterConfig.firstNamed`, `Rebalance.Nodes.mayHaveSixSeats`, and that only `Placement.lost` empties a seat |
 | `Numbering.Kind.BRANCH` | Two branches' accounts are told apart | `Identification` |
 | `Fingerprint.origin` | Finding a payment by its message or instruction | `Identification` |
 | `PaymentOutcome.message`, `PaymentOutcome.Kind.RETURN_REJECTED` | A return that is itself rejected | `OutcomeRequest`, `OutcomeRoutes` |
@@ -32,7 +33,6 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | The flag `trusted` | A constant of `Flag` | `Flagged.loosens`, and the mule filter's stored files |
 | The role `switch`, and one for the archiver | Constants of `Grant.Role` | `Guard` compares roles |
 | Release of clean timeouts | Nothing, if it is an ordinary action | Only one release may run it, so it waits for the format |
-| Another number of seats, or another rule of the guard | Messages of the log's own port | That port knows only the data folder's format |
 | Faster questions | New message ids | `Mesh` trims components, but sends any kind, and does not look into packed bytes |
 | Sealed backups | A version of their own files | No format of the cluster. An old command must refuse them by name |
 

@@ -206,7 +206,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A log-only node never regained its seat](cluster/a-log-only-node-never-regained-its-seat.md)
 - [A lost name server froze all sites](cluster/a-lost-name-server-froze-all-sites.md)
 - [A member on a crowded host could vote again too soon](cluster/a-crowded-member-could-vote-too-soon.md)
-- [A lost site leaves no member to spare (open)](cluster/a-lost-site-leaves-no-member-to-spare.md)
+- [A lost site leaves no member to spare (mended)](cluster/a-lost-site-leaves-no-member-to-spare.md)
 - [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
 - [A one-way firewall hid alerts](cluster/a-one-way-firewall-hid-alerts.md)
 - [A proposal that met its leader stepping down could end the node](cluster/a-proposal-met-a-leader-stepping-down.md)
@@ -216,7 +216,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restart forgot how far the log is trimmed](cluster/a-restart-forgot-the-trim-point.md)
 - [A returning node knew nobody](cluster/a-returning-node-knew-nobody.md)
 - [A node whose writer stalled as it got back in touch refused transfers](cluster/a-stalled-writer-refused-after-a-return.md)
-- [A start of all nodes waits for a dead member (mended for planned stops)](cluster/a-start-waits-for-a-dead-member.md)
+- [A start of all nodes waits for a dead member (mended for planned stops, and with six nodes)](cluster/a-start-waits-for-a-dead-member.md)
 - [An `up` that waited for a node kept another `up` from starting it](cluster/a-waiting-up-kept-another-out.md)
 - [Certificates passed their check and failed in use](cluster/certificates-passed-their-check-and-failed-in-use.md)
 - [Two faults that a halved load had hidden](cluster/distant-sites-at-their-first-load.md)
@@ -227,7 +227,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`nodes lost` skipped running nodes](cluster/nodes-lost-skipped-running-nodes.md)
 - [`nodes lost` exited with 0 while the log still waited](cluster/nodes-lost-trusts-a-stored-declaration.md)
 - [Nodes that joined together got too few shards](cluster/nodes-that-joined-together-got-too-few-shards.md)
-- [While a site is away, a restart of one of the last three members stops the log (open)](cluster/one-of-the-last-three-restarts.md)
+- [While a site is away, a restart of one of the last three members stops the log (mended with six nodes)](cluster/one-of-the-last-three-restarts.md)
 - [Nodes were ready before their code was compiled (open in part)](cluster/ready-before-compiled.md)
 - [A node that reached only a copy which was cut off from the log stayed ready](cluster/ready-beside-a-stale-copy.md)
 - [Removing all five members of the log never ended](cluster/removing-all-members-never-ended.md)
@@ -241,7 +241,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [`status` called a sound cluster down](cluster/status-called-a-sound-cluster-down.md)
 - [The archiver kept the old authority](cluster/the-archiver-kept-the-old-authority.md)
 - [After three nodes were killed, the log came back before the shards](cluster/the-log-came-back-before-the-shards.md)
-- [At a later start, the log waits again for a lost member (open)](cluster/the-log-waited-again-for-a-lost-member.md)
+- [At a later start, the log waits again for a lost member (mended)](cluster/the-log-waited-again-for-a-lost-member.md)
 - [The only member that all could reach went unelected](cluster/the-only-reachable-member-went-unelected.md)
 - [Two commands created one cluster, and it refused its own admin token](cluster/two-commands-created-one-cluster.md)
 - [`up` waited for a node that had left](cluster/up-waited-for-a-node-that-had-left.md)

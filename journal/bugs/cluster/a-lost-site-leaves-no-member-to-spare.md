@@ -1,4 +1,4 @@
-# A lost site leaves no member to spare (open)
+# A lost site leaves no member to spare (mended)
 
 **Found by** a run at full size on busy hosts. A developer (a model) gave it a seeded story.
 
@@ -10,4 +10,6 @@ On four seeds the last timeout came 1 to 10 s after the cut. Without those pause
 **Tried.** Lending the seat after 1 s ended the timeouts 1 to 4 s after the cut. That still misses the promised 2 s, since a new leader first listens for two rounds. It would also move a seat at every short cut, so it was not kept.
 Only more members at all times would leave one to spare.
 
-**Test.** `BusyHostsTest.busyHostsAreNormalTwoSecondsAfterTheLeadersSiteIsLost` is expected to fail. It does not show the timeouts after the site's return.
+**Fix.** [Six seats](../../six-seats.md), of which the absent site gives one up after a second.
+
+**Test.** `BusyHostsTest.busyHostsAreNormalTwoSecondsAfterTheLeadersSiteIsLost`.

@@ -1,8 +1,10 @@
-# A start of all nodes waits for a dead member (mended for planned stops)
+# A start of all nodes waits for a dead member (mended for planned stops, and with six nodes)
 
 **Found by** the developer (a model) who [wrote the guard](../../old-disks.md), as its price. Three more developers (models) looked for a cure.
 
 **How it shows.** All nodes stop, and one member's machine does not come back. The other four wait until an operator runs `nodes lost`.
+
+All below is about five seats. [Six](../../six-seats.md) go on.
 
 **What is promised.** A saved event survives a power cut everywhere and two disks that are lost or put back. A member that is late is not a lost disk, so all three may come together.
 The cluster must go on with two nodes down, where a restarted node is down until it has caught up. So this wait breaks no promise, and no cure may risk an event to end it.

@@ -1,4 +1,4 @@
-# While a site is away, a restart of one of the last three members stops the log (open)
+# While a site is away, a restart of one of the last three members stops the log (mended with six nodes)
 
 **Found by** a developer (a model), as a price of [the guard](../../old-disks.md).
 
@@ -11,5 +11,7 @@ A, B and C see the same in both runs, and in the second they must wait. That tak
 B and C are stopped, copied and started one after the other, unheard by D and E. A, B and C save an event. B and C are put back, A is late, and D and E confirm both old notes. The event is lost. We built nothing.
 
 **A site with three of five nodes** is a related limit. Without it two nodes are left, and an event is saved only on three disks. No placement changes that, so `init` says it.
+
+**Fix.** [Six seats](../../six-seats.md) leave four members. With five it stays so.
 
 **Test.** `OldDisksTest.oneOfTheLastThreeMembersRestarts`, marked as expected to fail.

@@ -1,4 +1,4 @@
-# At a later start, the log waits again for a lost member (open)
+# At a later start, the log waits again for a lost member (mended)
 
 **Found by** a developer (a model), as a price of [the guard](../../old-disks.md). An independent tester (a model) of fixes to the nodes then found that [`nodes lost` hid the wait](nodes-lost-trusts-a-stored-declaration.md), which is mended.
 
@@ -8,5 +8,6 @@
 
 **What failed.** Each node kept the declaration in the log's folder, and a guard believed one that every node had. That [lost acknowledged transfers](a-healed-disk-kept-an-ended-loss.md), and was removed before any release.
 
-**Test.** `OldDisksTest.aLaterStartWaitsOnlyForThoseThatWereNotDeclaredLost`, marked as expected to fail.
-A cure must still pass `oldDisksBringBackNoDeclarationThatHasEnded` and `disksThatHaveCaughtUpKeepNoDeclarationThatHasEnded`.
+**Fix.** The log [empties the lost node's seat](../../six-seats.md), so the guard needs no word.
+
+**Tests.** `FourSeatsTest` and `DeadMemberIT`. `oldDisksBringBackNoDeclarationThatHasEnded` and `disksThatHaveCaughtUpKeepNoDeclarationThatHasEnded` still pass.

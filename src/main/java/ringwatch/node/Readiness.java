@@ -17,7 +17,7 @@ import ringwatch.pipeline.write.GraphWriter;
 
 /** Says why a node should not be given work. Owned by the front loop. */
 final class Readiness {
-    static final String OUT_OF_TOUCH = "This node is behind the log, or cannot reach three of its five members";
+    static final String OUT_OF_TOUCH = "This node is behind the log, or cannot reach a majority of its members";
 
     private static final long LONGEST_WAIT_NANOS = Nanos.seconds(20);
     private static final long CURRENT_WRITER_NANOS = Nanos.millis(30);

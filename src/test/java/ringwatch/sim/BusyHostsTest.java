@@ -15,9 +15,6 @@ class BusyHostsTest {
     private static final Shape THREE_SITES = new Shape(6, 0, 8, ofMillis(500), ofMinutes(10)).inSites("abcabc");
 
     @Test
-    @KnownBug(
-            value = "Until a lost site's seat is lent, a pause of any other member times transfers out",
-            failsWith = "share of timeouts")
     void busyHostsAreNormalTwoSecondsAfterTheLeadersSiteIsLost() {
         for (long seed = 1; seed <= 5; seed++) {
             assertThat(losingTheLeadersSiteAfterTwoSeconds(seed).between(4, 7).timeoutShare())

@@ -184,15 +184,15 @@ class LostNodesTest {
 
     @Test
     void aLogOnlyNodeThatWasGivenUpGetsItsSeatBack() {
-        var hub = SimulatedCluster.withSeed(1, new Shape(8, 5, 8, Duration.ofMillis(500), Duration.ofSeconds(1)));
+        var hub = SimulatedCluster.withSeed(1, new Shape(9, 6, 8, Duration.ofMillis(500), Duration.ofSeconds(1)));
         var ring = hub.openRing(4);
         var restart = hub.faults.kill(hub.hosts.get(2));
-        hub.runUntil("a graph node has its seat", () -> hub.log.seats().contains(5));
+        hub.runUntil("a graph node has its seat", () -> hub.log.seats().contains(6));
 
         restart.run();
-        hub.runUntil("the seat is back", () -> !hub.log.seats().contains(5));
+        hub.runUntil("the seat is back", () -> !hub.log.seats().contains(6));
 
-        assertThat(hub.log.seats()).containsExactly(0, 1, 2, 3, 4);
+        assertThat(hub.log.seats()).containsExactly(0, 1, 2, 3, 4, 5);
         hub.save(List.of(ring.closingLeg()));
         hub.healAndCheck();
         assertThat(hub.alertsFor(ring.closingLeg())).hasSize(1);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** A node that reaches no copy of some shard can show no feed. */
 class OutOfReachTest {
-    private static final Shape NINE_NODES = new Shape(9, 0, 8, ofMillis(500), ofMinutes(10));
+    private static final Shape TWELVE_NODES = new Shape(12, 0, 8, ofMillis(500), ofMinutes(10));
 
     @Test
     void aNodeThatReachesOnlyTheLeaderIsNotReadyWhileTheOthersAre() {
@@ -31,23 +31,23 @@ class OutOfReachTest {
 
     @Test
     void norIsOneThatReachesOnlyACopyWhichIsCutOffFromTheLog() {
-        var cluster = SimulatedCluster.withSeed(1, NINE_NODES);
+        var cluster = SimulatedCluster.withSeed(1, TWELVE_NODES);
         var hosts = cluster.hosts;
         var copies = cluster.witness.placement().copies().stream()
-                .filter(nodes -> nodes.stream().anyMatch(node -> node >= 5) && !nodes.contains(5))
+                .filter(nodes -> nodes.stream().anyMatch(node -> node >= 6) && !nodes.contains(6))
                 .findFirst()
                 .orElseThrow();
         var stale = hosts.get(Collections.max(copies));
-        var lonely = hosts.get(5);
+        var lonely = hosts.get(6);
         var current =
                 copies.stream().filter(node -> node != stale.id).map(hosts::get).toList();
 
-        cluster.faults.cutOff(List.of(stale), hosts.subList(0, 5), Faults.Way.BOTH);
+        cluster.faults.cutOff(List.of(stale), hosts.subList(0, 6), Faults.Way.BOTH);
         cluster.faults.cutOff(List.of(lonely), current, Faults.Way.BOTH);
         cluster.runFor(ofSeconds(3));
 
         assertThat(lonely.problemForClients()).contains("no copy of some shard");
-        assertThat(hosts.subList(0, 5)).extracting(Host::problemForClients).containsOnly("");
+        assertThat(hosts.subList(0, 6)).extracting(Host::problemForClients).containsOnly("");
         assertThat(cluster.decide(lonely, cluster.openRing(4).closingLeg()).timedOut())
                 .isFalse();
         cluster.healAndCheck();

@@ -86,20 +86,20 @@ class ResizingTest {
 
     @Test
     void noNodeSaysThatASeatHasMovedBeforeTheLogHasMovedIt() {
-        var cluster = SimulatedCluster.withSeed(1, new Shape(6, 0, 20, ofMillis(500), Duration.ofMinutes(10)));
+        var cluster = SimulatedCluster.withSeed(1, new Shape(7, 0, 20, ofMillis(500), Duration.ofMinutes(10)));
         var operator = new Operator(cluster);
         cluster.log.holdsSeats = true;
         operator.remove(0);
         cluster.runUntil(
-                "the spare is named", () -> cluster.witness.placement().seats().contains(5));
+                "the spare is named", () -> cluster.witness.placement().seats().contains(6));
         cluster.runFor(ofSeconds(5));
 
         assertThat(operator.isSatisfied()).isFalse();
-        assertThat(cluster.hosts).allMatch(host -> seatedBy(host, cluster).equals(Set.of(0, 1, 2, 3, 4)));
+        assertThat(cluster.hosts).allMatch(host -> seatedBy(host, cluster).equals(Set.of(0, 1, 2, 3, 4, 5)));
 
         cluster.log.holdsSeats = false;
         cluster.runUntil("it has left", operator::isSatisfied);
-        assertThat(seatedBy(cluster.hosts.getLast(), cluster)).containsExactlyInAnyOrder(1, 2, 3, 4, 5);
+        assertThat(seatedBy(cluster.hosts.getLast(), cluster)).containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
     }
 
     private static Set<Integer> seatedBy(Host host, SimulatedCluster cluster) {

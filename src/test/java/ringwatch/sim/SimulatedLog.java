@@ -11,6 +11,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.log.ReplicatedLog.Entries;
 import ringwatch.cluster.log.ReplicatedLog.Entry;
@@ -20,7 +22,6 @@ import ringwatch.cluster.log.ReplicatedLog.Entry;
  * entries, and uses its view of the whole cluster to decide when a real log could have added to it.
  */
 final class SimulatedLog {
-    private static final int MAJORITY = 3;
     private static final long HEARTBEAT_NANOS = Nanos.millis(25);
 
     /** The share of proposals that a leader drops. */
@@ -58,7 +59,8 @@ final class SimulatedLog {
     private int heir = NOBODY;
 
     SimulatedLog(Scheduler scheduler, SimulatedNetwork network, List<Integer> seats, Consumer<Entry> witness) {
-        this.seats = seats;
+        // A log is founded on five, whoever is named.
+        this.seats = seats.subList(0, ClusterConfig.LOG_SEATS);
         this.scheduler = scheduler;
         this.network = network;
         this.witness = witness;
@@ -171,10 +173,14 @@ final class SimulatedLog {
         members.forEach(this::doubtLeader);
     }
 
-    /** A member that has started votes only after hearing from all the others, or from three that have done so. */
+    /** A member that has started votes only once the silent members, with two that have just started, are no majority. */
     private void guard(LogMember member) {
         if (!member.guarded && member.isRunning() && scheduler.now() >= member.guardedAfterNanos) {
-            member.guarded = unheardBy(member).isEmpty() || votesFor(member) >= MAJORITY;
+            long heard = seats.stream()
+                    .filter(seat -> reaches(member, members.get(seat)))
+                    .count();
+            long doubtful = seats.size() - heard + Math.min(2, heard - votesFor(member));
+            member.guarded = unheardBy(member).isEmpty() || !isMajority(doubtful, seats);
         }
     }
 
@@ -216,7 +222,7 @@ final class SimulatedLog {
     /** A member that lacks what a voter has trimmed is too far behind to win. */
     private boolean canWin(LogMember member) {
         return member.guarded
-                && votesFor(member) >= MAJORITY
+                && isMajority(votesFor(member), seats)
                 && seats.stream()
                         .map(members::get)
                         .noneMatch(voter -> voter.guarded && reaches(member, voter) && voter.floor > member.known);
@@ -224,23 +230,30 @@ final class SimulatedLog {
 
     private void moveSeats() {
         var head = members.get(leader);
-        boolean allAreReady = head.wish.stream()
+        // It keeps four seats, whoever is named.
+        var wish = Stream.concat(head.wish.stream(), seats.stream())
+                .distinct()
+                .limit(Math.max(ClusterConfig.FEWEST_SEATS, head.wish.size()))
+                .sorted()
+                .toList();
+        boolean allAreReady = wish.stream()
                 .filter(seat -> !seats.contains(seat))
                 .map(members::get)
                 .allMatch(
                         member -> reaches(head, member) && !member.takesNoSeat && member.wish.contains(member.host.id));
-        long voters = head.wish.stream()
+        long voters = wish.stream()
                 .map(members::get)
                 .filter(member -> member.guarded && reaches(head, member))
                 .count();
         if (!holdsSeats
                 && head.wishTerm == term
-                && voters >= MAJORITY
-                && !head.wish.equals(seats)
+                && isMajority(voters, wish)
+                && !head.wish.isEmpty()
+                && !wish.equals(seats)
                 && allAreReady
                 && scheduler.chance(0.3)) {
             var before = seats;
-            seats = head.wish;
+            seats = wish;
             lastIndex += 2;
             scheduler.trace("seats", seats);
             for (var member : members) {
@@ -313,7 +326,11 @@ final class SimulatedLog {
     }
 
     private boolean hasQuorum() {
-        return leader != NOBODY && leads(members.get(leader)) && votesFor(members.get(leader)) >= MAJORITY;
+        return leader != NOBODY && leads(members.get(leader)) && isMajority(votesFor(members.get(leader)), seats);
+    }
+
+    private static boolean isMajority(long count, List<Integer> among) {
+        return 2 * count > among.size();
     }
 
     private int votesFor(LogMember member) {

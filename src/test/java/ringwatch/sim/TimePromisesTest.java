@@ -165,15 +165,15 @@ class TimePromisesTest {
         return banks;
     }
 
-    /** The leader keeps its majority through two members, and loses the five other nodes. */
+    /** The leader keeps its majority through three members, and loses the five other nodes. */
     @Test
     void aBridgedPartitionKeepsWithinTheShareOfTimeouts() {
-        var cluster = SimulatedCluster.withSeed(1, new Shape(8, 0, 12, ofMillis(500), ofMinutes(10)));
+        var cluster = SimulatedCluster.withSeed(1, new Shape(9, 0, 12, ofMillis(500), ofMinutes(10)));
         var banks = new Banks(cluster);
         int rate = 300;
         banks.send(rate, ofSeconds(1));
 
-        cluster.faults.cutOff(List.of(cluster.leader()), cluster.followers().subList(2, 7), Faults.Way.BOTH);
+        cluster.faults.cutOff(List.of(cluster.leader()), cluster.followers().subList(3, 8), Faults.Way.BOTH);
         banks.send(rate, ofSeconds(3));
 
         assertThat((double) banks.all().timeouts()).isLessThanOrEqualTo(MOST_TIMEOUTS_PER_RATE * rate);

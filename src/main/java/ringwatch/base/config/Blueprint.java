@@ -16,14 +16,14 @@ import ringwatch.base.model.Member;
  * What an operator chooses for a new cluster.
  *
  * @param hosts a {@link Location} for each node; a host may repeat
- * @param logOnlySeats whether the first five nodes keep the log and no graph
+ * @param logOnly how many of the first nodes keep the log and no graph
  * @param mirrors how many of the last nodes are {@link Mirrors}
  */
 public record Blueprint(
         List<String> hosts,
         int basePort,
         boolean tls,
-        boolean logOnlySeats,
+        int logOnly,
         Currency currency,
         ZoneId zone,
         Duration rebuildAfter,
@@ -47,9 +47,13 @@ public record Blueprint(
     private static final int LARGE_SHARDS = 240;
 
     public Blueprint {
-        checkSize(hosts.size(), logOnlySeats);
+        require(
+                logOnly == 0 || logOnly >= ClusterConfig.LOG_SEATS,
+                "number of log-only nodes must be 5 or more",
+                logOnly);
+        checkSize(hosts.size(), logOnly);
         require(mirrors >= 0, "number of mirrors must be 0 or more", mirrors);
-        checkSize(hosts.size() - mirrors, logOnlySeats);
+        checkSize(hosts.size() - mirrors, logOnly);
         int lastBasePort = MAX_PORT + 1 - PORTS_PER_NODE * hosts.size();
         require(basePort >= 1 && basePort <= lastBasePort, "base port must be 1 to " + lastBasePort, basePort);
         int decimals = currency.getDefaultFractionDigits();
@@ -73,18 +77,27 @@ public record Blueprint(
             Currency currency,
             ZoneId zone,
             Duration rebuildAfter) {
-        this(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, 0, Deadline.USUAL);
+        this(
+                hosts,
+                basePort,
+                tls,
+                logOnlySeats ? ClusterConfig.LOG_SEATS : 0,
+                currency,
+                zone,
+                rebuildAfter,
+                0,
+                Deadline.USUAL);
     }
 
     /** It throws if one of them would have no original. */
     public Blueprint withMirrors(int count) {
-        var mirrored = new Blueprint(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, count, deadline);
+        var mirrored = new Blueprint(hosts, basePort, tls, logOnly, currency, zone, rebuildAfter, count, deadline);
         var _ = mirrored.members();
         return mirrored;
     }
 
     public Blueprint withDeadline(Deadline other) {
-        return new Blueprint(hosts, basePort, tls, logOnlySeats, currency, zone, rebuildAfter, mirrors, other);
+        return new Blueprint(hosts, basePort, tls, logOnly, currency, zone, rebuildAfter, mirrors, other);
     }
 
     /** Whether both a URL and TLS take it for a host. Neither takes all that resolves, such as a name with an underscore. */
@@ -108,7 +121,7 @@ public record Blueprint(
     }
 
     public static List<String> loopbackHosts(int nodes) {
-        checkSize(nodes, false);
+        checkSize(nodes, 0);
         return Collections.nCopies(nodes, LOOPBACK);
     }
 
@@ -123,14 +136,14 @@ public record Blueprint(
                         id,
                         locations.get(id).host(),
                         basePort + PORTS_PER_NODE * id,
-                        !logOnlySeats || id >= ClusterConfig.LOG_SEATS,
+                        id >= logOnly,
                         locations.get(id).site()))
                 .toList();
         return Mirrors.amongLast(mirrors, members);
     }
 
-    private static void checkSize(int nodes, boolean logOnlySeats) {
-        int fewest = ClusterConfig.LOG_SEATS + (logOnlySeats ? COPIES : 0);
+    private static void checkSize(int nodes, int logOnly) {
+        long fewest = Math.max(ClusterConfig.LOG_SEATS, (long) logOnly + COPIES);
         require(nodes >= fewest && nodes <= MAX_NODES, "number of nodes must be " + fewest + " to " + MAX_NODES, nodes);
     }
 

@@ -44,7 +44,14 @@ public record ClusterConfig(
         Lineage lineage,
         @Nullable Integer createdInFormat,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration longDeadline) {
+    /** What every log begins with, and a cluster needs at least. */
     public static final int LOG_SEATS = 5;
+
+    /** From format 6, wherever a node is spare. Commits then take four disks, so that the guard can do with fewer answers. */
+    public static final int MOST_SEATS = 6;
+
+    /** What is left of five once one is declared lost. Commits still take three disks. */
+    public static final int FEWEST_SEATS = 4;
 
     /** Came with the latest change to the rules for names. */
     public static final int FORMAT_OF_NAMES = 4;
@@ -167,7 +174,17 @@ public record ClusterConfig(
     }
 
     public List<Member> firstSeats() {
-        return new Sites(members).firstSeats();
+        return new Sites(members).firstSeats(LOG_SEATS);
+    }
+
+    /** The first seats, and a sixth if the cluster has a place for it. The log gives that one once it runs. */
+    public List<Member> firstNamed() {
+        var sites = new Sites(members);
+        var six = sites.firstSeats(MOST_SEATS);
+        return firstFormat() >= 6
+                        && sites.allowsSix(six.stream().map(Member::id).toList())
+                ? six
+                : firstSeats();
     }
 
     /** For the log, which must know every node that may have a seat before it can read who has. It must find the same first seats, so those come first, and no sites. */

@@ -18,7 +18,7 @@ import ringwatch.base.model.Member;
 
 /**
  * Where the nodes are, and what follows from that for seats and copies. If the sites allow it, the rule <i>binds</i>: no site gets
- * more than two of the log's five seats, or of a shard's three copies, so any one site may be lost. Otherwise both are only spread
+ * more than two of the log's seats, or of a shard's three copies, so any one site may be lost. Otherwise both are only spread
  * as well as they can be. Until every node has its site, all count as one. It never changes.
  */
 public final class Sites {
@@ -137,6 +137,16 @@ public final class Sites {
         return !crowds(seats, from, to, Math.max(MOST_IN_ONE, count(named, of(to))));
     }
 
+    /** The same for a step that only adds a seat. */
+    public boolean allowsJoin(Collection<Integer> seats, Collection<Integer> named, int to) {
+        return count(seats, of(to)) < Math.max(MOST_IN_ONE, count(named, of(to)));
+    }
+
+    /** Six seats need four to go on. With three in one site, they would outlast the loss of fewer sites than five do. */
+    public boolean allowsSix(Collection<Integer> seats) {
+        return names().size() <= 1 || seats.stream().allMatch(node -> count(seats, of(node)) <= MOST_IN_ONE);
+    }
+
     /** How many copies of a shard a site has at most while all is well: as few as spare the nodes of small sites. */
     public int usualCopies() {
         int holders = sizes(Member::holdsGraph).sum();
@@ -151,14 +161,14 @@ public final class Sites {
                 .orElse(most);
     }
 
-    /** The first five nodes, passing over each that would be a site's third, as far as that leaves five. */
-    List<Member> firstSeats() {
+    /** The first nodes, passing over each that would be a site's third, as far as that leaves enough. */
+    List<Member> firstSeats(int count) {
         record Ranked(int rank, Member member) {}
         return present.values().stream()
                 .flatMap(nodes ->
                         nodes.stream().map(node -> new Ranked(Math.max(MOST_IN_ONE - 1, nodes.indexOf(node)), node)))
                 .sorted(Comparator.comparingInt(Ranked::rank).thenComparingInt(ranked -> ranked.member.id()))
-                .limit(ClusterConfig.LOG_SEATS)
+                .limit(count)
                 .map(Ranked::member)
                 .sorted(Comparator.comparingInt(Member::id))
                 .toList();

@@ -69,8 +69,7 @@ record Feeders(int self, Ledger ledger, Presence presence, Leadership leadership
     private boolean isSpared(int member) {
         var placement = ledger.placement();
         var sites = placement.sites();
-        return sites.areNamed()
-                && !placement.isLogOnly(member)
+        return !placement.isLogOnly(member)
                 && placement.seats().stream()
                         .filter(other -> placement.isLogOnly(other) && presence.isPrompt(other))
                         .anyMatch(other -> sites.of(other).equals(sites.of(member)));

@@ -1,6 +1,7 @@
 package ringwatch.cluster.leader;
 
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
@@ -40,6 +41,9 @@ public final class HandOver {
     private static final int STARVED_ONE_IN = 2000;
 
     private static final long STARVED_SPAN_NANOS = Nanos.seconds(2);
+
+    /** A graph node that the nodes chose over all log-only members leads for so long, times its caution. */
+    private static final long BORROWED_LEAD_NANOS = Nanos.seconds(20);
 
     private final Loop loop;
     private final int self;
@@ -116,7 +120,7 @@ public final class HandOver {
 
     /** Whether this node has a lead that it should pass on, and could. When all stop at once, there is nobody to take it. */
     public boolean isOwed() {
-        return log.state().leader() == self && !isFit() && successor() != ReplicatedLog.NOBODY;
+        return log.state().leader() == self && (isFit() ? mustGiveBack() : successor() != ReplicatedLog.NOBODY);
     }
 
     public void tick() {
@@ -136,9 +140,7 @@ public final class HandOver {
             caution = 1;
         }
         if (isOwed()) {
-            LOG.info(
-                    "Passing the lead on, since this node {}",
-                    stopping ? "is stopping" : isLeaving() ? "gives up its seat" : "has a stuck writer or disk");
+            LOG.info("Passing the lead on, since this node {}", whyItPasses());
             triedNanos = now;
             log.handOver(successor());
         } else if (isWanted && state.leader() != self && couldLead()) {
@@ -150,6 +152,25 @@ public final class HandOver {
             caution = candidacy.cautionAfter(poll.leadersCaution());
             log.handOver(self);
         }
+    }
+
+    private String whyItPasses() {
+        if (stopping) {
+            return "is stopping";
+        } else if (isLeaving()) {
+            return "gives up its seat";
+        }
+        return isFit() ? "also runs checks" : "has a stuck writer or disk";
+    }
+
+    /** A graph node's checks slow the log, so it leaves the lead to any member that only keeps the log. */
+    private boolean givesWay() {
+        return !ledger.placement().isLogOnly(self)
+                && poll.logOnlyRivals(candidacy.reach(), loop.nowNanos()).anyMatch(presence::isUp);
+    }
+
+    private boolean mustGiveBack() {
+        return givesWay() && (caution == 1 || loop.nowNanos() - triedNanos > caution * BORROWED_LEAD_NANOS);
     }
 
     private Candidacy.Leader judge(ReplicatedLog.State state, long now) {
@@ -168,7 +189,8 @@ public final class HandOver {
     }
 
     private int successor() {
-        return poll.rivals(loop.nowNanos()).stream()
+        long now = loop.nowNanos();
+        return Stream.concat(poll.logOnlyRivals(0, now), poll.rivals(now).stream())
                 .filter(presence::isUp)
                 .findFirst()
                 .orElse(ReplicatedLog.NOBODY);
@@ -177,7 +199,7 @@ public final class HandOver {
     /** Only a member that the leader reaches on the log's port has a log that is long enough. */
     private boolean couldLead() {
         var state = log.state();
-        return isCurrent() && state.counts() && state.leader() != ReplicatedLog.NOBODY && isFit();
+        return isCurrent() && state.counts() && state.leader() != ReplicatedLog.NOBODY && isFit() && !givesWay();
     }
 
     private boolean isCurrent() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
@@ -18,7 +19,7 @@ import ringwatch.cluster.mesh.Transport;
 import ringwatch.cluster.uplink.Outbox;
 
 /**
- * One node's opinion of the leader. It pings the five members, and works out what each would add to a batch's trip if it
+ * One node's opinion of the leader. It pings the members, and works out what each would add to a batch's trip if it
  * led. Each ping tells its member whether this node's batches would come back much sooner under it. Owned by the front loop.
  */
 public final class LeaderPoll {
@@ -177,6 +178,12 @@ public final class LeaderPoll {
                 .filter(seat -> seat != leadership.current().node() && reach > 0 && member(seat).reach == reach)
                 .sorted(Comparator.comparingLong(seat -> member(seat).outlookNanos(nowNanos)))
                 .toList();
+    }
+
+    /** Those that could take the lead and only keep the log, best first, if they hear at least so many nodes. */
+    Stream<Integer> logOnlyRivals(int reach, long nowNanos) {
+        return rivals(nowNanos).stream()
+                .filter(seat -> ledger.placement().isLogOnly(seat) && member(seat).reach >= reach);
     }
 
     /**

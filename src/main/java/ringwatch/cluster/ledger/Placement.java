@@ -15,6 +15,7 @@ import ringwatch.base.model.Since;
 /**
  * Who the nodes are, which hold the log's seats, and which hold each shard.
  *
+ * @param seats five or six. One whose node is lost stays its own, and is empty until that returns or another can take it
  * @param copies for each shard, its nodes. While it moves or is lent there are more than three: the last three are to stay
  * @param retired every node that was ever told to leave. It stays a member until its shards and its seat have moved
  * @param lost the members that an operator has declared lost, and that no leader has heard since
@@ -45,7 +46,7 @@ public record Placement(
         return new Placement(
                 0,
                 config.members(),
-                config.firstSeats().stream().map(Member::id).toList(),
+                config.firstNamed().stream().map(Member::id).toList(),
                 FirstCopies.of(config, holders(config.members())),
                 List.of());
     }
@@ -122,8 +123,14 @@ public record Placement(
                         .reduce(0, Math::max);
     }
 
+    /** Those that the log is to seat: all that have a seat, and are not lost. */
+    public List<Integer> voters() {
+        return seats.stream().filter(node -> !lost.contains(node)).toList();
+    }
+
     public List<Member> seatedMembers() {
-        return members.stream().filter(member -> seats.contains(member.id())).toList();
+        var voters = voters();
+        return members.stream().filter(member -> voters.contains(member.id())).toList();
     }
 
     /** The nodes that are there only for the log, and have no seat in it. */

@@ -24,7 +24,7 @@ public interface ReplicatedLog {
      * Where this node stands.
      *
      * @param leader the node that is believed to lead, or {@link #NOBODY}. This node itself only once it can append
-     * @param seated this node believes that it is one of the five members
+     * @param seated this node believes that it is one of the members
      * @param counts it has passed the guard against old disks and has caught up, so it counts toward a commit
      * @param waitingFor the members that the guard has yet to hear from
      */
@@ -58,7 +58,7 @@ public interface ReplicatedLog {
 
     State state();
 
-    /** Who holds the seats by the last commit that this member has: six during a move, and none if it knows of no commit. */
+    /** Who holds the seats by the last commit that this member has: both sets during a move, and none if it knows of no commit. */
     List<Integer> seats();
 
     /** Proposes an entry, if this node leads. Proposals keep their order, but any may be lost: only a read tells. */
@@ -74,9 +74,9 @@ public interface ReplicatedLog {
     void trim(long throughIndex);
 
     /**
-     * States which five nodes should hold the seats. Every node calls it once it has caught up after a start, and then
-     * whenever that changes or a term begins. A node that is named gets ready to join; the leader moves the seats, never through fewer than five,
-     * and by steps that the sites allow.
+     * States which nodes should hold the seats, up to six. Every node calls it once it has caught up after a start, and then
+     * whenever that changes or a term begins. A node that is named gets ready to join; the leader moves the seats, by steps that the sites allow.
+     * It keeps four at least, whoever is named, so a commit always takes three disks.
      *
      * @param term of the last entry that the node has applied. A leader moves nothing on the word of an earlier term
      */

@@ -1,4 +1,4 @@
-/** The replicated log: five members, and an entry is committed once it is forced to disk on three. */
+/** The replicated log: four to six members. An entry is committed once a majority has forced it to disk, so three at least. */
 @NullMarked
 package ringwatch.cluster.log;
 

@@ -18,7 +18,7 @@ import ringwatch.cluster.ledger.Agreement;
 
 /**
  * The time of day by the wall clocks of the log's members. It is the median of their fresh readings, and is <i>agreed</i> if three
- * of them lie close to it, which no two wrong clocks can bring about. While none is agreed, the last agreed time runs on by the
+ * of them lie close to it, which no two wrong clocks can bring about, and no other three agree on another time. While none is agreed, the last agreed time runs on by the
  * monotonic clock: that is good enough for dates, but nothing is stamped by it. One thread tells it, and any may ask.
  */
 public final class ClusterClock {
@@ -94,19 +94,16 @@ public final class ClusterClock {
                 .map(readings::get)
                 .filter(Objects::nonNull)
                 .filter(reading -> reading.isFresh(nowNanos))
-                .limit(ClusterConfig.LOG_SEATS)
+                .limit(Math.max(ClusterConfig.LOG_SEATS, seats.get().size()))
                 .toList();
-        long median = fresh.isEmpty()
-                ? ownMicros()
-                : Math.clamp(
-                        ownMicros(),
-                        median(fresh, reading -> reading.earliestMicros(nowNanos)),
-                        median(fresh, reading -> reading.latestMicros(nowNanos)));
-        long agreeing = fresh.stream()
-                .filter(reading -> Math.abs(reading.aheadOf(median, nowNanos)) <= Agreement.TOLERANCE_MICROS)
-                .count();
-        if (agreeing >= QUORUM) {
-            return new Time(median, Agreement.AGREED);
+        // Any three that agree include one of the two in the middle.
+        long median = ranked(fresh, (fresh.size() - 1) / 2, nowNanos);
+        long upper = ranked(fresh, fresh.size() / 2, nowNanos);
+        boolean isAgreed = isAgreed(fresh, median, nowNanos);
+        boolean isUpperAgreed = isAgreed(fresh, upper, nowNanos);
+        boolean isSplit = isAgreed && isUpperAgreed && upper - median > 2 * Agreement.TOLERANCE_MICROS;
+        if ((isAgreed || isUpperAgreed) && !isSplit) {
+            return new Time(isAgreed ? median : upper, Agreement.AGREED);
         }
         var last = lastAgreed;
         return new Time(
@@ -126,9 +123,24 @@ public final class ClusterClock {
         return offsets;
     }
 
-    /** Of two in the middle it takes the earlier. Any three that agree include both. */
-    private static long median(List<Reading> readings, ToLongFunction<Reading> time) {
-        long[] times = readings.stream().mapToLong(time).sorted().toArray();
-        return times[(times.length - 1) / 2];
+    private static boolean isAgreed(List<Reading> readings, long micros, long nowNanos) {
+        return readings.stream()
+                        .filter(reading -> Math.abs(reading.aheadOf(micros, nowNanos)) <= Agreement.TOLERANCE_MICROS)
+                        .count()
+                >= QUORUM;
+    }
+
+    /** The time of the clock that so many others are behind. */
+    private long ranked(List<Reading> readings, int rank, long nowNanos) {
+        return readings.isEmpty()
+                ? ownMicros()
+                : Math.clamp(
+                        ownMicros(),
+                        ranked(readings, rank, reading -> reading.earliestMicros(nowNanos)),
+                        ranked(readings, rank, reading -> reading.latestMicros(nowNanos)));
+    }
+
+    private static long ranked(List<Reading> readings, int rank, ToLongFunction<Reading> time) {
+        return readings.stream().mapToLong(time).sorted().toArray()[rank];
     }
 }

@@ -39,8 +39,8 @@ public final class PlacementController {
     /** However little room the others have, a node gets this long to come back. */
     private static final long RESTART_NANOS = Nanos.seconds(60);
 
-    /** A site that has been silent for so long lends one of its two seats. Its copies are waited for much longer. */
-    private static final long SITE_AWAY_NANOS = Nanos.seconds(5);
+    /** How often a leader looks whether a site has gone, since until it acts no member may be slow. */
+    private static final long WATCH_NANOS = Nanos.millis(100);
 
     /** The log's pace is an average over about so many rounds. */
     private static final int PACE_ROUNDS = 20;
@@ -90,6 +90,7 @@ public final class PlacementController {
 
     public void start() {
         loop.every(ROUND_NANOS, this::round);
+        loop.every(WATCH_NANOS, this::watchSites);
     }
 
     public void onApplied(Envelope.Opened entry) {
@@ -150,7 +151,7 @@ public final class PlacementController {
             return;
         }
         var placement = ledger.placement();
-        offers.note(placement.seats(), presence.seated(), ledger.index() - ledger.trimmedThrough(), loop.nowNanos());
+        offers.note(placement.voters(), presence.seated(), ledger.index() - ledger.trimmedThrough(), loop.nowNanos());
         // A placement that is still on its way may call off a copy that has become whole meanwhile.
         boolean isPending = proposedVersion > placement.version();
         long trimPoint = trimPoint();
@@ -161,16 +162,30 @@ public final class PlacementController {
                 .filter(next -> !next.lost().equals(placement.lost()))
                 .or(() -> new Rebalance(placement, nodes, presence.seated(), offers, callOffs).next())
                 .or(() -> isPending ? Optional.of(placement.renewed()) : Optional.empty())
-                .ifPresent(next -> {
-                    LOG.info(
-                            "Placement {}: {} shards are moving, the log's seats are {}, and the lost nodes {}",
-                            next.version(),
-                            next.moving(),
-                            next.seats(),
-                            next.lost());
-                    proposedVersion = next.version();
-                    propose.accept(new Proposal.Place(next));
-                });
+                .ifPresent(this::place);
+    }
+
+    /** It does not wait to settle. If the leader is wrong, five seats are as safe, and the sixth soon comes back. */
+    private void watchSites() {
+        var placement = ledger.placement();
+        if (leads.getAsBoolean() && proposedVersion <= placement.version() && !isBehindTheLog()) {
+            var seats = new Reseating(placement, placement.sitesLeft(), nodes, presence.seated(), offers)
+                    .withoutAbsentSeat();
+            if (!seats.equals(placement.seats())) {
+                place(placement.next(placement.members(), seats, placement.copies(), placement.retired()));
+            }
+        }
+    }
+
+    private void place(Placement next) {
+        LOG.info(
+                "Placement {}: {} shards are moving, the log's seats are {}, and the lost nodes {}",
+                next.version(),
+                next.moving(),
+                next.seats(),
+                next.lost());
+        proposedVersion = next.version();
+        propose.accept(new Proposal.Place(next));
     }
 
     /** A placement of format 5 has no lost nodes. There a declaration stays with each node, and a site counts until its nodes are removed. */
@@ -262,14 +277,28 @@ public final class PlacementController {
             return last != null && isTooLong(loop.nowNanos() - last.nanos, logBytes - last.logBytes);
         }
 
+        @Override
+        public boolean isGettingReady(int node) {
+            return !presence.isSilent(node) && !isUp(node) && !isOverdue(node);
+        }
+
         /** A site that has not been heard yet may just be the last to start. */
         @Override
-        public boolean isAwayWithItsSite(int node) {
+        public long siteAwayNanos(int node) {
+            if (presence.lastStatus(node).isEmpty() || !presence.isSilent(node)) {
+                return 0;
+            }
             var sites = ledger.placement().sites();
-            return presence.lastStatus(node).isPresent()
-                    && ledger.placement().members().stream()
-                            .filter(member -> sites.of(member.id()).equals(sites.of(node)))
-                            .allMatch(member -> presence.awayNanos(member.id()) > SITE_AWAY_NANOS);
+            return ledger.placement().members().stream()
+                    .filter(member -> sites.of(member.id()).equals(sites.of(node)))
+                    .mapToLong(member -> presence.awayNanos(member.id()))
+                    .min()
+                    .orElse(0);
+        }
+
+        @Override
+        public boolean mayHaveSixSeats() {
+            return ledger.format() >= 6;
         }
 
         @Override

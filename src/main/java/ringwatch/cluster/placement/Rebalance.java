@@ -36,8 +36,16 @@ final class Rebalance {
         /** It has not been up for as long as a node that is away is waited for, though it may answer. */
         boolean isOverdue(int node);
 
-        /** Its whole site has fallen silent, for longer than a hiccup of the network. */
-        boolean isAwayWithItsSite(int node);
+        /** It answers, and is neither up nor overdue. */
+        default boolean isGettingReady(int node) {
+            return false;
+        }
+
+        /** For how long its whole site has been silent. */
+        long siteAwayNanos(int node);
+
+        /** Nodes of format 5 know only five. */
+        boolean mayHaveSixSeats();
 
         boolean leads(int node);
 

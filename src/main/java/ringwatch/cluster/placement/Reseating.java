@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
+import ringwatch.cluster.log.ReplicatedLog;
 
 /**
  * Works out who should hold the log's seats next.
@@ -16,22 +19,77 @@ import ringwatch.cluster.ledger.Placement;
  * @param seated those who sit in the log now
  */
 record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Integer> seated, SeatOffers offers) {
+    /** Giving up the sixth seat copies nothing, so it waits only for four pings to go unanswered. */
+    private static final long DROP_NANOS = Nanos.seconds(1);
+
+    /** A site that has been silent for so long lends one of its two seats of five. Its copies are waited for much longer. */
+    private static final long LEND_NANOS = Nanos.seconds(5);
+
     List<Integer> next() {
-        var seats = new ArrayList<>(current.seats());
+        var seats = new ArrayList<>(withoutAbsentSeat());
         replace(seats, node -> state.isGone(node) || current.retired().contains(node));
         replace(seats, offers::hasLapsed);
-        if (seats.equals(current.seats()) && haveSeatsMoved()) {
+        dropSixth(seats, node -> current.retired().contains(node) || state.isGone(node) || offers.hasLapsed(node));
+        if (isAtRest(seats)) {
             spreadOne(seats);
         }
-        if (seats.equals(current.seats()) && haveSeatsMoved() && seats.stream().allMatch(state::isUp)) {
+        if (isAtRest(seats) && !sites.allowsSix(seats)) {
+            dropSixth(seats, node -> sites.count(seats, sites.of(node)) > Sites.MOST_IN_ONE && !state.leads(node));
+        }
+        if (isAtRest(seats) && state.mayHaveSixSeats()) {
+            addSixth(seats);
+        }
+        if (isAtRest(seats) && seats.stream().allMatch(state::isUp)) {
             giveBackOne(seats);
         }
         return seats;
     }
 
-    /** The log moves its seats at its own pace, and has done so when the five that are named sit in it, and no other. */
+    /**
+     * Without a site that has two of six seats, every commit waits for all four other members. With one of the two given up it waits
+     * for three of them. The other stays, so that the site can stand in for another that is lost as it returns.
+     */
+    List<Integer> withoutAbsentSeat() {
+        var seats = new ArrayList<>(current.seats());
+        dropSixth(seats, node -> sites.count(seats, sites.of(node)) > 1 && state.siteAwayNanos(node) > DROP_NANOS);
+        return seats;
+    }
+
+    /** The log moves its seats at its own pace. It has done so when all voters sit in it, and no other that it can do without. */
     boolean haveSeatsMoved() {
-        return seated.equals(Set.copyOf(current.seats()));
+        var voters = current.voters();
+        return seated.containsAll(voters) && seated.size() == Math.max(voters.size(), ClusterConfig.FEWEST_SEATS);
+    }
+
+    private boolean isAtRest(List<Integer> seats) {
+        return seats.equals(current.seats()) && haveSeatsMoved();
+    }
+
+    /** One that will not return is the first to go, and one that only keeps the log the last. */
+    private void dropSixth(List<Integer> seats, IntPredicate isDue) {
+        if (seats.size() == ClusterConfig.MOST_SEATS) {
+            seats.stream()
+                    .filter(isDue::test)
+                    .min(Comparator.comparing(
+                                    (Integer node) -> !current.retired().contains(node))
+                            .thenComparing(node -> !state.isGone(node))
+                            .thenComparing(current::isLogOnly))
+                    .ifPresent(seats::remove);
+        }
+    }
+
+    /** It waits for a log-only node that is getting ready, since a graph node would copy the log only to give the seat back. */
+    private void addSixth(List<Integer> seats) {
+        IntPredicate fits = to -> !offers.failedLately(to)
+                && sites.allowsSix(Stream.concat(seats.stream(), Stream.of(to)).toList());
+        boolean isAwaited = current.unseated().filter(fits).anyMatch(state::isGettingReady);
+        if (seats.size() < ClusterConfig.MOST_SEATS) {
+            spares(seats, ReplicatedLog.NOBODY)
+                    .filter(to -> fits.test(to) && (current.isLogOnly(to) || !isAwaited))
+                    .min(Comparator.comparing((Integer to) -> !current.isLogOnly(to))
+                            .thenComparingLong(state::excessStrainNanos))
+                    .ifPresent(seats::add);
+        }
     }
 
     /** A seat that could only be a site's third stays where it is, even with a node that is gone. */
@@ -45,13 +103,13 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
     }
 
     /**
-     * Takes a seat from a site that has too many, but not the leader's. For a site that is away, two are too many: every commit then
+     * Takes a seat from a site that has too many, but not the leader's. For a site that is away, two of five are too many: every commit then
      * waits for all three other members, and none of those could restart.
      */
     private void spreadOne(List<Integer> seats) {
         seats.stream()
-                .filter(node ->
-                        sites.count(seats, sites.of(node)) > (state.isAwayWithItsSite(node) ? 1 : Sites.MOST_IN_ONE))
+                .filter(node -> sites.count(seats, sites.of(node))
+                        > (state.siteAwayNanos(node) > LEND_NANOS ? 1 : Sites.MOST_IN_ONE))
                 .filter(node -> !state.leads(node))
                 .min(Comparator.comparing(state::isUp).thenComparing(current::isLogOnly))
                 .ifPresent(from -> spares(seats, from)

@@ -18,7 +18,6 @@ import ringwatch.cluster.mesh.NodeStatus;
 
 /** What losing a site would mean now, by what the nodes that answer say of themselves. */
 public final class SiteReport {
-    private static final int MAJORITY = ClusterConfig.LOG_SEATS / 2 + 1;
     private static final double HOURS_IN_A_YEAR = 365 * 24;
 
     private final Placement placement;
@@ -38,25 +37,35 @@ public final class SiteReport {
         return sites.names().size();
     }
 
-    /** How many, whichever they are, would leave three ready seats and a whole copy of every shard. */
+    /** How many, whichever they are, would leave a majority of the seats ready, and a whole copy of every shard. */
     public int mayFail() {
-        var seats = nodes(status -> status.seated() && status.ready());
+        var seats = readyMembers();
         var largestFirst = sites.names().stream()
                 .map(site -> sites.count(seats, site))
                 .sorted(Comparator.reverseOrder())
                 .toList();
-        // While a seat moves, both its nodes say that they have it.
-        int left = Math.min(ClusterConfig.LOG_SEATS, seats.size());
+        int left = membersThatMayFail();
         int bySeats = 0;
         for (int lost : largestFirst) {
             left -= lost;
-            bySeats += left >= MAJORITY ? 1 : 0;
+            bySeats += left >= 0 ? 1 : 0;
         }
         int narrowest = IntStream.range(0, placement.copies().size())
                 .map(this::spanOfWhole)
                 .min()
                 .orElse(0);
         return Math.clamp(narrowest - 1L, 0, bySeats);
+    }
+
+    /** The ready members beyond a majority. Negative while the log lacks one. */
+    public int membersThatMayFail() {
+        int all = Math.max(ClusterConfig.FEWEST_SEATS, placement.voters().size());
+        // While a seat moves, both its nodes say that they have it.
+        return Math.min(all, readyMembers().size()) - (all / 2 + 1);
+    }
+
+    private List<Integer> readyMembers() {
+        return nodes(status -> status.seated() && status.ready());
     }
 
     /** Those of which no node answers. */

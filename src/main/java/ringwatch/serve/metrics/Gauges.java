@@ -111,6 +111,10 @@ public final class Gauges {
                 "Sites that are named and not declared lost",
                 () -> placement.siteReport().sites());
         add(
+                "log_members_that_may_fail",
+                "How many more members the log could go on without",
+                () -> placement.siteReport().membersThatMayFail());
+        add(
                 "sites_that_may_fail",
                 "How many sites could be lost now, whichever they are, with nothing saved lost and service going on",
                 () -> placement.siteReport().mayFail());
@@ -183,7 +187,7 @@ public final class Gauges {
         add("log_term", "Rises with each change of leader", () -> own().term());
         add(
                 "log_seats_ready",
-                "Of the five members of the log, those that are ready",
+                "Of the members of the log, those that are ready",
                 () -> presence.statuses()
                         .filter(status -> status.seated() && status.ready())
                         .count());

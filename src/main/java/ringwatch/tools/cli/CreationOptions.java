@@ -126,21 +126,22 @@ final class CreationOptions {
         return restore + (archive == null ? "" : " --archive " + archive);
     }
 
-    Blueprint blueprint(List<String> hosts, boolean tls, boolean logOnlySeats) throws IOException {
+    Blueprint blueprint(List<String> hosts, boolean tls, int logOnly) throws IOException {
         if (restore != null) {
             var snapshot = Backup.open(restore).snapshot();
             currency = kept("--currency", currency, Currency.getInstance(snapshot.currency()));
             zone = kept("--zone", zone == null ? null : zone.normalized(), ZoneId.of(snapshot.zone()));
         }
         return new Blueprint(
-                        hosts,
-                        requireNonNullElse(basePort, Blueprint.DEFAULT_BASE_PORT),
-                        tls,
-                        logOnlySeats,
-                        requireNonNullElse(currency, Blueprint.DEFAULT_CURRENCY),
-                        requireNonNullElse(zone, ZoneOffset.UTC).normalized(),
-                        requireNonNullElse(rebuildAfter, Blueprint.DEFAULT_REBUILD_AFTER))
-                .withDeadline(deadline == null ? Deadline.USUAL : Deadline.of(deadline));
+                hosts,
+                requireNonNullElse(basePort, Blueprint.DEFAULT_BASE_PORT),
+                tls,
+                logOnly,
+                requireNonNullElse(currency, Blueprint.DEFAULT_CURRENCY),
+                requireNonNullElse(zone, ZoneOffset.UTC).normalized(),
+                requireNonNullElse(rebuildAfter, Blueprint.DEFAULT_REBUILD_AFTER),
+                0,
+                deadline == null ? Deadline.USUAL : Deadline.of(deadline));
     }
 
     /** An option that differs from an existing cluster's is refused, not ignored. */

@@ -32,8 +32,14 @@ final class InitCommand extends Printing implements Callable<Integer> {
                     "A name or IPv4 address for each node, 5 or more. A host may repeat. With three sites or more, any one may be lost.")
     private List<String> hosts = List.of();
 
-    @Option(names = "--log-only", description = "The first five nodes keep the log and no graph. Needs 8 or more.")
-    private boolean logOnly;
+    @Option(
+            names = "--log-only",
+            arity = "0..1",
+            fallbackValue = "5",
+            paramLabel = "N",
+            description =
+                    "The first N nodes keep the log and no graph: five if N is left out, and best six. Needs three more nodes.")
+    private int logOnly;
 
     @Option(
             names = "--mirrors",

@@ -12,13 +12,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.client.Call;
+import ringwatch.client.CallFailed;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeReport;
+import tools.jackson.databind.JsonNode;
 
 /** Tells every other node that some are gone for good. Each is told by itself, since the log may be waiting for just that. */
 record LossDeclaration(ClusterFolder folder, List<NodeReport> nodes, List<Integer> lost) {
@@ -54,6 +57,41 @@ record LossDeclaration(ClusterFolder folder, List<NodeReport> nodes, List<Intege
         }
         lost.forEach(untold::remove);
         requireNone(untold);
+        awaitEmptySeats(out);
+    }
+
+    /** Until then a later start would wait for them again. In format 5, and for the last four seats, that stays so. */
+    private void awaitEmptySeats(PrintWriter out) {
+        var running = nodes.stream()
+                .filter(node -> node.pid() != null)
+                .map(node -> URI.create(node.url()))
+                .toList();
+        try (var client =
+                new RingwatchClient(ClientSettings.of(folder).withNodes(running).withRetryFor(RETRY_FOR))) {
+            if (read(client, "/v1/upgrade").path("format").asInt() < 6) {
+                return;
+            }
+            for (long end = System.nanoTime() + RETRY_FOR.toNanos();
+                    System.nanoTime() - end < 0;
+                    LockSupport.parkNanos(PAUSE.toNanos())) {
+                var seated = read(client, "/v1/nodes")
+                        .path("items")
+                        .valueStream()
+                        .filter(item -> item.path("seated").asBoolean())
+                        .map(item -> item.path("id").asInt())
+                        .toList();
+                if (seated.stream().noneMatch(lost::contains) || seated.size() <= ClusterConfig.FEWEST_SEATS) {
+                    return;
+                }
+            }
+        } catch (CompletionException | CallFailed _) {
+            // The declaration stands, though the log is not back yet.
+        }
+        out.println("The log has yet to empty their seats. `nodes list` shows when it has");
+    }
+
+    private static JsonNode read(RingwatchClient client, String path) {
+        return client.call(Call.get(path)).join().orThrow().json();
     }
 
     /** Returns all that the node now holds for lost. One that still hears a lost node refuses, which ends the command. */

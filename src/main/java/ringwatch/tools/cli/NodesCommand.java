@@ -170,7 +170,7 @@ final class NodesCommand extends Printing {
     static String progress(List<Integer> leaving, int copiesLeft, List<NodeReport> nodes) {
         var step = copiesLeft > 0
                 ? copiesLeft + " copies are still to move"
-                : "Waiting until five other nodes hold the log's seats, and any archive has the imported rows";
+                : "Waiting until other nodes hold the log's seats, and any archive has the imported rows";
         return nodes.stream()
                 .filter(node -> !node.ready() && !leaving.contains(node.id()))
                 .map(node -> ". Node " + node.id()

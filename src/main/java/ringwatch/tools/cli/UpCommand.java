@@ -67,7 +67,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
             }
         } else {
             var hosts = Blueprint.loopbackHosts(requireNonNullElse(nodes, ClusterConfig.LOG_SEATS));
-            var blueprint = creation.blueprint(sites == null ? hosts : inSites(hosts, sites), false, false);
+            var blueprint = creation.blueprint(sites == null ? hosts : inSites(hosts, sites), false, 0);
             // Before the ports are fixed for good.
             blueprint.members().forEach(UpCommand::requireFreePorts);
             creation.create(folder, blueprint, false, err());

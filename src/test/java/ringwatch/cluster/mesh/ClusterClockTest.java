@@ -27,6 +27,18 @@ class ClusterClockTest {
     }
 
     @Test
+    void threeOfSixAreEnoughUnlessTheOtherThreeAgreeToo() {
+        var clock = new ClusterClock(() -> NOW, () -> List.of(0, 1, 2, 3, 4, 5));
+        List.of(0, 1, 2).forEach(member -> clock.hear(member, NOW - (1 + member) * HOUR, 0, 0));
+        List.of(3, 4, 5).forEach(member -> clock.hear(member, NOW, 0, 0));
+        assertThat(clock.read(0)).isEqualTo(new ClusterClock.Time(NOW, Agreement.AGREED));
+
+        List.of(0, 1, 2).forEach(member -> clock.hear(member, NOW - HOUR, 0, 0));
+
+        assertThat(clock.read(0).agreement()).isEqualTo(Agreement.DISPUTED);
+    }
+
+    @Test
     void aSeatThatMovesWithinASiteGivesItsWrongTimeNoThirdClock() {
         var seats = new ArrayList<>(List.of(0, 1, 2, 3, 4));
         var clock = new ClusterClock(() -> NOW, () -> seats);

@@ -82,7 +82,7 @@ final class PaperCluster implements Rebalance.Nodes {
     /** The leader has one round. Then some of the copies that are under way arrive, and a seat may move. */
     void round() {
         nowNanos += Nanos.seconds(10);
-        offers.note(placement.seats(), seated, 0, nowNanos);
+        offers.note(placement.voters(), seated, 0, nowNanos);
         placement = new Rebalance(placement, this, Set.copyOf(seated), offers, callOffs)
                 .next()
                 .orElse(placement);
@@ -127,15 +127,20 @@ final class PaperCluster implements Rebalance.Nodes {
 
     /** As the log does, which may take any step that the sites allow. */
     private void moveASeat() {
-        var named = placement.seats();
+        var named = placement.voters();
+        var leaving = seated.stream().filter(from -> !named.contains(from)).toList();
         var joining = named.stream()
                 .filter(node -> !seated.contains(node) && isUp(node))
                 .toList();
-        if (!joining.isEmpty()) {
+        if (seated.size() > Math.max(named.size(), ClusterConfig.FEWEST_SEATS)) {
+            seated.remove(pick(leaving));
+        } else if (!joining.isEmpty()) {
             int to = pick(joining);
-            seated.remove(pick(seated.stream()
-                    .filter(from -> !named.contains(from) && placement.sites().allowsStep(seated, named, from, to))
-                    .toList()));
+            if (seated.size() >= named.size() || !placement.sites().allowsJoin(seated, named, to)) {
+                seated.remove(pick(leaving.stream()
+                        .filter(from -> placement.sites().allowsStep(seated, named, from, to))
+                        .toList()));
+            }
             seated.add(to);
         }
     }
@@ -150,8 +155,13 @@ final class PaperCluster implements Rebalance.Nodes {
     }
 
     @Override
-    public boolean isAwayWithItsSite(int node) {
-        return down.containsAll(nodesIn(placement.sites().of(node)));
+    public long siteAwayNanos(int node) {
+        return down.containsAll(nodesIn(placement.sites().of(node))) ? Nanos.seconds(10) : 0;
+    }
+
+    @Override
+    public boolean mayHaveSixSeats() {
+        return true;
     }
 
     @Override

@@ -14,7 +14,7 @@ class NodesCommandTest {
 
         assertThat(NodesCommand.progress(List.of(2), 0, nodes))
                 .isEqualTo(
-                        "Waiting until five other nodes hold the log's seats, and any archive has the imported rows. Node 5 is not ready."
+                        "Waiting until other nodes hold the log's seats, and any archive has the imported rows. Node 5 is not ready."
                                 + " Node 6 is down: start it, or remove it too");
         assertThat(NodesCommand.progress(List.of(2, 5, 6), 7, nodes)).isEqualTo("7 copies are still to move");
     }

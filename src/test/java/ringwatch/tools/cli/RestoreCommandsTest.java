@@ -189,7 +189,7 @@ class RestoreCommandsTest {
 
     private ClusterFolder init(Path archive) throws Exception {
         var options = options(archive);
-        var blueprint = options.blueprint(Blueprint.loopbackHosts(5), false, false);
+        var blueprint = options.blueprint(Blueprint.loopbackHosts(5), false, 0);
         options.create(folder(), blueprint, true, new PrintWriter(printed));
         return folder();
     }

@@ -65,7 +65,6 @@ final class Appender extends LogAppenderBase {
     private long toldCommit = RaftLog.INVALID_LOG_INDEX;
     private boolean awaitsHeartbeat;
     private boolean isBusyAside;
-    private boolean reportsAll;
 
     /** Ratis calls this under its lock, so the term is the one that it leads in. */
     Appender(
@@ -107,22 +106,24 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    /** From now on Ratis hears of each acknowledgement, also of those that commit nothing. */
-    void reportAll() {
-        reportsAll = true;
+    /** Tells the follower to stand for election. The call travels behind the entries, so it need not wait until they are synced. */
+    CompletableFuture<Message> invite(Place last) {
+        send();
+        return peers.link(seat).call(new Message.Stand(last));
     }
 
     /** Whether it is sent each entry as that comes. */
     boolean keepsUp() {
-        return inStep && !isFarBehind(getFollower(), committed());
+        return inStep && committed() - getFollower().getMatchIndex() <= ReplicatedLog.FAR_ENTRIES;
     }
 
-    static boolean isFarBehind(FollowerInfo follower, long committed) {
-        return committed - follower.getMatchIndex() > ReplicatedLog.FAR_ENTRIES;
+    int node() {
+        return seat.node();
     }
 
     private boolean givesWay() {
-        return committed() - next() > ReplicatedLog.FAR_ENTRIES && all.enoughKeepUp();
+        return committed() - next() > ReplicatedLog.FAR_ENTRIES
+                && all.enoughKeepUp(getServer().getRaftConf());
     }
 
     /** Older entries may have to be read from the disk, and the other followers must not wait for that. */
@@ -223,7 +224,8 @@ final class Appender extends LogAppenderBase {
             follower.setAttemptedToInstallSnapshot();
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         } else if (isNews
-                && (reportsAll || (getRaftLog().getFlushIndex() >= uncommitted && all.enoughHold(uncommitted)))) {
+                && getRaftLog().getFlushIndex() >= uncommitted
+                && all.enoughHold(uncommitted, getServer().getRaftConf())) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
     }

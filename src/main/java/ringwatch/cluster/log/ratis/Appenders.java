@@ -3,8 +3,8 @@ package ringwatch.cluster.log.ratis;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.leader.FollowerInfo;
-import ringwatch.base.config.ClusterConfig;
 
 /** A leader's streams to its followers. One wake-up of the loop serves them all. Any thread may call. */
 final class Appenders {
@@ -41,11 +41,8 @@ final class Appenders {
         running.forEach(Appender::tick);
     }
 
-    /** On the loop. Ratis hands over when it hears that the successor has caught up. */
-    void expectHandOverTo(FollowerInfo successor) {
-        running.stream()
-                .filter(appender -> appender.getFollower().equals(successor))
-                .forEach(Appender::reportAll);
+    List<Appender> all() {
+        return running;
     }
 
     List<FollowerInfo> followers() {
@@ -53,16 +50,16 @@ final class Appenders {
     }
 
     /** On the loop: whether those that keep up make a majority with the leader. */
-    boolean enoughKeepUp() {
-        return running.stream().filter(Appender::keepsUp).count() >= ClusterConfig.LOG_SEATS / 2;
+    boolean enoughKeepUp(RaftConfiguration seats) {
+        return running.stream().filter(Appender::keepsUp).count() + 1 >= Seating.majorityOf(seats.getCurrentPeers());
     }
 
     /** Whether enough followers hold an entry to make a majority with the leader. */
-    boolean enoughHold(long index) {
-        int holders = 0;
+    boolean enoughHold(long index, RaftConfiguration seats) {
+        int holders = 1;
         for (var appender : running) {
             holders += appender.getFollower().getMatchIndex() >= index ? 1 : 0;
         }
-        return holders >= ClusterConfig.LOG_SEATS / 2;
+        return holders >= Seating.majorityOf(seats.getCurrentPeers());
     }
 }

@@ -183,7 +183,8 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     }
 
     private boolean allAnswered(List<Seat> seats) {
-        return nodes(seats, this::answered).size() >= Seating.majorityOf(seats) && unheard(seats).isEmpty();
+        return nodes(seats, this::answered).size() >= Seating.majorityOf(seats)
+                && unheard(seats).isEmpty();
     }
 
     /**

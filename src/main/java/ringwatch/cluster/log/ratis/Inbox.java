@@ -379,7 +379,9 @@ final class Inbox {
                 && division.getInfo().getLifeCycleState().isRunning()) {
             // It heeds only one that has a seat, and an old disk may not list its own member.
             var seats = Seating.of(division.getRaftConf()).current();
-            int candidate = seats.isEmpty() || Seat.among(seats, context.node()) ? context.node() : seats.getFirst().node();
+            int candidate = seats.isEmpty() || Seat.among(seats, context.node())
+                    ? context.node()
+                    : seats.getFirst().node();
             voteInOrder(RequestVoteRequestProto.newBuilder()
                     .setServerRequest(headerFrom(Seat.id(candidate)))
                     .setCandidateTerm(term)

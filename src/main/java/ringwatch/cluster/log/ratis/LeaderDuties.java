@@ -5,11 +5,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.protocol.RaftClientReply;
+import java.util.function.IntPredicate;
 import org.apache.ratis.server.leader.FollowerInfo;
-import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
 import ringwatch.cluster.log.ReplicatedLog;
 
@@ -20,94 +22,130 @@ final class LeaderDuties {
 
     private final int node;
     private final Logger logger;
+    private final Proposals proposals;
     private final Stopwatch sinceChange = new Stopwatch();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private int lastInvited = ReplicatedLog.NOBODY;
+    private @Nullable Passing passing;
 
     /** The seats that the placement names, as of an entry of a term. */
     record Named(long term, List<Seat> seats, Sites sites) {}
 
-    LeaderDuties(int node, Logger logger) {
+    /** The successor has been told to stand against the leader of a term. */
+    private record Passing(long term, Stopwatch since, CompletableFuture<Message> answer) {
+        boolean isOver(Replica replica) {
+            return replica.info().getCurrentTerm() != term
+                    || since.passed(Duration.ofMillis(replica.longestSilenceMillis()))
+                    || (answer.isDone() && !answer.join().equals(new Message.Answer(true)));
+        }
+    }
+
+    LeaderDuties(int node, Logger logger, Proposals proposals) {
         this.logger = logger;
         this.node = node;
+        this.proposals = proposals;
     }
 
     void tick(Replica replica, Named named) {
-        if (!replica.info().isLeader()) {
+        if (passing != null && passing.isOver(replica)) {
+            passing = null;
+            proposals.setPaused(false);
+        }
+        if (!replica.info().isLeader() || passing != null) {
             sinceChange.reset();
         } else if (sinceChange.passed(SETTLE)
                 && change.isDone()
                 && named.term >= replica.info().getCurrentTerm()) {
             // A leader that is not named may first have to seat its successor.
             if (Seat.among(named.seats, node) || !handOver(replica, named.seats, ReplicatedLog.NOBODY)) {
-                moveOneSeat(replica, named.seats, named.sites);
+                nextSeats(replica, named).ifPresent(seats -> reseat(replica, seats));
             }
         }
     }
 
     /**
      * Does nothing unless this member leads. If nobody is named, the follower with the longest log is the successor. Returns
-     * whether there is one. One that is far behind is none, since Ratis takes no entry while it waits for the successor.
+     * whether there is one. One that is far behind is none, since no entry is taken while the successor is awaited.
+     *
+     * <p>Ratis's own way is refused while a seat moves, which can take minutes. To Raft this is an election like any other.
      */
     boolean handOver(Replica replica, List<Seat> named, int wanted) {
-        var appenders = replica.rpc().appenders();
-        var heir = appenders.followers().stream()
-                .filter(follower -> wanted == ReplicatedLog.NOBODY || wanted == Seat.node(follower.getId()))
-                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < replica.longestSilenceMillis())
-                .filter(follower ->
-                        !Appender.isFarBehind(follower, replica.log().getLastCommittedIndex()))
-                .filter(follower -> Seat.among(replica.seating().current(), Seat.node(follower.getId())))
-                .filter(follower -> named.isEmpty() || Seat.among(named, Seat.node(follower.getId())))
-                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
-        heir.ifPresent(successor -> {
-            logger.info("Node {} passes the lead to node {}", node, successor.getId());
-            appenders.expectHandOverTo(successor);
-            begin(() -> replica.handOverTo(successor.getId()));
-        });
+        if (passing != null || !replica.info().isLeader()) {
+            return passing != null;
+        }
+        var heir = replica.rpc().appenders().all().stream()
+                .filter(stream -> wanted == ReplicatedLog.NOBODY || wanted == stream.node())
+                .filter(stream ->
+                        stream.getFollower().getLastRpcResponseTime().elapsedTimeMs() < replica.longestSilenceMillis())
+                .filter(Appender::keepsUp)
+                .filter(stream -> Seat.among(replica.seating().current(), stream.node()))
+                .filter(stream -> named.isEmpty() || Seat.among(named, stream.node()))
+                .max(Comparator.comparingLong(stream -> stream.getFollower().getMatchIndex()));
+        heir.ifPresent(successor -> replica.lastIfOpen().ifPresent(last -> {
+            logger.info("Node {} passes the lead to node {}", node, successor.node());
+            proposals.setPaused(true);
+            passing = new Passing(last.term(), new Stopwatch(), successor.invite(last));
+        }));
         return heir.isPresent();
     }
 
-    /** Ratis first catches the newcomer up, and then commits under both sets of five. A silent member leaves first. Newcomers
-     * take turns, so that one which is down holds up no other.
+    /**
+     * One step toward the named seats: a member leaves, joins, or takes another's place. Leaving copies nothing, so it comes first.
+     * Newcomers take turns, so that one which is down holds up no other.
      */
-    private void moveOneSeat(Replica replica, List<Seat> named, Sites sites) {
+    private Optional<List<Seat>> nextSeats(Replica replica, Named named) {
         var seats = new ArrayList<>(replica.seating().current());
-        var joining = named.stream()
-                .filter(seat -> !Seat.among(seats, seat.node()))
+        var present = nodes(seats);
+        var wanted = nodes(named.seats);
+        if (seats.size() > Math.max(wanted.size(), ClusterConfig.FEWEST_SEATS)) {
+            return firstToLeave(replica, from -> present.contains(from) && !wanted.contains(from))
+                    .map(from -> without(seats, from));
+        }
+        var joining = named.seats.stream()
+                .filter(seat -> !present.contains(seat.node()))
                 .min(Comparator.comparing((Seat seat) -> seat.node() <= lastInvited)
                         .thenComparingInt(Seat::node));
         if (joining.isEmpty()) {
-            return;
+            return Optional.empty();
         }
         lastInvited = joining.get().node();
-        var leaving = replica.rpc().appenders().followers().stream()
-                .filter(follower -> !Seat.among(named, Seat.node(follower.getId())))
-                .filter(follower -> Seat.among(seats, Seat.node(follower.getId())))
-                .filter(follower ->
-                        sites.allowsStep(nodes(seats), nodes(named), Seat.node(follower.getId()), lastInvited))
+        seats.add(joining.get());
+        if (present.size() < wanted.size() && named.sites.allowsJoin(present, wanted, lastInvited)) {
+            return Optional.of(seats);
+        }
+        return firstToLeave(
+                        replica,
+                        from -> present.contains(from)
+                                && !wanted.contains(from)
+                                && named.sites.allowsStep(present, wanted, from, lastInvited))
+                .map(from -> without(seats, from));
+    }
+
+    /** A silent member leaves first. The leader never does, since the guard looks for entries only on those that have a seat. */
+    private static Optional<Integer> firstToLeave(Replica replica, IntPredicate mayLeave) {
+        return replica.rpc().appenders().followers().stream()
+                .filter(follower -> mayLeave.test(Seat.node(follower.getId())))
                 .min(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .map(follower -> Seat.node(follower.getId()));
-        if (leaving.isEmpty()) {
-            return;
-        }
-        seats.removeIf(seat -> seat.node() == leaving.get());
-        seats.add(joining.get());
+    }
 
-        logger.info(
-                "Moving a seat in the log from node {} to node {}",
-                leaving.get(),
-                joining.get().node());
-        begin(() -> replica.reseat(seats));
+    private static List<Seat> without(List<Seat> seats, int leaving) {
+        return seats.stream().filter(seat -> seat.node() != leaving).toList();
     }
 
     private static List<Integer> nodes(List<Seat> seats) {
         return seats.stream().map(Seat::node).toList();
     }
 
-    private void begin(CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> attempt) {
+    /** Ratis first catches a newcomer up, and then commits under both sets of seats. */
+    private void reseat(Replica replica, List<Seat> seats) {
+        logger.info(
+                "Changing the log's seats from {} to {}",
+                nodes(replica.seating().current()),
+                nodes(seats));
         sinceChange.reset();
         try {
-            change = attempt.get().thenAccept(reply -> {
+            change = replica.reseat(seats).thenAccept(reply -> {
                 if (!reply.isSuccess()) {
                     logger.info("The change failed: {}", String.valueOf(reply.getException()));
                 }

@@ -42,9 +42,11 @@ final class MemberLinks {
     /** On the loop. */
     void fitTimersTo(List<Seat> others) {
         context.timers()
-                .onRoundTrips(others.stream()
-                        .flatMap(seat -> Stream.ofNullable(roundTrips.get(seat.node())))
-                        .flatMap(trip -> trip.lately().stream()));
+                .onRoundTrips(
+                        others.stream()
+                                .flatMap(seat -> Stream.ofNullable(roundTrips.get(seat.node())))
+                                .flatMap(trip -> trip.lately().stream()),
+                        (others.size() + 1) / 2);
     }
 
     /** From any thread. The answer is a refusal if none comes in time. */

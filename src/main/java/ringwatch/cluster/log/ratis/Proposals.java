@@ -13,8 +13,16 @@ final class Proposals {
     private final Context context;
     private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
 
+    /** Owned by the loop. */
+    private boolean isPaused;
+
     Proposals(Context context) {
         this.context = context;
+    }
+
+    /** On the loop. While the lead is being passed on, one more entry would make the successor's log too short to win. */
+    void setPaused(boolean paused) {
+        isPaused = paused;
     }
 
     /** From any thread. A proposal that outlives its term is dropped. */
@@ -28,7 +36,7 @@ final class Proposals {
     private void submit(Replica replica, long term, byte[] entry) {
         room.release(entry.length + OVERHEAD_BYTES);
         try {
-            if (replica.info().getCurrentTerm() == term) {
+            if (replica.info().getCurrentTerm() == term && !isPaused) {
                 replica.propose(entry);
             }
         } catch (IOException e) {

@@ -88,9 +88,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         peers = new MemberLinks(context);
         guard = new Guard(context, gate, peers);
         keeper = new ReplicaKeeper(context, gate, peers, guard);
-        leadership = new LeaderDuties(node, logger);
         succession = new Succession(context, gate, peers);
         proposals = new Proposals(context);
+        leadership = new LeaderDuties(node, logger, proposals);
         keeping = Thread.ofPlatform()
                 .name("log-keeper")
                 .daemon()
@@ -200,8 +200,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void seat(long term, List<Member> seats, Sites sites) {
-        Invariant.check(
-                seats.stream().map(Member::id).distinct().count() == ClusterConfig.LOG_SEATS, "the log has five seats");
+        Invariant.check(seats.size() <= ClusterConfig.MOST_SEATS, "the log has at most six seats", seats.size());
         named = new LeaderDuties.Named(term, Seat.of(seats), sites);
     }
 

@@ -13,9 +13,7 @@ import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -207,11 +205,6 @@ final class Replica implements AutoCloseable {
                 .build();
         // The server's method of the same name goes through another thread and back.
         var _ = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
-    }
-
-    CompletableFuture<RaftClientReply> handOverTo(RaftPeerId successor) throws IOException {
-        return server.transferLeadershipAsync(new TransferLeadershipRequest(
-                client, division.getId(), context.group(), calls.incrementAndGet(), successor, longestSilenceMillis()));
     }
 
     /** For how long a leader counts on a follower that has answered. */

@@ -27,7 +27,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /** Our transport as Ratis sees it, with the {@link Inbox} in front of what comes in and the {@link Gate} on what goes out. */
 final class Rpc implements RaftServerRpc {
@@ -39,7 +38,6 @@ final class Rpc implements RaftServerRpc {
 
     private final Timers timers;
     private final Gate gate;
-    private final MemberLinks peers;
     private final Inbox inbox;
     private final Appenders appenders;
     private final Port port;
@@ -74,7 +72,7 @@ final class Rpc implements RaftServerRpc {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new Rpc(context, self, gate, peers, new Inbox(context, gate, peers, trimPoint, server));
+            return new Rpc(context, self, gate, new Inbox(context, gate, peers, trimPoint, server));
         }
 
         @Override
@@ -83,10 +81,9 @@ final class Rpc implements RaftServerRpc {
         }
     }
 
-    private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox) {
+    private Rpc(Context context, Seat self, Gate gate, Inbox inbox) {
         timers = context.timers();
         this.gate = gate;
-        this.peers = peers;
         this.inbox = inbox;
         appenders = new Appenders(context);
         port = new Port(context, inbox::answer);
@@ -122,12 +119,9 @@ final class Rpc implements RaftServerRpc {
                 .build();
     }
 
-    /** Ratis only logs the reply, so this does not wait for one. */
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-        var last = Place.of(TermIndex.valueOf(request.getLeaderLastEntry()));
-        var _ = peers.call(addressee(request.getServerRequest()), new Message.Stand(last), Settings.CALL_TIMEOUT);
-        return StartLeaderElectionReplyProto.getDefaultInstance();
+        throw new UnsupportedOperationException("LeaderDuties passes the lead on");
     }
 
     private Seat addressee(RaftRpcRequestProto header) {

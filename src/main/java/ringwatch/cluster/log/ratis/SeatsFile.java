@@ -33,25 +33,27 @@ final class SeatsFile {
         Files.deleteIfExists(file);
     }
 
-    /** A wrong address passes, since members are called by their ids. */
+    /** A wrong address passes, since members are called by their ids. A seat whose tag has changed turns into another field. */
     Optional<RaftConfigurationProto> readIfPlausible(List<Seat> known) throws IOException {
         try {
             return Optional.of(LogEntryProto.parseFrom(StoredFile.readAllOrNone(file))
                             .getConfigurationEntry())
-                    .filter(seats -> areFive(seats.getPeersList(), known))
-                    .filter(seats -> seats.getOldPeersCount() == 0 || areFive(seats.getOldPeersList(), known));
+                    .filter(seats -> seats.getUnknownFields().asMap().isEmpty())
+                    .filter(seats -> seats.getListenersCount() + seats.getOldListenersCount() == 0)
+                    .filter(seats -> areSound(seats.getPeersList(), known))
+                    .filter(seats -> seats.getOldPeersCount() == 0 || areSound(seats.getOldPeersList(), known));
         } catch (NoSuchFileException | InvalidProtocolBufferException unusable) {
             return Optional.empty();
         }
     }
 
-    private static boolean areFive(List<RaftPeerProto> peers, List<Seat> known) {
+    private static boolean areSound(List<RaftPeerProto> peers, List<Seat> known) {
         long sound = peers.stream()
                 .filter(peer -> hasSoundId(peer, known))
                 .map(RaftPeerProto::getId)
                 .distinct()
                 .count();
-        return sound == ClusterConfig.LOG_SEATS && sound == peers.size();
+        return sound >= ClusterConfig.FEWEST_SEATS && sound <= ClusterConfig.MOST_SEATS && sound == peers.size();
     }
 
     private static boolean hasSoundId(RaftPeerProto peer, List<Seat> known) {

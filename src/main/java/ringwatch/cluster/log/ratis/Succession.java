@@ -5,11 +5,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import ringwatch.base.config.ClusterConfig;
 
 /**
  * Replaces a failed leader sooner than Ratis, which looks at the clock only once in each of its time-outs. A follower
- * whose {@link FailureDetector} suspects the leader bids for the lead, and stands at once when two others back it. If that
+ * whose {@link FailureDetector} suspects the leader bids for the lead, and stands at once when it has a majority behind it. If that
  * election fails, Ratis's timers take over. Owned by the loop.
  */
 final class Succession {
@@ -77,6 +76,7 @@ final class Succession {
 
     private void bid(Replica replica, int leader, Place last) {
         var backers = new HashSet<Seat>();
+        int needed = Seating.majorityOf(replica.seating().current()) - 1;
         for (var seat : others(replica)) {
             if (seat.node() != leader && asked.add(seat)) {
                 var _ = peers.link(seat).call(new Message.Bid(last)).thenAccept(answer -> {
@@ -84,7 +84,7 @@ final class Succession {
                     if (answer instanceof Message.Answer(boolean yes)
                             && yes
                             && backers.add(seat)
-                            && backers.size() == ClusterConfig.LOG_SEATS / 2) {
+                            && backers.size() == needed) {
                         stand(replica, last);
                     }
                 });

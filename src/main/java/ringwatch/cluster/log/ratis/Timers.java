@@ -7,7 +7,6 @@ import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.TimeDuration;
-import ringwatch.base.config.ClusterConfig;
 
 /**
  * The timers of elections, stretched for as long as no majority answers quickly. Elections that get less time than an answer takes
@@ -33,10 +32,10 @@ final class Timers implements DivisionProperties {
         Fields.set(division, "firstElectionSinceStartup", new AtomicBoolean());
     }
 
-    /** Takes those of the other members that answer. */
-    void onRoundTrips(Stream<Duration> trips) {
+    /** Takes those of the other members that answer, and how many of them an election needs. */
+    void onRoundTrips(Stream<Duration> trips, int voters) {
         var ofAMajority =
-                trips.sorted().skip(ClusterConfig.LOG_SEATS / 2 - 1).findFirst().orElse(Duration.ZERO);
+                trips.sorted().skip(Math.max(0, voters - 1)).findFirst().orElse(Duration.ZERO);
         long needed = ofAMajority.multipliedBy(ROUND_TRIPS_PER_ELECTION).dividedBy(Settings.ELECTION_MIN);
         stretch = Math.clamp(needed, 1, MOST_STRETCH);
     }

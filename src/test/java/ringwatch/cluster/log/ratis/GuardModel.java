@@ -65,7 +65,8 @@ final class GuardModel {
      * @param floor the entry that its guard has learned of
      * @param landmark the entry that its node knows to be committed, whatever the log holds
      */
-    private record Node(int term, boolean voted, int log, int acked, Stage stage, int floor, int landmark, boolean bad) {
+    private record Node(
+            int term, boolean voted, int log, int acked, Stage stage, int floor, int landmark, boolean bad) {
         Node inTerm(int next, boolean votes) {
             return next < term || (next == term && !votes)
                     ? this
@@ -98,7 +99,9 @@ final class GuardModel {
 
         /** Sixteen bits. */
         int code() {
-            return (((reportCode() * 4 + acked) * 4 + floor) * 4 + stage.ordinal()) * 4 + (voted ? 2 : 0) + (bad ? 1 : 0);
+            return (((reportCode() * 4 + acked) * 4 + floor) * 4 + stage.ordinal()) * 4
+                    + (voted ? 2 : 0)
+                    + (bad ? 1 : 0);
         }
     }
 
@@ -148,9 +151,13 @@ final class GuardModel {
         this.script = script;
         this.faults = faults;
         this.rule = rule;
-        count = (int) script.stream().flatMap(seating -> seating.everyone().stream()).distinct().count();
+        count = (int) script.stream()
+                .flatMap(seating -> seating.everyone().stream())
+                .distinct()
+                .count();
         kinds = IntStream.range(0, count)
-                .map(node -> (script.getFirst().holds(node) ? 1 : 0) + (script.getLast().holds(node) ? 2 : 0))
+                .map(node -> (script.getFirst().holds(node) ? 1 : 0)
+                        + (script.getLast().holds(node) ? 2 : 0))
                 .toArray();
     }
 
@@ -173,7 +180,9 @@ final class GuardModel {
                 return Optional.of("A term has had two leaders:" + story);
             }
             for (int id = 0; id < count; id++) {
-                if (id == 0 || kinds[id] != kinds[id - 1] || !world.nodes.get(id).equals(world.nodes.get(id - 1))) {
+                if (id == 0
+                        || kinds[id] != kinds[id - 1]
+                        || !world.nodes.get(id).equals(world.nodes.get(id - 1))) {
                     act(world, id);
                 }
             }
@@ -185,7 +194,8 @@ final class GuardModel {
     private boolean couldLoseAnEntry(World world) {
         return set(id -> world.nodes.get(id).log < world.committed
                         && has(willing(world, id, LAST_TERM + 1), id)
-                        && isQuorum(seatingOf(world.nodes.get(id)), willing(world, id, LAST_TERM + 1))) != 0;
+                        && isQuorum(seatingOf(world.nodes.get(id)), willing(world, id, LAST_TERM + 1)))
+                != 0;
     }
 
     private void act(World world, int id) {
@@ -228,7 +238,8 @@ final class GuardModel {
         var candidate = world.nodes.get(id);
         var seating = seatingOf(candidate);
         // Ratis lets no member stand whose seat is ending, and LeaderDuties never moves the leader's own.
-        if (!Seat.among(seating.current(), id) || (term == AUTHORS_TERM && !script.getLast().holds(id))) {
+        if (!Seat.among(seating.current(), id)
+                || (term == AUTHORS_TERM && !script.getLast().holds(id))) {
             return;
         }
         int willing = willing(world, id, term);
@@ -265,7 +276,8 @@ final class GuardModel {
                 var fed = node.inTerm(leader.term, false).holding(leader.log, isAuthor ? leader.log : node.acked);
                 // A later leader's own entry takes the follower past any floor.
                 var next = world.with(other, isAuthor ? fed : fed.at(Stage.COUNTS, 0));
-                boolean commits = isAuthor && isQuorum(seatingOf(leader), set(holder -> next.nodes.get(holder).acked >= leader.log));
+                boolean commits = isAuthor
+                        && isQuorum(seatingOf(leader), set(holder -> next.nodes.get(holder).acked >= leader.log));
                 reach(new World(next.nodes, commits ? leader.log : world.committed, world.shortest, world.termsWon));
             }
         }
@@ -275,7 +287,8 @@ final class GuardModel {
         for (var pass : passes.computeIfAbsent(view(world, id, -1, 0, false), _ -> findPasses(world, id))) {
             var after = fence(world, pass.fenced, pass.fence);
             var asker = after.nodes.get(id).inTerm((int) pass.floor.term(), true);
-            reach(after.with(id, asker.at(Stage.PASSED, (int) Math.max(0, pass.floor.last().index()))));
+            reach(after.with(id, asker.at(Stage.PASSED, (int)
+                    Math.max(0, pass.floor.last().index()))));
         }
     }
 
@@ -289,7 +302,8 @@ final class GuardModel {
                     found.add(new Pass(0, 0, floor));
                 } else if (ruling instanceof GuardRule.Fence(long term)
                         && term <= LAST_TERM
-                        && ruling(fence(world, heard, (int) term), id, heard, term, allHaveStarted) instanceof GuardRule.Floor floor) {
+                        && ruling(fence(world, heard, (int) term), id, heard, term, allHaveStarted)
+                                instanceof GuardRule.Floor floor) {
                     found.add(new Pass(heard, (int) term, floor));
                 }
             }
@@ -316,7 +330,8 @@ final class GuardModel {
     private View view(World world, int id, int some, long fence, boolean allHaveStarted) {
         long reports = 0;
         for (int node = 0; node < count; node++) {
-            reports = 257 * reports + (has(some, node) ? 1 + world.nodes.get(node).reportCode() : 0);
+            reports =
+                    257 * reports + (has(some, node) ? 1 + world.nodes.get(node).reportCode() : 0);
         }
         return new View(id, reports, fence, allHaveStarted);
     }
@@ -342,9 +357,12 @@ final class GuardModel {
     /** Worlds count as one if they differ only in the order of like nodes, or in acknowledgements that can commit nothing. */
     private void reach(World world) {
         var nodes = world.nodes.toArray(Node[]::new);
-        int spent = set(id -> nodes[id].stage == Stage.LEADS && nodes[id].term == AUTHORS_TERM) == 0 ? UNBOUNDED : world.committed;
+        int spent = set(id -> nodes[id].stage == Stage.LEADS && nodes[id].term == AUTHORS_TERM) == 0
+                ? UNBOUNDED
+                : world.committed;
         for (int id = 0; id < count; id++) {
-            var node = nodes[id].acked == 0 || nodes[id].acked > spent ? nodes[id] : nodes[id].holding(nodes[id].log, 0);
+            var node =
+                    nodes[id].acked == 0 || nodes[id].acked > spent ? nodes[id] : nodes[id].holding(nodes[id].log, 0);
             int place = id;
             for (; place > 0 && kinds[place - 1] == kinds[id] && nodes[place - 1].code() > node.code(); place--) {
                 nodes[place] = nodes[place - 1];
@@ -356,7 +374,8 @@ final class GuardModel {
             halves[id % 2] = halves[id % 2] << 16 | nodes[id].code();
         }
         if (seen.add(new Key(halves[0], halves[1]))) {
-            open.add(new Story(new World(Arrays.asList(nodes), world.committed, world.shortest, world.termsWon), present));
+            open.add(new Story(
+                    new World(Arrays.asList(nodes), world.committed, world.shortest, world.termsWon), present));
         }
     }
 

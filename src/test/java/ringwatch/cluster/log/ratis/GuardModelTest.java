@@ -19,7 +19,8 @@ class GuardModelTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 5, 6})
     void twoBadDisksAtOnceLoseNoEntryAndMakeNoSecondLeader(int seats) {
-        assertThat(breach(oneEntry(seats), new Faults(2, true), GuardRule::rule)).isEmpty();
+        assertThat(breach(oneEntry(seats), new Faults(2, true), GuardRule::rule))
+                .isEmpty();
     }
 
     /** Digits are nodes. */
@@ -31,13 +32,15 @@ class GuardModelTest {
                 new Seating(1, seats(to), seats(from)),
                 new Seating(2, seats(to), List.of()));
 
-        assertThat(breach(script, new Faults(2, Boolean.getBoolean("guard.deep")), GuardRule::rule)).isEmpty();
+        assertThat(breach(script, new Faults(2, Boolean.getBoolean("guard.deep")), GuardRule::rule))
+                .isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {4, 5, 6})
     void threeBadDisksAreTooMany(int seats) {
-        assertThat(breach(oneEntry(seats), new Faults(3, false), GuardRule::rule)).isPresent();
+        assertThat(breach(oneEntry(seats), new Faults(3, false), GuardRule::rule))
+                .isPresent();
     }
 
     /** So no rule lets five seats go on after a power cut with one dead, or six with two. */
@@ -47,7 +50,8 @@ class GuardModelTest {
         GuardModel.Rule hasty = (round, seating) -> {
             var ruling = round.rule(seating);
             var silent = IntStream.range(0, seats)
-                    .filter(node -> node != round.own().node() && !round.others().containsKey(node))
+                    .filter(node ->
+                            node != round.own().node() && !round.others().containsKey(node))
                     .boxed()
                     .toList();
             return ruling instanceof GuardRule.Unheard && silent.size() == Math.max(1, seats - 4)
@@ -60,7 +64,8 @@ class GuardModelTest {
 
     @Test
     void withoutTheFenceASilentLeaderOfSixCommitsWhatTheOthersLack() {
-        GuardModel.Rule unfenced = (round, seating) -> new GuardRule(round.own(), round.others(), Set.of(), 1).rule(seating);
+        GuardModel.Rule unfenced =
+                (round, seating) -> new GuardRule(round.own(), round.others(), Set.of(), 1).rule(seating);
 
         assertThat(breach(oneEntry(6), OLDEST_DISKS, unfenced)).isPresent();
     }

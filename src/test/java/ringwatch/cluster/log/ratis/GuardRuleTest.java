@@ -57,7 +57,8 @@ class GuardRuleTest {
 
         assertThat(survey(4, follower(1, 4), follower(2, 4), follower(3, 4)).rule(six))
                 .isEqualTo(new GuardRule.Unheard(List.of(4, 5, 6)));
-        assertThat(survey(4, follower(1, 4), follower(2, 4), follower(3, 4), follower(4, 4)).rule(six))
+        assertThat(survey(4, follower(1, 4), follower(2, 4), follower(3, 4), follower(4, 4))
+                        .rule(six))
                 .isEqualTo(new GuardRule.Floor(4, NEW));
     }
 

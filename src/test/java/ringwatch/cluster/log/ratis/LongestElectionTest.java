@@ -28,7 +28,7 @@ class LongestElectionTest {
 
     private static Duration slowest() {
         var timers = new Timers();
-        timers.onRoundTrips(Collections.nCopies(4, Duration.ofMinutes(1)).stream());
+        timers.onRoundTrips(Collections.nCopies(4, Duration.ofMinutes(1)).stream(), 2);
         return Duration.ofMillis(timers.maxRpcTimeoutMs());
     }
 }

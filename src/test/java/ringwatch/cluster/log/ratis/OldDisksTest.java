@@ -163,32 +163,6 @@ class OldDisksTest extends OnMembers {
         assertLogHolds(rest, "first");
     }
 
-    /** To the three, this is the same as disks that hold a declaration which has ended. */
-    @Test
-    @KnownBug(
-            value = "At a later start, the log waits again for a member that was declared lost",
-            failsWith = "members that it may wait for")
-    void aLaterStartWaitsOnlyForThoseThatWereNotDeclaredLost() {
-        goOnWithout(a, List.of(b, c, d, e));
-        members.stop(List.of(b, c, d, e));
-        var rest = List.of(c, d, e);
-        members.start(rest);
-        members.await("c waits, and has heard d and e", () -> {
-            var missing = members.log(c).state().waitingFor();
-            return missing.contains(b) && rest.stream().noneMatch(missing::contains);
-        });
-
-        assertThat(List.of(a, b))
-                .as("members that it may wait for")
-                .filteredOn(members.log(c)::mayWaitFor)
-                .containsExactly(b);
-        rest.forEach(node -> members.log(node).declareLost(b));
-        assertLogHolds(rest, "first");
-        members.stop(rest);
-        members.start(rest);
-        members.commit("saved", rest);
-    }
-
     @Test
     void aLaterStartSaysThatItMustBeToldAgain() {
         var rest = List.of(b, c, d, e);
@@ -215,9 +189,9 @@ class OldDisksTest extends OnMembers {
         members.photograph(c);
         members.stop(e);
         members.wipe(a);
-        members.drop(List.of(d), List.of(a));
+        members.drop(List.of(d), FIVE);
         members.start(a);
-        members.await("a has passed the guard", () -> members.log(a).state().term() > 0);
+        members.awaitCounting(List.of(a));
         members.stop(d);
         members.commit("saved", List.of(a, b, c));
         members.stop(List.of(a, b, c));
@@ -285,7 +259,8 @@ class OldDisksTest extends OnMembers {
     /** To the four, this is the same as two old disks and a late holder of an entry, where they must wait. */
     @Test
     @KnownBug(
-            value = "After all members were killed, the log waits for a dead one until it is declared lost",
+            value =
+                    "With five seats, after all members were killed, the log waits for a dead one until it is declared lost",
             failsWith = "leaders among the four")
     void fourMembersGoOnByThemselvesAfterAllHaveStopped() {
         members.stop(FIVE);
@@ -300,7 +275,7 @@ class OldDisksTest extends OnMembers {
     /** To the three, this is the same as an old disk whose forgotten entry is on the two that are away. */
     @Test
     @KnownBug(
-            value = "While only three members are left, one's restart stops the log",
+            value = "While only three of five members are left, one's restart stops the log",
             failsWith = "members that it waits for")
     void oneOfTheLastThreeMembersRestarts() {
         members.stop(List.of(d, e));

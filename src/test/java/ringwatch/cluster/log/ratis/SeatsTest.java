@@ -113,6 +113,20 @@ class SeatsTest extends OnMembers {
         members.moveSeats(seats);
     }
 
+    /** Ratis waits ten seconds for a newcomer that is down, and then is asked again. */
+    @Test
+    void theLeadIsPassedOnWhileASeatWaitsForItsNewcomer() {
+        members.seat(List.of(a, b, c, d, e, SPARE));
+        Members.pause(Duration.ofSeconds(2));
+
+        members.log(a).handOver(c);
+
+        var since = new Stopwatch();
+        members.await("c leads", () -> members.leaders(FIVE).equals(List.of(c)));
+        assertThat(since.passed(Duration.ofSeconds(5))).isFalse();
+        assertLogHolds(FIVE, "first");
+    }
+
     @Test
     void aFormerLeadersTrimPointMovesNoSeat() {
         var point = new Place(members.log(a).state().term(), members.tip(a));
