@@ -18,6 +18,8 @@ def _is_strong(alert: Json, world: World) -> bool:
         return grader.is_strong_ring(cited)
     if alert["kind"] == "high_risk_flow":
         return grader.is_strong_chain(cited[-2])
+    if alert["kind"] == "from_mule":
+        return True
     if alert["kind"] == "pass_through":
         return {*cited} in Passing(world, grader.judged).strong_proofs()
     ways = (steps for steps in grader.ways_along(alert["accounts"]) if {*steps} == {*cited, *alert["links"]})
@@ -33,6 +35,9 @@ def _proves_reason(alert: Json, world: World) -> bool:
         return False
     if alert["kind"] in ("mule", "near_mule"):
         return _leads_to_mule(alert, judged, cited, world)
+    if alert["kind"] == "from_mule":
+        path = ([judged.payee, judged.payer], [judged]) if judged.payer != judged.payee else ([judged.payer], [])
+        return (accounts, cited) == path and world.flagged(judged.payer, "mule", judged.position)
     if alert["kind"] == "pass_through":
         return accounts == [judged.payer, judged.payee] and any(p <= {*cited} for p in Passing(world, judged).proofs())
     if judged not in cited or len(cited) > MOST_LEGS or not all(b.follows(a) for a, b in pairwise(cited)):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from record import Json, Spokes
 
 MOST_LEGS = 8
-REASONS = ("ring", "mule", "near_mule", "high_risk_flow")
+REASONS = ("ring", "mule", "near_mule", "high_risk_flow", "from_mule")
 
 
 class Leg(NamedTuple):
@@ -45,7 +45,7 @@ def leg_of(sent: Json, position: int) -> Leg:
 
 
 def decision_for(reasons: list[str]) -> str:
-    if "timeout" not in reasons and ("ring" in reasons or "mule" in reasons):
+    if "timeout" not in reasons and {"ring", "mule", "from_mule"} & {*reasons}:
         return "hold"
     return "review" if reasons else "approve"
 
@@ -73,6 +73,7 @@ class World:
             self.flagged(leg.payee, "mule", leg.position),
             any(self.paths_to_mules(leg.payee, leg.position)),
             leg.payer != leg.payee and self.pays_high_risk(leg) and bool(self.extensions([leg], leg.position)),
+            self.flagged(leg.payer, "mule", leg.position),
         )
         return [reason for reason, found in zip(REASONS, holds, strict=True) if found]
 

@@ -35,7 +35,7 @@ def saved_accounts_are_never_lost(history: History) -> Iterator[str]:
         if call.path.startswith("/v1/accounts/") and not call.sent and call.status in (200, 404):
             row, shown = saved[call.path.split("/")[-1]], json.loads(call.reply)
             flags = [
-                {flag for flag in ("mule", "exempt") if world.flagged(row["account"], flag, sys.maxsize)}
+                {flag for flag in ("mule", "exempt", "trusted") if world.flagged(row["account"], flag, sys.maxsize)}
                 for world in history.worlds
             ]
             same = all(shown.get(field) == row.get(field) for field in ("account", "customer", "country"))
@@ -135,7 +135,7 @@ def decisions_are_right(history: History) -> Iterator[str]:
             "timeout" in given
             and any({*given} <= {*truth[0], "timeout"} and {*weak} <= {*truth[1]} for truth in truths)
         )
-        if not fits or row["decision"] != decision_for(given):
+        if not fits or row["decision"] != decision_for(given) or row.get("watched_reasons"):
             yield f"{history.content(id)} got {row}, but the strong and the weak reasons are {truths[1]}"
 
 
@@ -186,7 +186,7 @@ def one_case_for_each_key(history: History) -> Iterator[str]:
             yield f"{alert} should have a case exactly if it is strong"
         if "case" not in alert:
             continue
-        kind, accounts = alert["kind"].removeprefix("near_"), alert["accounts"]
+        kind, accounts = alert["kind"].removeprefix("near_").removeprefix("from_"), alert["accounts"]
         key = {"ring": sorted(accounts), "pass_through": accounts[:1]}.get(kind, accounts[-1:])
         cases_of[kind, *key].add(alert["case"])
         gathered[alert["case"]].append(alert["id"])
@@ -311,7 +311,20 @@ def every_kind_of_answer_was_seen(history: History) -> Iterator[str]:
     seen |= {"staff"} if any(c.sender.endswith(STAFF) and c.status == 200 for c in history.record.calls) else set()
     seen |= {"long request"} if any(attempt.is_paced for attempt in history.decided) else set()
     seen |= {call.status for call in history.record.calls if call.sender.endswith((FRESH, REVOKED))}
-    kinds = {"ring", "mule", "near_mule", "high_risk_flow", 200, 400, 409, "lookup", "committed", "bank", "staff"}
+    kinds = {
+        "ring",
+        "mule",
+        "near_mule",
+        "high_risk_flow",
+        "from_mule",
+        200,
+        400,
+        409,
+        "lookup",
+        "committed",
+        "bank",
+        "staff",
+    }
     for missing in (kinds | {"pass_through", "long request", 401, 404}) - seen:
         yield f"the record has no {missing}"
 

@@ -144,6 +144,8 @@ async def crowd(stage: Stage) -> None:
     ]
     for transfer in rng.sample(transfers, 4):
         transfer["payee_country"] = HIGH_RISK
+    if rng.random() < 0.3:
+        await asyncio.gather(*(stage.flag(account, "trusted") for account in accounts[:6]))
     await asyncio.gather(stage.flag(accounts[0], "mule"), *(stage.bank.pay(*transfers[i::5]) for i in range(5)))
 
 

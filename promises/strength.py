@@ -32,6 +32,8 @@ class Grader(NamedTuple):
         return strong, [reason for reason in reasons if reason not in strong]
 
     def is_strong_ring(self, legs: list[Leg]) -> bool:
+        if all(self.world.flagged(leg.payer, "trusted", self.judged.position) for leg in legs):
+            return False
         passages = [(legs[0].payer, legs[0], legs[-1]), *((b.payer, a, b) for a, b in pairwise(legs))]
         busy = [b.time - a.time for account, a, b in passages if self._is_busy(account, a.time, b.time, b.amount, legs)]
         if len(busy) <= 1 and sum(busy) <= HOUR:

@@ -141,12 +141,12 @@ public record ApprovalAnswer(
         });
     }
 
-    /** An account that has been flagged as a mule since is not exempted either. */
+    /** An account that has been flagged as a mule since is neither exempted nor trusted. */
     private CompletableFuture<Fate> judgeFlag(ApprovalRequest request, Event.Flagged flag, IfSound then) {
         if (flag.flag() == Flag.EXEMPT_IDENTIFIER) {
             return judgeChange(request, List.of(flag), then);
         }
-        boolean exempts = flag.flag() == Flag.EXEMPT_ACCOUNT;
+        boolean exempts = flag.flag() != Flag.MULE;
         var wanted = exempts
                 ? List.<Event>of(flag, new Event.Flagged(flag.subject(), Flag.MULE, true))
                 : List.<Event>of(flag);

@@ -34,6 +34,7 @@ import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.pipeline.sink.Movement;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.OutcomeHistory;
 import ringwatch.serve.casework.OutcomeRules;
 import ringwatch.serve.casework.Sought;
@@ -69,7 +70,7 @@ public final class OutcomeRequest {
         /** It waits for a second approval. */
         record Requested(ApprovalRequest request) implements Fate {}
 
-        /** By this line, or by anyone before. */
+        /** By this line, or by an earlier one. */
         record Reported(Name transfer, String caseId) implements Fate {}
 
         record Found(Name transfer) implements Fate {}
@@ -249,14 +250,29 @@ public final class OutcomeRequest {
             if (file.position() > announcedThrough || file.lacksRow()) {
                 return new Fate.Failed(new Receipt.Refused("the transfer is not decided yet"));
             }
-            if (file.caseOf(Reason.REPORT).isEmpty()
+            boolean counts = service.format() >= 6;
+            boolean gathers = counts && service.rules().reasonRules().isOnForAny(Reason.REPORTED);
+            var alert = Alert.ofReport(file.transfer(), file.position(), gathers);
+            var earlier = file.caseOf(Reason.REPORT);
+            var caseId = earlier.orElseGet(alert::caseId);
+            var report = new Action.Report(file.transfer().payee(), caseId, sender.role() == Grant.Role.BANK);
+            if ((earlier.isEmpty() || (counts && !hasReported(file, report)))
                     && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {
                 reads.add(new Precondition.Thing.TransferRecord(file.position()));
-                events.add(new Event.Acted(
-                        Action.reporting(file.transfer(), file.position(), sender.name(), nowMicros, why)));
+                var action = Action.reporting(file.transfer(), file.position(), sender.name(), nowMicros, why);
+                events.add(
+                        new Event.Acted(counts ? action.counting(report, earlier.isEmpty() ? alert : null) : action));
             }
-            return new Fate.Reported(
-                    id, Alert.ofReport(file.transfer(), file.position()).caseId());
+            return new Fate.Reported(id, caseId);
+        }
+
+        /** Another's report of the same transfer raises no second alert, but it can weigh more than the first. */
+        private boolean hasReported(TransferFile file, Action.Report report) {
+            return file.history().entries().stream()
+                    .map(History.Entry::action)
+                    .anyMatch(action -> report.equals(action.report())
+                            && action.transferPosition() == file.position()
+                            && action.by().equals(sender.name()));
         }
 
         CompletableFuture<List<Fate>> offer(int triesLeft) {

@@ -13,7 +13,12 @@ import { age, alertHref, chip, count, link, short } from "./show.js";
 export const alertCards = (alert, visit) => [
   card(
     "Alert",
-    el("div", "row apart", el("span", {}, chip(alert.kind), chip(alert.strength)), caseControl(alert, visit.reload)),
+    el(
+      "div",
+      "row apart",
+      el("span", {}, chip(alert.kind), chip(alert.watched ? "watched" : alert.strength)),
+      caseControl(alert, visit.reload),
+    ),
     el("p", {}, el("b", "said", alert.summary)),
     el("p", "said", alert.why_strength),
   ),
@@ -44,7 +49,7 @@ export function accountAlerts(account, refresh) {
  */
 const alertTable = (alerts, refresh) =>
   table(alerts, {
-    Alert: (alert) => el("span", "row", chip(alert.kind), chip(alert.strength)),
+    Alert: (alert) => el("span", "row", chip(alert.kind), chip(alert.watched ? "watched" : alert.strength)),
     Finding: ({ summary, why_strength, subject }) =>
       el(
         "div",

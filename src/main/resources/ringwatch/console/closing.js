@@ -52,7 +52,7 @@ export function closeButton(visit, file, alert, action) {
       el("label", "option", resolves, `${verb === "reject" ? "Reject" : "Release"} its waiting transfers too`),
       stake,
       action === "confirm" &&
-        !["mule", "near_mule"].includes(alert.kind) &&
+        !["mule", "near_mule", "from_mule"].includes(alert.kind) &&
         el("label", "option", "Flag as a mule", mule),
     ];
     askWhy(

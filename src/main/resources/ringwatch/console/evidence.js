@@ -13,6 +13,7 @@ import { traceCards } from "./trace.js";
 
 const COLUMN = 220;
 const PER_ROW = 5;
+const HINT = "The red arrow is the transfer that raised this alert. Click an account to look around it.";
 
 /**
  * @param {Exhibit} alert
@@ -25,6 +26,7 @@ export function evidence(alert, signal) {
     return [card("Cited transfers, of which some are forgotten", el("p", "", alert.transfers.join(", ")))];
   }
   if (shape === "passing") return passingCards(alert, signal);
+  if (shape === "fan") return reportCards(alert, signal);
   const toMule = shape === "path";
   const steps = toMule ? stepsToMule(alert) : alert.legs.map(stepOf);
   const isLow = shape !== "ring" && steps.length < PER_ROW;
@@ -44,12 +46,37 @@ export function evidence(alert, signal) {
     shape
   ];
   return [
-    card(
-      title,
-      picture,
-      el("small", "soft", "The red arrow is the transfer that raised this alert. Click an account to look around it."),
-    ),
+    card(title, picture, el("small", "soft", HINT)),
     card(toMule ? "Steps" : "Legs", toMule ? stepTable(steps) : legTable(alert.legs)),
+  ];
+}
+
+/**
+ * The reported payments and the new one, side by side on their way to the payee.
+ * @param {Exhibit} alert
+ * @param {AbortSignal} signal
+ */
+function reportCards(alert, signal) {
+  const { payee } = alert.subject;
+  const steps = [...alert.legs, alert.subject].map(stepOf);
+  const payers = [...new Set(steps.map(({ from }) => from))].filter((payer) => payer !== payee);
+  const picture = el("div", { className: "graph", role: "img", ariaLabel: alert.summary });
+  drawGraph(picture, signal, (graph) => {
+    graph.add([
+      { data: { id: payee, label: `${short(payee)}\nreported` }, classes: "danger", position: { x: 2 * COLUMN, y: 0 } },
+      ...payers.map((id, index) => ({
+        data: { id, label: short(id) },
+        position: { x: 0, y: 110 * (index - (payers.length - 1) / 2) },
+      })),
+      ...steps.map((step) => edgeOf(alert, step, step.leg === alert.subject ? "" : "Reported\n")),
+    ]);
+    graph.on("tap", "node", (event) => {
+      location.hash = accountHref(event.target.id());
+    });
+  });
+  return [
+    card("The reported payments, and this one", picture, el("small", "soft", HINT)),
+    card("Payments", stepTable(steps)),
   ];
 }
 
@@ -80,9 +107,7 @@ function nodesOf(alert, steps) {
   const first = steps[0]?.from ?? "";
   const accounts = alert.accounts.includes(first) ? alert.accounts : [first, ...alert.accounts];
   const shape = REASONS[alert.kind].picture;
-  const end = { ring: "", trace: "", passing: "", path: "mule", trail: `high-risk: ${alert.countries.join(", ")}` }[
-    shape
-  ];
+  const end = shape === "path" ? "mule" : shape === "trail" ? `high-risk: ${alert.countries.join(", ")}` : "";
   return accounts.map((id, index) => {
     const isEnd = end !== "" && index === accounts.length - 1;
     const role = isEnd ? end : id !== first ? "" : end === "mule" ? "payer" : "start";

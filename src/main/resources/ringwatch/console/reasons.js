@@ -5,7 +5,7 @@
  * @property {string} label
  * @property {string} colour
  * @property {(of: { first: string, last: string, accounts: string, legs: string }) => string} describe one line on an alert
- * @property {"ring" | "path" | "trail" | "trace" | "passing"} picture a path leads to a mule, and may have steps that are no transfers
+ * @property {"ring" | "path" | "trail" | "trace" | "passing" | "fan"} picture a path leads to a mule, and may have steps that are no transfers
  */
 
 /** @type {Record<Kind, Reason>} */
@@ -33,6 +33,18 @@ export const REASONS = {
     colour: "amber",
     describe: ({ legs, last }) => `Trail of ${legs} to ${last}`,
     picture: "trail",
+  },
+  from_mule: {
+    label: "From a mule",
+    colour: "red",
+    describe: ({ last }) => `Payment from the mule ${last}`,
+    picture: "path",
+  },
+  reported: {
+    label: "Reported payee",
+    colour: "amber",
+    describe: ({ last }) => `Payment to ${last}, which has been reported`,
+    picture: "fan",
   },
   pass_through: {
     label: "Passed on",

@@ -23,6 +23,7 @@ export const DONE = {
   ask_release: "asked to release the transfer",
   ask_unflag_mule: "asked to remove the mule flag",
   ask_exempt: "asked to exempt it",
+  ask_trust: "asked to trust it",
   ask_outcome: "asked to record an outcome",
 };
 
@@ -32,7 +33,9 @@ export const DONE = {
  * @returns {Action[]}
  */
 function asActions({ position, at, who, kind, what, approval, ended_by = "", ended_position = 0 }) {
-  const wish = what.action ?? (kind === "outcome" ? kind : what.remove ? "unflag_mule" : "exempt");
+  const wish =
+    what.action ??
+    (kind === "outcome" ? kind : what.remove ? "unflag_mule" : what.flag === "trusted" ? "trust" : "exempt");
   const on = what.transfer ? { transfer: `${what.transfer}` } : { account: `${what.account ?? what.subject}` };
   const end = { declined: "decline", withdrawn: "withdraw" }[approval];
   return [

@@ -2,6 +2,7 @@
 import { explain, WAITS } from "./act.js";
 import { call, json } from "./api.js";
 import { button, card, el, heading, toast } from "./dom.js";
+import { REASONS } from "./reasons.js";
 import { money } from "./show.js";
 
 /** @typedef {RuleValue} Value */
@@ -65,15 +66,55 @@ const duration = (how) => (value, me) => {
   };
 };
 
-/** @type {Record<string, Record<string, [title: string, about: string, editor: Editor]>>} */
+/** @typedef {Record<string, [title: string, about: string, editor: Editor]>} Group a dot in a name leads into an object */
+
+const ACTIONS = { Hold: "hold", Review: "review", Watch: "watch" };
+const CAN_BE_OFF = ["from_mule", "reported", "pass_through"];
+
+/**
+ * @param {string} rule
+ * @param {(kind: string, label: string) => Group[string]} settingOf
+ * @returns {Group}
+ */
+const byReason = (rule, settingOf) =>
+  Object.fromEntries(
+    Object.entries(REASONS)
+      .filter(([kind]) => kind !== "report")
+      .map(([kind, { label }]) => [`${rule}.${kind}`, settingOf(kind, label)]),
+  );
+
+/**
+ * @param {Value | undefined} value
+ * @returns {Record<string, Value>}
+ */
+const membersOf = (value) => (typeof value === "object" && value) || {};
+
+/**
+ * @param {Record<string, Value>} rules
+ * @param {string} name
+ */
+function valueIn(rules, name) {
+  const [rule = name, kind] = name.split(".");
+  return (kind ? membersOf(rules[rule])[kind] : rules[rule]) ?? null;
+}
+
+/** @type {Record<string, Group>} */
 const SETTINGS = {
+  "What a strong finding does. One that is watched opens its case, but stops nothing": byReason(
+    "actions",
+    (kind, label) => [label, "", choice(CAN_BE_OFF.includes(kind) ? { ...ACTIONS, Off: "off" } : ACTIONS)],
+  ),
   "Which findings stop money": {
     policy: [
       "Policy",
       "Graded: only strong findings stop a transfer and open a case. Strict: all do. Each raises its alert either way.",
       choice({ Graded: "graded", Strict: "strict" }),
     ],
-    strong_min_amount: ["Least amount", "Below this, every finding is weak, except a payment to a mule.", amount],
+    strong_min_amount: [
+      "Least amount",
+      "Below this, every finding is weak, except a payment to or from a mule, or to a reported payee.",
+      amount,
+    ],
     busy_limit: [
       "Busy limit",
       "An account with more transfers than this, of half a leg's size or more, is busy. A finding through it may be chance.",
@@ -94,7 +135,18 @@ const SETTINGS = {
       "A path is also strong if this much went along it from the mule, within the busy window, to accounts that were not busy.",
       amount,
     ],
+    large_ring: ["Large ring", "From this amount, a ring is also strong if at most one account is crowded.", amount],
+    rival_limit: [
+      "Rival limit",
+      "An account with more other transfers of about the legs' size between its two legs is crowded, as is an exempt one.",
+      whole(0, 20),
+    ],
   },
+  "A reason's own least amount, in place of the one above": byReason("min_amounts", (_, label) => [
+    `${label}, from`,
+    "",
+    amount,
+  ]),
   "What counts as a finding": {
     ring_window: ["Ring window", "The most time from a ring's first leg to its last.", duration({ required: false })],
     ring_skips_exempt: [
@@ -108,6 +160,12 @@ const SETTINGS = {
       duration({ required: false }),
     ],
     flow_min_legs: ["Shortest trail", "The fewest legs of such a trail.", whole(2, 8)],
+    pass_min: ["Least passed on", "The least income that an account counts as having passed on.", amount],
+    pass_window: [
+      "Passing window",
+      "The most time in which it is received and passed on.",
+      duration({ required: true }),
+    ],
   },
   "Holds and approvals": {
     hold_for: [
@@ -182,13 +240,19 @@ export async function rulesPage(visit) {
   const groups = Object.entries(SETTINGS).map(([title, group]) => ({
     title,
     settings: Object.entries(group).map(([name, [title, about, editor]]) =>
-      setting(name, title, about, editor(rules[name] ?? null, visit.me), mayChange),
+      setting(name, title, about, editor(valueIn(rules, name), visit.me), mayChange),
     ),
   }));
   const form = el(
     "form",
     "stack",
     ...groups.map(({ title, settings }) => card(title, ...settings.map(({ row }) => row))),
+    card(
+      "Banks with actions or least amounts of their own",
+      Object.entries(membersOf(rules.banks))
+        .map(([bank, own]) => `${bank}: ${JSON.stringify(own)}`)
+        .join("; ") || "None.",
+    ),
     card("High-risk countries", rules.high_risk_countries.join(", ") || "None."),
     card("Codes for a duplicate", rules.duplicate_codes?.join(", ") || "None."),
     card("Admins who may add transfers under second approvals", rules.submitters?.join(", ") || "None."),
@@ -208,7 +272,7 @@ export async function rulesPage(visit) {
     ),
   );
   const settings = groups.flatMap((group) => group.settings);
-  if (mayChange) addSaving(form, settings, rules.seen, visit.reload);
+  if (mayChange) addSaving(form, settings, rules, visit.reload);
   return [
     heading(
       "Rules",
@@ -220,7 +284,7 @@ export async function rulesPage(visit) {
       el(
         "p",
         "notice",
-        "The policy is strict, so every finding is strong, and the five settings after it have no effect.",
+        "The policy is strict, so every finding is strong, and the least amounts and the settings after it have no effect.",
       ),
     form,
   ];
@@ -281,10 +345,10 @@ function setting(name, title, about, { fields, unit, read }, mayChange) {
  * Sends only what was changed, and is refused if any rule has changed since the page was read: they work together.
  * @param {HTMLFormElement} form
  * @param {ReturnType<typeof setting>[]} settings
- * @param {string} seen
+ * @param {Record<string, Value> & { seen: string }} rules
  * @param {() => void} reload
  */
-function addSaving(form, settings, seen, reload) {
+function addSaving(form, settings, rules, reload) {
   const changed = () => settings.filter((each) => each.isChanged());
   const error = el("span", { className: "error", role: "alert" });
   const save = el("button", { className: "primary", disabled: true }, "Save changes");
@@ -296,8 +360,15 @@ function addSaving(form, settings, seen, reload) {
   form.onsubmit = (event) => {
     event.preventDefault();
     save.disabled = true;
-    const change = Object.fromEntries(changed().map(({ name, read }) => [name, read()]));
-    call("rules", { ...change, seen }, { fields: RULE_TITLES }).then(
+    /** @type {Record<string, Value>} */
+    const change = {};
+    for (const { name, read } of changed()) {
+      const [rule = name, kind] = name.split(".");
+      // A change gives the least amounts whole.
+      const others = change[rule] ?? (rule === "min_amounts" ? rules[rule] : null);
+      change[rule] = kind ? { ...membersOf(others), [kind]: read() } : read();
+    }
+    call("rules", { ...change, seen: rules.seen }, { fields: RULE_TITLES }).then(
       (answer) => {
         toast(answer.status === 202 ? WAITS : "The rules are changed.");
         if (form.isConnected) reload();

@@ -1,5 +1,5 @@
 // The API's answers, as far as the console reads them. openapi.json describes them in full.
-type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "pass_through" | "report";
+type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "from_mule" | "reported" | "pass_through" | "report";
 type Strength = "strong" | "weak";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
 type Listing<T> = { items: T[]; complete: boolean };
@@ -32,7 +32,7 @@ interface Change {
   what: Record<string, unknown>;
 }
 
-type RuleValue = string | number | boolean | null;
+type RuleValue = string | number | boolean | null | { [name: string]: RuleValue };
 
 /** What requests would replace, and the tokens and requests that changes name by id. */
 type ChangeContext = {
@@ -75,6 +75,7 @@ interface Transfer extends Deadline {
   decision?: string;
   reasons?: string[];
   weak_reasons?: string[];
+  watched_reasons?: string[];
   decided_at?: string;
   rules_version?: number;
   alerts: { kind: Kind; strength: Strength; case?: string; number: number }[];
@@ -130,6 +131,7 @@ interface Alert {
 }
 
 interface Exhibit extends Alert {
+  watched?: boolean;
   summary: string;
   why_strength: string;
   countries: string[];

@@ -175,7 +175,8 @@ class BacktestTest {
     }
 
     private static void compareWithOracles(SimulatedCluster cluster, Result result) {
-        compareWithOracles(cluster, result, CHANGE.values());
+        compareWithOracles(
+                cluster, result, CHANGE.values().with(result.inForce().reasonRules()));
     }
 
     private static void compareWithOracles(SimulatedCluster cluster, Result result, Rules triedRules) {

@@ -3,11 +3,13 @@ package ringwatch.sim;
 import static ringwatch.sim.Checker.require;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import ringwatch.base.model.Decision;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.pipeline.ingest.Outcome;
@@ -69,10 +71,23 @@ final class OneRightRow implements Checker {
                 .filter(reason -> witness.oracle.isStrong(row.position(), reason))
                 .toList();
         var weak = truth.stream().filter(reason -> !strong.contains(reason)).toList();
+        var rules = witness.oracle.rulesAt(row.position());
+        var watched = strong.stream()
+                .filter(reason -> rules.watches(reason, row.id()))
+                .toList();
+        var stopping =
+                strong.stream().filter(reason -> !watched.contains(reason)).toList();
+        var decision = stopping.stream()
+                .map(reason -> rules.effectOf(reason, row.id()).decision())
+                .max(Comparator.naturalOrder())
+                .orElse(Decision.APPROVE);
         boolean agrees = row.timedOut()
                 ? row.reasons().stream().allMatch(reason -> reason == Reason.TIMEOUT || strong.contains(reason))
                         && weak.containsAll(row.weakReasons())
-                : row.reasons().equals(strong) && row.weakReasons().equals(weak);
+                : row.reasons().equals(stopping)
+                        && row.watchedReasons().equals(watched)
+                        && row.weakReasons().equals(weak)
+                        && row.decision() == decision;
         require(agrees, "A decision agrees with the oracle", row, strong, weak);
     }
 }

@@ -182,18 +182,16 @@ public final class EventParser {
     /** A subject is an identifier if it starts with a kind and a colon. Any other is an account, colon or not. */
     public Event.Flagged flag(Fields row) {
         var subject = required(row, "subject", "an account, or for exempt an identifier as kind:value");
-        var flag = required(row, "flag", "mule or exempt");
-        boolean mule = switch (Names.keyword(flag)) {
-            case "mule" -> true;
-            case "exempt" -> false;
-            default -> throw new BadInput("flag", flag, "mule or exempt");
-        };
+        var label = required(row, "flag", "mule, exempt or trusted");
+        var flag = Flag.ofAccount(Names.keyword(label))
+                .orElseThrow(() -> new BadInput("flag", label, "mule, exempt or trusted"));
         if (!Names.isIdentifier(subject)) {
             var account = remove(row) ? Names.anyAccount("subject", subject) : Names.account("subject", subject);
-            return new Event.Flagged(Name.of(account), mule ? Flag.MULE : Flag.EXEMPT_ACCOUNT, remove(row));
+            return new Event.Flagged(Name.of(account), flag, remove(row));
         }
-        if (mule) {
-            throw new BadInput("subject", subject, "an account: an identifier can be exempt, but not a mule");
+        if (flag != Flag.EXEMPT_ACCOUNT) {
+            throw new BadInput(
+                    "subject", subject, "an account: an identifier can be exempt, but not a mule or trusted");
         }
         var identifier = remove(row) ? Names.anyIdentifier("subject", subject) : Names.identifier("subject", subject);
         return new Event.Flagged(Name.of(identifier), Flag.EXEMPT_IDENTIFIER, remove(row));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param amountMinor that of the transfer which a release or rejection is for. 0 before format 4
  * @param approvedBy the second name, or empty if it needed none
  * @param objections those that {@code overruled} tells of
+ * @param report of a report of fraud. One from before format 6 has none, and bears on no check
  */
 public record Action(
         Target target,
@@ -34,12 +35,16 @@ public record Action(
         @Since(4) String overruled,
         @Since(4) long amountMinor,
         @Since(4) String approvedBy,
-        @Since(6) List<Overruled> objections) {
+        @Since(6) List<Overruled> objections,
+        @Since(6) @Nullable Report report) {
 
     private static final String DESPITE = "\nReleased although ";
 
     /** An objection, as it is told from all others. */
     public record Overruled(Ground ground, String subject, long position) {}
+
+    /** What {@link Reason#REPORTED} needs to know of a report: whom it is against, which case has it, and whether a bank's token made it. */
+    public record Report(Name payee, String caseId, boolean isOfBank) {}
 
     /** What a subject is. The order is part of the stored format. */
     public enum Target {
@@ -120,7 +125,7 @@ public record Action(
             String why,
             long seen,
             long alertsThrough) {
-        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, 0, "", 0, "", List.of());
+        this(target, subject, verb, by, atMicros, why, seen, alertsThrough, null, 0, "", 0, "", List.of(), null);
     }
 
     public static Action opening(Alert weak, String by, long atMicros, String why) {
@@ -138,9 +143,11 @@ public record Action(
                 "",
                 0,
                 "",
-                List.of());
+                List.of(),
+                null);
     }
 
+    /** As before format 6: it raises its alert, in a case of its own. */
     public static Action reporting(Transfer transfer, long position, String by, long atMicros, String why) {
         return new Action(
                 Target.TRANSFER,
@@ -151,12 +158,21 @@ public record Action(
                 why,
                 0,
                 0,
-                Alert.ofReport(transfer, position),
+                Alert.ofReport(transfer, position, false),
                 position,
                 "",
                 transfer.amountMinor(),
                 "",
-                List.of());
+                List.of(),
+                null);
+    }
+
+    /** Makes a report one that counts against its payee. It raises no alert if an earlier report of its transfer has. */
+    public Action counting(Report against, @Nullable Alert raised) {
+        return with(draft -> {
+            draft.report = against;
+            draft.opened = raised;
+        });
     }
 
     /** Actions outlive any retention, and an alert's evidence must not. */
@@ -240,7 +256,8 @@ public record Action(
                 draft.overruled,
                 draft.amountMinor,
                 draft.approvedBy,
-                draft.objections);
+                draft.objections,
+                draft.report);
     }
 
     /** The fields that a copy may change. */
@@ -257,5 +274,8 @@ public record Action(
         long amountMinor = amountMinor();
         String approvedBy = approvedBy();
         List<Overruled> objections = objections();
+
+        @Nullable
+        Report report = report();
     }
 }

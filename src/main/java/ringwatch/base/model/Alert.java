@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  *
  * @param number its place in the feed of alerts, from 1 and without gaps
  * @param position the transfer's, as is {@code amountMinor}
+ * @param ofPayee it is a report that joins its payee's case, and opens none of its own
  * @param watched it is strong, but the rules only watched its reason
  */
 public record Alert(
@@ -22,10 +23,11 @@ public record Alert(
         Evidence evidence,
         long announcedThrough,
         long madeAtMicros,
+        @Since(6) boolean ofPayee,
         @Since(6) boolean watched) {
     private static final int CASE_ID_BYTES = 16;
 
-    /** One that is not watched. */
+    /** As before format 6. */
     public Alert(
             long number,
             Name transfer,
@@ -34,22 +36,22 @@ public record Alert(
             Evidence evidence,
             long announcedThrough,
             long madeAtMicros) {
-        this(number, transfer, position, amountMinor, evidence, announcedThrough, madeAtMicros, false);
+        this(number, transfer, position, amountMinor, evidence, announcedThrough, madeAtMicros, false, false);
     }
 
     /** Its number and its times are those of the place in the log at which the report is saved. */
-    public static Alert ofReport(Transfer transfer, long position) {
+    public static Alert ofReport(Transfer transfer, long position, boolean ofPayee) {
         var evidence = new Evidence(
                 Reason.REPORT,
                 List.of(transfer.id()),
                 Stream.of(transfer.payer(), transfer.payee()).distinct().toList(),
                 List.of(),
                 position);
-        return new Alert(0, transfer.id(), position, transfer.amountMinor(), evidence, 0, 0);
+        return new Alert(0, transfer.id(), position, transfer.amountMinor(), evidence, 0, 0, ofPayee, false);
     }
 
     public Alert raisedAs(long place, long announced, long atMicros) {
-        return new Alert(place, transfer, position, amountMinor, evidence, announced, atMicros);
+        return new Alert(place, transfer, position, amountMinor, evidence, announced, atMicros, ofPayee, watched);
     }
 
     public String id() {
@@ -65,7 +67,11 @@ public record Alert(
 
     /** Follows from this alert alone, so that a replay cannot open a second case. A weak alert opens none. */
     public String caseId() {
-        return caseIdOf(evidence);
+        return ofPayee ? caseOfReportsAgainst(evidence.accounts().getLast()) : caseIdOf(evidence);
+    }
+
+    public static String caseOfReportsAgainst(Name payee) {
+        return caseIdOf(new Evidence(Reason.REPORTED, List.of(), List.of(payee), List.of(), 0));
     }
 
     public static String caseIdOf(Evidence evidence) {

@@ -38,7 +38,7 @@ public sealed interface Event {
 
     /** Sets or clears a flag on an account or an identifier. */
     record Flagged(Name subject, Flag flag, boolean remove) implements Event, Reference, Guarded {
-        /** Whether it lets more money pass: it removes a mule flag, or is an exemption. */
+        /** Whether it lets more money pass: it removes a mule flag, or sets another. */
         public boolean loosens() {
             return (flag == Flag.MULE) == remove;
         }

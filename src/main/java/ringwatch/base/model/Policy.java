@@ -25,6 +25,11 @@ public record Policy(
         return settlementsStand || format < 6 ? this : new Policy(rules, highRiskCountries, cutoff, true);
     }
 
+    /** Before format 6 no account is, and not every node could be asked. */
+    public boolean mayHaveTrustedAccounts() {
+        return settlementsStand;
+    }
+
     public Policy with(Rules other) {
         return new Policy(other, highRiskCountries, cutoff, settlementsStand);
     }

@@ -383,11 +383,12 @@ public record Rules(
                         .toList());
     }
 
-    /** Whether both give a transfer the same finding for a reason, if any, with the same strength. */
+    /** Whether both give a transfer the same finding for a reason, if any, with the same strength. One check can find several. */
     public boolean agreeOn(Reason reason, Name transfer, Rules other) {
         return Field.ALL.stream().allMatch(field -> !field.reasons.contains(reason) || get(field) == other.get(field))
                 && checks(reason, transfer) == other.checks(reason, transfer)
-                && floorMinor(reason, transfer) == other.floorMinor(reason, transfer);
+                && Reason.CHECKED.stream()
+                        .allMatch(any -> floorMinor(any, transfer) == other.floorMinor(any, transfer));
     }
 
     private Rules withOthersOf(Rules other) {

@@ -28,6 +28,11 @@ public record Subject(long position, Transfer transfer, Policy policy) {
         return colon < 0 ? HUB : text.substring(0, colon);
     }
 
+    /** A finding that is strong by itself, as the rules' floor for its reason leaves it. */
+    public Evidence floored(Evidence strong) {
+        return policy.rules().isBelowFloor(strong.kind(), transfer) ? strong.asWeak() : strong;
+    }
+
     /** {@code T1} for {@code NAME:T1}. Empty if the id is in no bank's space. */
     public static Optional<Name> inHubsSpace(Name id) {
         var text = id.toString();

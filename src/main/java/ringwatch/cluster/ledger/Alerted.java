@@ -73,6 +73,7 @@ public final class Alerted implements Change {
                 evidence,
                 announcedThrough,
                 madeAtMicros,
+                false,
                 watched);
     }
 }

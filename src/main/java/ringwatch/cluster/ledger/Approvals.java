@@ -340,7 +340,7 @@ public final class Approvals {
     private static boolean vouchesForAllBefore(Guarded change) {
         return switch (change) {
             case Event.Acted _ -> false;
-            case Event.Flagged flagged -> flagged.flag() != Flag.EXEMPT_ACCOUNT;
+            case Event.Flagged flagged -> flagged.flag() != Flag.EXEMPT_ACCOUNT && flagged.flag() != Flag.TRUSTED;
             case Event.RulesChanged _,
                     Event.TokenGranted _,
                     Event.TokenEnabled _,

@@ -276,6 +276,10 @@ final class WriteSet {
         if (action.verb() == Action.Verb.CONFIRM) {
             things.add(new Thing.AnyConfirmation());
         }
+        if (action.report() != null) {
+            things.add(new Thing.Actions(
+                    Action.Target.CASE, Name.of(action.report().caseId())));
+        }
         if (action.opened() != null) {
             action.opened().cited().forEach(id -> things.add(new Thing.Actions(Action.Target.TRANSFER, id)));
         }

@@ -39,6 +39,7 @@ import ringwatch.store.FactStore;
 import ringwatch.store.SelfPayers;
 import ringwatch.store.Transfers;
 import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Reports;
 
 /**
  * Applies each entry's changes to this node's copies, and only then says that it holds them. A crash at any line is
@@ -248,6 +249,7 @@ public final class GraphWriter {
                 changedCases.add(action.subject().toString());
             }
         }
+        Reports.factsOf(keys, position, action).forEach(this::addIfHeld);
         var opened = action.opened();
         if (opened != null && opened.evidence().weak() && holdings.holds(OpenedCases.shardOf(keys, opened))) {
             batch.addAll(OpenedCases.factsOf(keys, position, opened));

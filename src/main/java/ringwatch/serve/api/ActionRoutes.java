@@ -92,6 +92,9 @@ final class ActionRoutes {
                             isVerdict ? standing.bearings() : standing.state().bearings(),
                             action.verb());
                     Actions.refuse(history.unseenChange(action, changesSeen));
+                    standing.reportLeftOpenBy(action).ifPresent(report -> {
+                        throw Actions.refusal("the transfer " + report.transfer() + " has been reported since");
+                    });
                     if (changesSeen == Seen.UNSTATED) {
                         refuseIfUndoing(action, history);
                     }

@@ -9,7 +9,6 @@ import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Numbering;
@@ -114,7 +113,7 @@ record ChangeViews(Currency currency) {
                 row(
                         "flag",
                         flag,
-                        texts("subject", flag.subject(), "flag", flag.flag() == Flag.MULE ? "mule" : "exempt"));
+                        texts("subject", flag.subject(), "flag", flag.flag().label()));
             case Event.HighRisk risk -> row("high_risk", risk, texts("country", risk.country()));
             case Event.Numbered row -> row("numbering", row, numbering(row.numbering()));
             case Event.RulesChanged(var values, var fields) ->

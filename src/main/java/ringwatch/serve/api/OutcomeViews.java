@@ -39,9 +39,11 @@ final class OutcomeViews {
                 new Status(
                         row.decision() == Decision.APPROVE ? Status.Code.ACCP : Status.Code.PDNG,
                         row.decision().label(),
-                        Stream.concat(
+                        Stream.of(
                                         row.reasons().stream().map(Reason::label),
+                                        row.watchedReasons().stream().map(watched -> "watched:" + watched.label()),
                                         row.weakReasons().stream().map(weak -> "weak:" + weak.label()))
+                                .flatMap(labels -> labels)
                                 .collect(Collectors.joining(" ")));
             case Outcome.Undecided _ -> new Status(Status.Code.PDNG, "undecided", "Saved, and not decided yet.");
             case Outcome.Conflict conflict -> new Status(Status.Code.RJCT, "conflict", detail(conflict));

@@ -109,7 +109,7 @@ final class Views {
             json.writeStringProperty("customer", Objects.toString(row.customer(), null));
             json.writeStringProperty("bank", row.bank());
             json.writeStringProperty("country", row.country());
-            Json.strings(json, "flags", view.flags(), flag -> flag == Flag.MULE ? "mule" : "exempt");
+            Json.strings(json, "flags", view.flags(), Flag::label);
             Json.objects(json, "identifiers", view.identifiers(), Views::identifier);
         };
     }

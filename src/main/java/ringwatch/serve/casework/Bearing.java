@@ -27,6 +27,10 @@ public record Bearing(long position, long alert, String by, Warning warning, Str
         }
     }
 
+    Bearing withoutWarning() {
+        return new Bearing(position, alert, by, Warning.NONE, text);
+    }
+
     static Bearing ofAlert(long number, String text) {
         return new Bearing(0, number, "", Warning.NONE, text);
     }

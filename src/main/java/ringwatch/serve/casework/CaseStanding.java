@@ -109,13 +109,23 @@ public record CaseStanding(CaseState state, List<Alert> alerts, boolean isWhole,
 
     /** The report that a case is about is no warning against judging it. */
     public Stream<Bearing> bearings() {
-        boolean isOfReport = alerts.stream().anyMatch(alert -> alert.evidence().kind() == Reason.REPORT);
+        boolean isOfReport =
+                alerts.stream().anyMatch(alert -> alert.evidence().kind().caseKind() == Reason.CaseKind.REPORT);
         var reports = around.actions().stream()
                 .filter(entry -> isOfReport && entry.action().verb() == Action.Verb.REPORT)
                 .map(History.Entry::position)
                 .collect(Collectors.toSet());
         return Stream.concat(state.bearings(), around.bearings(Long.MAX_VALUE))
                 .filter(each -> !reports.contains(each.position()));
+    }
+
+    /** A false alarm ends every report before it, so it must not leave one open. */
+    public Optional<Alert> reportLeftOpenBy(Action closing) {
+        return alerts.stream()
+                .filter(alert -> closing.verb() == Action.Verb.FALSE_ALARM
+                        && alert.ofPayee()
+                        && alert.number() > closing.alertsThrough())
+                .findFirst();
     }
 
     /** With it, an action is saved only while this still stands. */

@@ -29,7 +29,8 @@ sealed interface Explanation {
             case HIGH_RISK_FLOW -> new HighRiskFlow();
             case REPORT -> new Report();
             case PASS_THROUGH -> new PassExplanation();
-            case FROM_MULE, REPORTED -> throw new IllegalStateException("No check finds " + reason);
+            case FROM_MULE -> new FromMule();
+            case REPORTED -> new Reported();
             case TIMEOUT -> throw new IllegalStateException("A timeout raises no alert");
         };
     }
@@ -83,6 +84,12 @@ sealed interface Explanation {
 
     private static List<Name> accountsIn(Exhibit exhibit) {
         return exhibit.alert().evidence().accounts();
+    }
+
+    private static String unlessSmall(Exhibit exhibit, Rules rules, Currency currency) {
+        long floor = rules.floorMinor(
+                exhibit.alert().evidence().kind(), exhibit.alert().transfer());
+        return floor == Rules.NO_AMOUNT ? "" : ", from " + money(floor, currency) + " on";
     }
 
     private static String others(Rules rules) {
@@ -168,7 +175,44 @@ sealed interface Explanation {
 
         @Override
         public String strength(Exhibit exhibit, Rules rules, Currency currency) {
-            return "a payment to a flagged mule always is";
+            return "a payment to a flagged mule always is" + unlessSmall(exhibit, rules, currency);
+        }
+    }
+
+    record FromMule() implements Explanation {
+        @Override
+        public String summary(Exhibit exhibit, Currency currency) {
+            return "%s was sent by %s, which was flagged as a mule."
+                    .formatted(paid(exhibit, currency), accountsIn(exhibit).getLast());
+        }
+
+        @Override
+        public String strength(Exhibit exhibit, Rules rules, Currency currency) {
+            return "a payment from a flagged mule always is" + unlessSmall(exhibit, rules, currency);
+        }
+    }
+
+    /** It cites the reported payments that are enough, as far as they were kept. */
+    record Reported() implements Explanation {
+        @Override
+        public String summary(Exhibit exhibit, Currency currency) {
+            var earlier = exhibit.legs().stream()
+                    .map(leg -> money(leg.transfer(), currency))
+                    .toList();
+            return "%s was sent to %s, after %s to it had been reported as fraud."
+                    .formatted(
+                            paid(exhibit, currency),
+                            accountsIn(exhibit).getFirst(),
+                            earlier.isEmpty()
+                                    ? "a payment"
+                                    : (earlier.size() == 1 ? "a payment of " : "payments of ")
+                                            + String.join(" and ", earlier));
+        }
+
+        @Override
+        public String strength(Exhibit exhibit, Rules rules, Currency currency) {
+            return "it always is when an analyst, the payee's bank or two banks have reported the payee, or a report is confirmed"
+                    + unlessSmall(exhibit, rules, currency);
         }
     }
 

@@ -10,6 +10,6 @@ import ringwatch.base.model.Rules;
  * @param busy of a weak alert, the accounts in its evidence that were busy
  * @param widelyHeld of a weak alert, the identifiers in its evidence that too many customers held
  */
-public record Grading(Rules rules, List<Name> busy, List<Name> widelyHeld) {
-    static final Grading STRICT = new Grading(Rules.DEFAULT, List.of(), List.of());
+public record Grading(Rules rules, List<Name> busy, List<Name> widelyHeld, boolean isAllTrusted) {
+    static final Grading STRICT = new Grading(Rules.DEFAULT, List.of(), List.of(), false);
 }

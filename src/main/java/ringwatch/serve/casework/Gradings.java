@@ -2,10 +2,14 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -14,9 +18,11 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.grade.Activity;
 import ringwatch.pipeline.sink.RuleVersions;
 import ringwatch.serve.casework.CaseFile.Exhibit;
+import ringwatch.serve.query.AccountLookup;
 import ringwatch.store.Edges;
 import ringwatch.store.Ref;
 import ringwatch.store.Selection;
+import ringwatch.store.reference.AccountState;
 import ringwatch.store.reference.ReferenceData;
 import ringwatch.store.reference.Span;
 
@@ -46,6 +52,8 @@ final class Gradings {
 
     private record Asked(int exhibit, Suspicion suspicion) {}
 
+    private record InRing(Alert alert, Name account) {}
+
     private final Archive archive;
     private final Edges edges;
 
@@ -69,27 +77,57 @@ final class Gradings {
     /** In the order of the exhibits. */
     void read(Reads reads, List<Exhibit> exhibits, Consumer<List<Grading>> done) {
         var versions = exhibits.stream().map(Gradings::versionOf).distinct().toList();
-        reads.<Long, Rules>askAll(versions, _ -> RuleVersions.SHARD, RulesOf::new, allRules -> {
-            var gradings = new ArrayList<Grading>();
-            var asked = new ArrayList<Asked>();
-            for (var exhibit : exhibits) {
-                var rules = allRules.get(versions.indexOf(versionOf(exhibit)));
-                suspicions(exhibit, rules).forEach(each -> asked.add(new Asked(gradings.size(), each)));
-                gradings.add(new Grading(rules, new ArrayList<>(), new ArrayList<>()));
-            }
-            reads.<Asked, Boolean>askAll(
-                    asked, each -> archive.keys.shard(each.suspicion.name()), Asked::suspicion, holds -> {
-                        IntStream.range(0, asked.size())
-                                .filter(holds::get)
-                                .mapToObj(asked::get)
-                                .forEach(each -> {
-                                    var grading = gradings.get(each.exhibit);
-                                    (each.suspicion instanceof IsBusy ? grading.busy() : grading.widelyHeld())
-                                            .add(each.suspicion.name());
-                                });
-                        done.accept(gradings);
-                    });
-        });
+        reads.<Long, Rules>askAll(
+                versions,
+                _ -> RuleVersions.SHARD,
+                RulesOf::new,
+                allRules -> readUntrusted(reads, exhibits, untrusted -> {
+                    var gradings = new ArrayList<Grading>();
+                    var asked = new ArrayList<Asked>();
+                    for (var exhibit : exhibits) {
+                        var rules = allRules.get(versions.indexOf(versionOf(exhibit)));
+                        suspicions(exhibit, rules).forEach(each -> asked.add(new Asked(gradings.size(), each)));
+                        gradings.add(new Grading(
+                                rules,
+                                new ArrayList<>(),
+                                new ArrayList<>(),
+                                isWeakRing(exhibit.alert())
+                                        && !untrusted.contains(exhibit.alert().number())));
+                    }
+                    reads.<Asked, Boolean>askAll(
+                            asked, each -> archive.keys.shard(each.suspicion.name()), Asked::suspicion, holds -> {
+                                IntStream.range(0, asked.size())
+                                        .filter(holds::get)
+                                        .mapToObj(asked::get)
+                                        .forEach(each -> {
+                                            var grading = gradings.get(each.exhibit);
+                                            (each.suspicion instanceof IsBusy ? grading.busy() : grading.widelyHeld())
+                                                    .add(each.suspicion.name());
+                                        });
+                                done.accept(gradings);
+                            });
+                }));
+    }
+
+    /** Gives the numbers of the weak rings that have an account that was not trusted. */
+    private void readUntrusted(Reads reads, List<Exhibit> exhibits, Consumer<Set<Long>> done) {
+        var asked = exhibits.stream()
+                .map(Exhibit::alert)
+                .filter(Gradings::isWeakRing)
+                .flatMap(alert -> alert.evidence().accounts().stream().map(account -> new InRing(alert, account)))
+                .toList();
+        reads.<InRing, AccountState>askAll(
+                asked,
+                each -> archive.keys.shard(each.account),
+                each -> new AccountLookup.StateOf(each.account, each.alert.position()),
+                states -> done.accept(IntStream.range(0, asked.size())
+                        .filter(i -> !states.get(i).trusted())
+                        .mapToObj(i -> asked.get(i).alert.number())
+                        .collect(Collectors.toSet())));
+    }
+
+    private static boolean isWeakRing(Alert alert) {
+        return alert.evidence().weak() && alert.evidence().kind() == Reason.RING;
     }
 
     /** No alert is ahead of its row. */

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.pipeline.sink.Closings;
 
 /** The actions on one subject in the order of their positions, and what they add up to. */
 public record History(List<Entry> entries) {
@@ -90,6 +91,10 @@ public record History(List<Entry> entries) {
     long notesAnsweredAt() {
         return positionOfLast(action -> action.verb().closesCase()
                 || action.flag().filter(Event.Flagged::loosens).isPresent());
+    }
+
+    boolean hasUnansweredNote() {
+        return positionOfLast(action -> action.verb() == Action.Verb.NOTE) > notesAnsweredAt();
     }
 
     /**
@@ -234,20 +239,9 @@ public record History(List<Entry> entries) {
         return positionOfLast(action -> action.verb().closesCase());
     }
 
-    /** The closings that stand, oldest first. Each reopening undoes the last, however often that was repeated. */
+    /** The closings that stand, oldest first. */
     List<Entry> closings() {
-        var closings = new ArrayList<Entry>();
-        for (var entry : entries) {
-            if (entry.counts && entry.action.verb().closesCase()) {
-                if (!closings.isEmpty() && entry.action.repeats(closings.getLast().action)) {
-                    closings.removeLast();
-                }
-                closings.add(entry);
-            } else if (entry.counts && entry.action.verb() == Action.Verb.REOPEN && !closings.isEmpty()) {
-                closings.removeLast();
-            }
-        }
-        return closings;
+        return Closings.among(entries.stream().filter(Entry::counts).toList(), Entry::action);
     }
 
     /** The confirmation of fraud that stands. Closing later alerts as a false alarm does not undo it. */

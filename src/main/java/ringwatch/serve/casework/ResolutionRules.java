@@ -108,7 +108,7 @@ public final class ResolutionRules {
             return new Ruling.Spared(Cause.NOT_WAITING);
         }
         boolean isElsewhere =
-                file.findings().stream().anyMatch(own -> !own.caseId().equals(caseId));
+                file.unwatchedFindings().stream().anyMatch(own -> !own.caseId().equals(caseId));
         if (isElsewhere && (pays || !file.hasAlertIn(caseId))) {
             return new Ruling.Spared(Cause.IN_OTHER_CASES);
         }

@@ -58,8 +58,18 @@ public record Standing(
      * A case that has the transfer.
      *
      * @param number of the transfer's own alert there, or else of the first that cites it
+     * @param watched all the alerts there that have it are
      */
-    public record InCase(CaseStatus status, long number, boolean isOwn) {}
+    public record InCase(CaseStatus status, long number, boolean isOwn, boolean watched) {
+        /** A case that only watches the transfer bars nothing, until it has a note. */
+        boolean bearsOnIt() {
+            return !watched || status.history().hasUnansweredNote();
+        }
+
+        boolean isOpenAgainstIt() {
+            return status.isOpen() && bearsOnIt();
+        }
+    }
 
     /** An account's two flags, and when the mule flag was last cleared. */
     public record Flags(Name account, FlagState mule, FlagState exempt, long lastClearing) {}
@@ -153,15 +163,15 @@ public record Standing(
 
     /** Whether it may be paid without anybody reading its file. */
     boolean isClean() {
-        return file.findings().isEmpty() && isUndisputed();
+        return file.unwatchedFindings().isEmpty() && isUndisputed();
     }
 
     /** The same, but a weak alert of its own may have been cleared. */
     boolean isUndisputed() {
-        return file.strongFindings().isEmpty()
+        return !file.hasStoppingFinding()
                 && objections.isEmpty()
                 && !awaitsApproval()
-                && cases.stream().noneMatch(inCase -> inCase.status.isOpen())
+                && cases.stream().noneMatch(InCase::isOpenAgainstIt)
                 && bearings().noneMatch(each -> each.warning().isAgainst(Action.Verb.RELEASE));
     }
 
@@ -178,7 +188,8 @@ public record Standing(
         return Stream.of(
                         Stream.of(Bearing.ofAlert(inCase.number, text)),
                         opening,
-                        Bearing.allOf(status.history(), file.position()))
+                        Bearing.allOf(status.history(), file.position())
+                                .map(each -> inCase.bearsOnIt() ? each : each.withoutWarning()))
                 .flatMap(Function.identity());
     }
 
@@ -212,8 +223,10 @@ public record Standing(
         return file.transfer().id();
     }
 
+    /** One that only watches it is in neither list, since any further alert that cites it may be unwatched. */
     private List<Name> caseIds(boolean open) {
         return cases.stream()
+                .filter(InCase::bearsOnIt)
                 .map(InCase::status)
                 .filter(status -> status.isOpen() == open)
                 .map(status -> Name.of(status.id()))

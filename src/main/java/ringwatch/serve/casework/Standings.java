@@ -21,6 +21,7 @@ import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition.Thing;
+import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
@@ -137,12 +138,13 @@ final class Standings {
                             .map(other -> new Archive.AlertOf(other.caseId(), other.number())));
         }
 
-        /** Its accounts, and its fellow legs: a note on one leg of a ring is about them all. */
+        /** Its accounts, and its fellow legs: a note on one leg of a ring is about them all. Others' reported payments are no such legs. */
         private List<Thing.Actions> subjectsAround(TransferFile file) {
             var legs = Stream.concat(
                             alertsOf(file).map(ask -> get(alerts, ask)),
                             file.weakAlerts().stream()
                                     .filter(weak -> file.history().hasOpened(weak.number())))
+                    .filter(alert -> alert.evidence().kind() != Reason.REPORTED)
                     .flatMap(alert -> alert.cited().stream())
                     .filter(id -> !id.equals(file.transfer().id()));
             return Stream.concat(
@@ -169,9 +171,8 @@ final class Standings {
         private Standing standingOf(TransferFile file) {
             var citing = citationsOf(file);
             var inCases = Stream.concat(
-                            file.findings().stream()
-                                    .map(own -> new InCase(get(cases, own.caseId()), own.number(), true)),
-                            citing.stream().map(other -> new InCase(get(cases, other.caseId()), other.number(), false)))
+                            file.findings().stream().map(own -> inOwnCase(file, own)),
+                            citing.stream().map(this::inCaseOf))
                     .toList();
             var asked = checked.requests();
             var requests = asked.on(file);
@@ -196,6 +197,18 @@ final class Standings {
                     asked.format());
         }
 
+        private InCase inOwnCase(TransferFile file, Finding own) {
+            boolean watched = own.watched()
+                    && citations.getOrDefault(file.asCited(), List.of()).stream()
+                            .allMatch(
+                                    other -> other.watched() || !other.caseId().equals(own.caseId()));
+            return new InCase(get(cases, own.caseId()), own.number(), true, watched);
+        }
+
+        private InCase inCaseOf(Citation other) {
+            return new InCase(get(cases, other.caseId()), other.number(), false, other.watched());
+        }
+
         private List<Objection> objectionsTo(TransferFile file, List<InCase> inCases, List<Approvals.Entry> requests) {
             var citing = citationsOf(file);
             var objections = new ArrayList<Objection>();
@@ -204,7 +217,7 @@ final class Standings {
             for (var other : citations.getOrDefault(file.asCited(), List.of())) {
                 if (file.hasAlertIn(other.caseId())
                         && objections.stream().noneMatch(each -> other.caseId().equals(each.subject()))) {
-                    addFraud(new InCase(get(cases, other.caseId()), other.number(), false), objections);
+                    addFraud(inCaseOf(other), objections);
                 }
             }
             var objecting = objections.stream().map(Objection::subject).collect(Collectors.toCollection(HashSet::new));
@@ -265,7 +278,7 @@ final class Standings {
         /** A transfer's own open case is none: releasing it is how that case is worked. */
         private void addOpenCase(Citation citation, List<Objection> objections) {
             var status = get(cases, citation.caseId());
-            if (status.isOpen()) {
+            if (inCaseOf(citation).isOpenAgainstIt()) {
                 objections.add(new Objection(
                         Ground.OPEN_CASE,
                         status.id(),

@@ -18,21 +18,31 @@ public final class StrengthSentence {
     private final CaseFile.Exhibit exhibit;
     private final Explanation.Graded graded;
     private final Rules rules;
-    private final Currency currency;
 
-    private StrengthSentence(CaseFile.Exhibit exhibit, Explanation.Graded graded, Currency currency) {
+    private StrengthSentence(CaseFile.Exhibit exhibit, Explanation.Graded graded) {
         this.exhibit = exhibit;
         this.graded = graded;
         this.rules = exhibit.grading().rules();
-        this.currency = currency;
     }
 
     public static String of(CaseFile.Exhibit exhibit, Currency currency) {
+        var sentence = ofFinding(exhibit, currency);
+        return exhibit.alert().watched()
+                ? sentence + " The rules only watched this reason, so it stopped nothing."
+                : sentence;
+    }
+
+    private static String ofFinding(CaseFile.Exhibit exhibit, Currency currency) {
         var explanation = Explanation.of(exhibit);
         var rules = exhibit.grading().rules();
-        if (explanation instanceof Explanation.Graded graded) {
+        var alert = exhibit.alert();
+        long floor = rules.floorMinor(alert.evidence().kind(), alert.transfer());
+        if (alert.evidence().weak() && alert.amountMinor() < floor) {
+            return "Weak, because the transfer is below %s, the least that the rules stop."
+                    .formatted(money(floor, currency));
+        } else if (explanation instanceof Explanation.Graded graded) {
             if (exhibit.alert().evidence().weak()) {
-                return "Weak, because " + new StrengthSentence(exhibit, graded, currency).weakness() + ".";
+                return "Weak, because " + new StrengthSentence(exhibit, graded).weakness() + ".";
             } else if (!rules.graded()) {
                 return "Strong, because the policy was strict, which makes every finding so.";
             }
@@ -41,9 +51,8 @@ public final class StrengthSentence {
     }
 
     private String weakness() {
-        if (exhibit.alert().amountMinor() < rules.strongMinAmountMinor()) {
-            return "the transfer is below %s, the least that the rules stop"
-                    .formatted(money(rules.strongMinAmountMinor(), currency));
+        if (exhibit.grading().isAllTrusted()) {
+            return "all the ring's accounts were trusted";
         }
         return rejectedLeg()
                 .or(this::undoneLeg)

@@ -109,6 +109,9 @@ public final class AccountLookup {
         if (state.exempt().set()) {
             flags.add(Flag.EXEMPT_ACCOUNT);
         }
+        if (state.trusted()) {
+            flags.add(Flag.TRUSTED);
+        }
         return List.copyOf(flags);
     }
 }

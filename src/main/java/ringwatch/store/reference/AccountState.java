@@ -5,9 +5,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Since;
 
 /** An account over a {@link Span}: the rows that were in force, newest first, and its flags at the span's end. */
-public record AccountState(List<Event.Account> rows, FlagState mule, FlagState exempt) {
+public record AccountState(
+        List<Event.Account> rows,
+        FlagState mule,
+        FlagState exempt,
+        @Since(6) boolean trusted) {
     /** The customer at the span's end. */
     public @Nullable Name customer() {
         return rows.isEmpty() ? null : rows.getFirst().customer();

@@ -101,18 +101,18 @@ public final class ReferenceData {
     public AccountState account(Name account, Span span) {
         long key = keys.key(account);
         var rows = new ArrayList<Event.Account>(1);
-        FlagState[] flags = {FlagState.NEVER_SET, FlagState.NEVER_SET};
+        FlagState[] flags = {FlagState.NEVER_SET, FlagState.NEVER_SET, FlagState.NEVER_SET};
         versions.scan(keys.shard(key), new Owner.Account(key), null, span, (topic, position, value) -> {
             if (topic.name().equals(account) && topic.kind() == Kind.ROW) {
                 var details = DETAILS.decode(value);
                 rows.add(new Event.Account(account, details.customer(), details.bank(), details.country()));
             } else if (topic.name().equals(account)) {
-                int flag = topic.kind() == Kind.MULE ? 0 : 1;
+                int flag = topic.kind() == Kind.MULE ? 0 : topic.kind() == Kind.EXEMPT ? 1 : 2;
                 flags[flag] = flags[flag].orNewer(new FlagState(isSet(value), position));
             }
             return true;
         });
-        return new AccountState(rows, flags[0], flags[1]);
+        return new AccountState(rows, flags[0], flags[1], flags[2].set());
     }
 
     /** Where its mule flag was last removed, through a position. It is 0 if it never was. */
@@ -167,6 +167,11 @@ public final class ReferenceData {
                 .names();
     }
 
+    /** Likewise. */
+    public Names trustedAccounts(long key, long position) {
+        return page(keys.shard(key), new Owner.Account(key), Kind.TRUSTED, null, Span.at(position), Integer.MAX_VALUE);
+    }
+
     /** Every account that a row ever gave to the customer. Only its own row tells whether that still holds. */
     public Names accountsOf(Name customer, @Nullable Name from, long position) {
         return page(
@@ -181,11 +186,15 @@ public final class ReferenceData {
         return page(keys.shard(identifier), new Owner.Identifier(identifier), Kind.HOLDER, from, span, limit);
     }
 
-    /** Every change of the shard's mule flags through a position, each account's newest first. A page's last may be a repeat. */
+    /** Every change of the shard's mule flags through a position, and its reports, each account's newest first. A page's last may be a repeat. */
     public EventPage muleFlags(int shard, byte[] from, long position, int limit) {
         return versions.page(shard, new Owner.Shard(), from, position, limit, (key, value) -> {
             var topic = Versions.topicOf(key);
-            return topic.kind() == Kind.MULE ? new Event.Flagged(topic.name(), Flag.MULE, !isSet(value)) : null;
+            return switch (topic.kind()) {
+                case MULE -> new Event.Flagged(topic.name(), Flag.MULE, !isSet(value));
+                case REPORT -> Reports.eventIn(value);
+                case ROW, EXEMPT, ACCOUNT, IDENTIFIER, HOLDER, SAMPLE, TRUSTED -> null;
+            };
         });
     }
 
@@ -199,8 +208,9 @@ public final class ReferenceData {
                 limit,
                 (key, value) -> StoredEvents.of(key, value)
                         .map(Saved::event)
-                        .filter(event -> !(event instanceof Event.Flagged flagged && flagged.flag() == Flag.MULE)
-                                && wanted.test(event))
+                        .filter(event ->
+                                !(event instanceof Event.Flagged flagged && flagged.flag() != Flag.EXEMPT_ACCOUNT)
+                                        && wanted.test(event))
                         .orElse(null));
     }
 
@@ -266,6 +276,7 @@ public final class ReferenceData {
             var subject = flagged.subject();
             var value = valueOf(flagged.remove());
             switch (flagged.flag()) {
+                case TRUSTED -> ofAccount(new Topic(Kind.TRUSTED, subject), value);
                 case MULE -> {
                     var topic = new Topic(Kind.MULE, subject);
                     ofAccount(topic, value);

@@ -44,6 +44,7 @@ public final class StoredEvents {
                 var row = DETAILS.decode(value);
                 yield new Event.Account(name, row.customer, row.bank, row.country);
             }
+            case Owner.Account _ when topic.kind() == Kind.TRUSTED -> new Event.Flagged(name, Flag.TRUSTED, removed);
             case Owner.Account _ ->
                 new Event.Flagged(name, topic.kind() == Kind.MULE ? Flag.MULE : Flag.EXEMPT_ACCOUNT, removed);
             case Owner.Customer(var customer)

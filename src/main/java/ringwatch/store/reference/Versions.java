@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
@@ -29,8 +30,12 @@ final class Versions {
 
         record Identifier(Name name) implements Owner {}
 
-        /** The shard itself, which lists its mules. */
+        /** The shard itself, which lists its mules, and its reported accounts. */
         record Shard() implements Owner {}
+
+        /** It has the reports against an account, which would slow every read of that account's row. */
+        @Since(6)
+        record Payee(Name name) implements Owner {}
     }
 
     /** What a fact says of the name in its topic. */
@@ -42,7 +47,11 @@ final class Versions {
         IDENTIFIER,
         HOLDER,
         /** Only 0.1.0 wrote these, and nothing reads them. */
-        SAMPLE
+        SAMPLE,
+        @Since(6)
+        TRUSTED,
+        @Since(6)
+        REPORT
     }
 
     record Topic(Kind kind, Name name) {}

@@ -71,6 +71,7 @@ public final class EvidenceCheck {
         var widest = Rules.DEFAULT
                 .with(Rules.Field.PASS_MIN, 1)
                 .with(Rules.Field.PASS_WINDOW, Transfer.MAX_TIME_MICROS)
+                .with(Reason.FROM_MULE, Effect.HOLD)
                 .with(Reason.PASS_THROUGH, Effect.REVIEW);
         return new EvidenceCheck(records, widest, EvidenceCheck::claimedBy, _ -> Optional.empty());
     }
@@ -137,6 +138,9 @@ public final class EvidenceCheck {
             position = id.equals(alert.transfer()) ? found.position() : position;
             highestCited = Math.max(highestCited, alert.transfers().contains(id) ? found.position() : 0);
         }
+        if (alert.kind() == Reason.REPORTED) {
+            return reportedFault(alert, saved.getFirst(), saved.subList(1, saved.size()));
+        }
         // Without their activity no account is busy, so an excerpt can show that evidence is not strong, but never that
         // it is weak.
         var known = activity.apply(alert);
@@ -144,6 +148,22 @@ public final class EvidenceCheck {
         var background = new ArrayList<>(referenceData.apply(alert));
         known.ifPresent(background::addAll);
         return new Excerpt(judgedBy, background, saved).fault(position, alert, highestCited);
+    }
+
+    /** The API does not show who was a bank, nor what stood at the time. So the alert is believed that the reports were enough. */
+    private Optional<String> reportedFault(ShownAlert alert, Saved judged, List<Saved> cited) {
+        if (!alert.accounts().equals(List.of(payeeOf(judged))) || (cited.isEmpty() && !records.forgetsEdges())) {
+            return Optional.of("it does not name the payee, and a reported payment");
+        }
+        return cited.stream()
+                .filter(other ->
+                        other.position() > judged.position() || !payeeOf(other).equals(payeeOf(judged)))
+                .findFirst()
+                .map(other -> "the transfer at " + other.position() + " is no earlier payment to its payee");
+    }
+
+    private static Name payeeOf(Saved saved) {
+        return ((Event.Payment) saved.event()).transfer().payee();
     }
 
     private static List<Event> claimedBy(ShownAlert alert) {

@@ -145,8 +145,8 @@ public record Records(RingwatchClient client, Currency currency) {
     private static List<Event> accountEvents(Name account, JsonNode json) {
         var events = new ArrayList<Event>();
         for (var flag : json.path("flags")) {
-            events.add(new Event.Flagged(
-                    account, flag.asString().equals("mule") ? Flag.MULE : Flag.EXEMPT_ACCOUNT, false));
+            events.add(
+                    new Event.Flagged(account, Flag.ofAccount(flag.asString()).orElseThrow(), false));
         }
         var customer = json.path("customer").stringValueOpt().map(Name::of);
         events.add(new Event.Account(

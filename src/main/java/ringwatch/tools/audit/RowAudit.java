@@ -14,8 +14,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Takes every row of the feed of decisions, and remembers each transfer's reasons. */
 final class RowAudit {
-    private static final List<String> FIELDS =
-            List.of("position", "decision", "reasons", "weak_reasons", "watched_reasons", "decided_at");
+    private static final List<String> FIELDS = List.of("position", "decision", "reasons", "weak_reasons", "decided_at");
 
     /** About 80 bytes for each row: the one part of an audit that grows with the cluster's age. */
     final Object2IntMap<Name> reasons = new Object2IntOpenHashMap<>();
@@ -55,6 +54,7 @@ final class RowAudit {
             var found = records.lookUp(Name.of(row.required("id").asString()));
             differing.unless(
                     found.isPresent()
+                            && Reasons.of(row) == Reasons.of(found.get())
                             && FIELDS.stream()
                                     .allMatch(field ->
                                             row.path(field).equals(found.get().path(field))),

@@ -45,7 +45,9 @@ public record ShownAlert(
             return false;
         }
         var alert = new Alert(0, transfer, 0, 0, evidence(0), announcedThrough, 0);
-        return alert.id().equals(id) && Objects.equals(weak ? null : alert.caseId(), caseId);
+        boolean isGathered = kind == Reason.REPORT
+                && Alert.caseOfReportsAgainst(accounts.getLast()).equals(caseId);
+        return alert.id().equals(id) && (isGathered || Objects.equals(weak ? null : alert.caseId(), caseId));
     }
 
     static Reason reason(JsonNode label) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.ReasonRules;
 import ringwatch.tools.audit.Reasons;
 
 /**
@@ -21,11 +22,17 @@ final class Innocents {
     private long transfers;
     private long onlyWeak;
     private long timeouts;
+    private long fromMules;
 
-    void add(int alerted, boolean timedOut) {
+    /** A mule's own payment is no innocent one, though no plant has it. */
+    void add(int alerted, boolean timedOut, ReasonRules rules) {
+        if (Reasons.has(alerted, Reason.FROM_MULE)) {
+            fromMules++;
+            return;
+        }
         var strong = Reasons.list(Reasons.strong(alerted));
         var decision =
-                strong.stream().map(reason -> reason.usualEffect().decision()).max(Comparator.naturalOrder());
+                strong.stream().map(reason -> rules.effectOf(reason).decision()).max(Comparator.naturalOrder());
         transfers++;
         decisions[decision.orElse(Decision.APPROVE).ordinal()]++;
         strong.forEach(reason -> strongFindings.merge(reason, 1L, Long::sum));
@@ -41,6 +48,7 @@ final class Innocents {
             both.transfers += part.transfers;
             both.onlyWeak += part.onlyWeak;
             both.timeouts += part.timeouts;
+            both.fromMules += part.fromMules;
         }
         return both;
     }
@@ -57,13 +65,14 @@ final class Innocents {
         return List.of(
                 String.format(
                         Locale.ROOT,
-                        "innocent     %,d: %.3f%% held (%,d), %.3f%% held or in review (%,d), apart from %,d timeouts",
+                        "innocent     %,d: %.3f%% held (%,d), %.3f%% held or in review (%,d), apart from %,d timeouts%s",
                         transfers,
                         heldPercent(),
                         held(),
                         stoppedPercent(),
                         stopped(),
-                        timeouts),
+                        timeouts,
+                        fromMules == 0 ? "" : String.format(Locale.ROOT, " and %,d payments from mules", fromMules)),
                 String.format(
                         Locale.ROOT,
                         "%12s %.2f%% had only weak alerts; strong ones: %s",

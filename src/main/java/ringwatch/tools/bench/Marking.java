@@ -58,8 +58,10 @@ record Marking(Answers answers, Rules rules, boolean forgetsEdges, Faults wrong)
         var innocents = new Innocents();
         answers.decided()
                 .filter(turn -> !answers.meridian.isPlanted(answers.schedule.liveIndex(turn)))
-                .forEach(turn ->
-                        innocents.add(answers.alerted(turn), Reasons.has(answers.reasons(turn), Reason.TIMEOUT)));
+                .forEach(turn -> innocents.add(
+                        answers.alerted(turn),
+                        Reasons.has(answers.reasons(turn), Reason.TIMEOUT),
+                        rules.reasonRules()));
         return innocents;
     }
 

@@ -170,7 +170,7 @@ final class StoredRows {
     }
 
     private static State stateOf(Event.Flagged flag, Reply reply) {
-        var label = flag.flag() == Flag.MULE ? "mule" : "exempt";
+        var label = flag.flag().label();
         boolean isSet = reply.status() != NOT_FOUND
                 && reply.orThrow()
                         .json()

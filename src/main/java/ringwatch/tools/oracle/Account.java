@@ -12,6 +12,7 @@ final class Account {
     final Versioned<Event.Account> row = new Versioned<>();
     final Versioned<Boolean> mule = new Versioned<>();
     final Versioned<Boolean> exempt = new Versioned<>();
+    final Versioned<Boolean> trusted = new Versioned<>();
 
     Account(Name name) {
         this.name = name;
@@ -23,6 +24,10 @@ final class Account {
 
     boolean isExempt(long position) {
         return exempt.at(position).orElse(false);
+    }
+
+    boolean isTrusted(long position) {
+        return trusted.at(position).orElse(false);
     }
 
     Optional<Name> customer(long position) {

@@ -37,6 +37,7 @@ public final class Oracle {
     private final Map<Long, Entry> entries = new HashMap<>();
     private final Customers customers = new Customers();
     private final Mules mules = new Mules(customers);
+    private final Reports reports = new Reports();
     private Policy policy;
     private long lastPosition;
 
@@ -113,6 +114,12 @@ public final class Oracle {
         if (paysHighRisk(entry) && new Flows(entry.leg, entry.policy.rules()).exist(_ -> true)) {
             reasons.add(Reason.HIGH_RISK_FLOW);
         }
+        if (checks(entry, Reason.FROM_MULE) && entry.leg.payer.isMule(position)) {
+            reasons.add(Reason.FROM_MULE);
+        }
+        if (checks(entry, Reason.REPORTED) && reports.areEnough(entry.leg, _ -> true)) {
+            reasons.add(Reason.REPORTED);
+        }
         if (passes(entry).all().findAny().isPresent()) {
             reasons.add(Reason.PASS_THROUGH);
         }
@@ -128,6 +135,11 @@ public final class Oracle {
                 .map(legs -> legs.stream().map(leg -> leg.id).toList());
     }
 
+    /** Those by which the transfer at a position is judged. */
+    public Rules rulesAt(long position) {
+        return entry(position).policy.rules();
+    }
+
     /** Takes a reason that holds for the transfer at a position. */
     public boolean isStrong(long position, Reason reason) {
         var entry = entry(position);
@@ -135,14 +147,14 @@ public final class Oracle {
         if (!rules.graded()) {
             return true;
         }
-        boolean large = entry.leg.amount >= rules.strongMinAmountMinor();
+        if (rules.isBelowFloor(reason, entry.transfer)) {
+            return false;
+        }
         return switch (reason) {
-            case RING -> large && new Rings(entry.leg, rules).existStrong(entry.strength());
-            case NEAR_MULE -> large && mules.isNear(entry.leg, entry.strength()::isStrongPath);
-            case HIGH_RISK_FLOW -> large && new Flows(entry.leg, rules).exist(entry.strength()::isStrongChain);
-            case PASS_THROUGH ->
-                !rules.isBelowFloor(reason, entry.transfer)
-                        && passes(entry).strong().findAny().isPresent();
+            case RING -> new Rings(entry.leg, rules).existStrong(entry.strength());
+            case NEAR_MULE -> mules.isNear(entry.leg, entry.strength()::isStrongPath);
+            case HIGH_RISK_FLOW -> new Flows(entry.leg, rules).exist(entry.strength()::isStrongChain);
+            case PASS_THROUGH -> passes(entry).strong().findAny().isPresent();
             case MULE, TIMEOUT, REPORT, FROM_MULE, REPORTED -> true;
         };
     }
@@ -169,8 +181,9 @@ public final class Oracle {
             case HIGH_RISK_FLOW -> flowFault(entry, cited, evidence);
             case MULE, NEAR_MULE -> muleFault(entry.leg, cited, evidence);
             case PASS_THROUGH -> passFault(entry, cited, evidence);
-            case REPORT, FROM_MULE, REPORTED ->
-                Optional.of("no check finds " + evidence.kind().label());
+            case FROM_MULE -> fromMuleFault(entry, cited, evidence);
+            case REPORTED -> reportedFault(entry, cited, evidence);
+            case REPORT -> Optional.of("no check raises a report");
             case TIMEOUT -> Optional.of("a timeout raises no alert");
         };
         return fault.or(() -> unless(evidence.highestPosition() == highest, "its highest position is " + highest))
@@ -266,6 +279,41 @@ public final class Oracle {
                         "its transfers and links do not make its steps"));
     }
 
+    private static Optional<String> fromMuleFault(Entry entry, List<Leg> cited, Evidence evidence) {
+        var paid = entry.leg;
+        var path = Stream.of(paid.payee.name, paid.payer.name).distinct().toList();
+        return unless(checks(entry, Reason.FROM_MULE), "its reason is off")
+                .or(() -> unless(paid.payer.isMule(paid.position), "the payer is no mule"))
+                .or(() ->
+                        unless(evidence.accounts().equals(path), "its accounts do not run from the payee to the payer"))
+                .or(() -> unless(
+                        cited.equals(path.size() == 2 ? List.of(paid) : List.of())
+                                && evidence.links().isEmpty(),
+                        "its step is not the transfer"));
+    }
+
+    /** A report outlasts its transfer, which is then not cited. */
+    private Optional<String> reportedFault(Entry entry, List<Leg> cited, Evidence evidence) {
+        long forgotten = entry.policy.cutoff().edges();
+        return unless(checks(entry, Reason.REPORTED), "its reason is off")
+                .or(() -> unless(
+                        cited.stream().allMatch(leg -> reports.hasStanding(entry.leg, leg)),
+                        "it cites a transfer with no report that stands against the payee"))
+                .or(() -> unless(
+                        reports.areEnough(
+                                entry.leg,
+                                at -> at <= forgotten || cited.stream().anyMatch(leg -> leg.position == at)),
+                        "the reports that it cites are not enough"))
+                .or(() -> unless(
+                        evidence.accounts().equals(List.of(entry.leg.payee.name))
+                                && evidence.links().isEmpty(),
+                        "it names more than the payee"));
+    }
+
+    private static boolean checks(Entry entry, Reason reason) {
+        return entry.policy.rules().checks(reason, entry.transfer.id());
+    }
+
     private static boolean paysHighRisk(Entry entry) {
         var payee = entry.leg.payee;
         return Stream.of(
@@ -316,11 +364,13 @@ public final class Oracle {
                 mules.onFlagged(account(flagged.subject()));
             }
             case EXEMPT_ACCOUNT -> account(flagged.subject()).exempt.set(position, !flagged.remove());
+            case TRUSTED -> account(flagged.subject()).trusted.set(position, !flagged.remove());
             case EXEMPT_IDENTIFIER -> customers.exempt(position, flagged.subject(), !flagged.remove());
         }
     }
 
     private void add(long position, Action action) {
+        reports.add(position, action);
         if (action.verb().resolvesTransfer()) {
             legAt(action.subject(), action.transferPosition() == 0 ? position : action.transferPosition())
                     .ifPresent(leg -> leg.resolve(position, action.verb() == Action.Verb.REJECT));

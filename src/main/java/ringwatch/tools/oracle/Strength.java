@@ -15,6 +15,7 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
     /** Takes a ring's legs in time order. */
     boolean isStrongRing(List<Leg> legs) {
         return legs.stream().noneMatch(this::isUndone)
+                && !legs.stream().allMatch(leg -> leg.payer.isTrusted(judged.position))
                 && (hasOneAtMost(legs, this::isBusyBetween, HOUR)
                         || (isLarge() && hasOneAtMost(legs, this::isCrowdedBetween, Long.MAX_VALUE)));
     }

@@ -4,7 +4,10 @@ import java.util.Currency;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.ReasonRules;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Rules.Field;
 import ringwatch.base.model.Subject;
@@ -29,6 +32,29 @@ public final class Graded {
                 .with(Field.MULE_MONEY, random.nextInt(5) == 0 ? Rules.NO_AMOUNT : amount)
                 .with(Field.LARGE_RING, random.nextInt(3) == 0 ? Rules.NO_AMOUNT : 1 + random.nextLong(amount))
                 .with(Field.RIVAL_LIMIT, random.nextInt(random.nextInt(4) == 0 ? Rules.MAX_BUSY_LIMIT + 1 : 4));
+    }
+
+    /** Any action and floor for each reason, and others for one bank. */
+    public static ReasonRules anyReasonRules(RandomGenerator random, long amount, String bank) {
+        return new ReasonRules(
+                anyActions(random),
+                anyFloors(random, amount),
+                List.of(new ReasonRules.Bank(bank, anyActions(random), anyFloors(random, amount))));
+    }
+
+    private static List<ReasonRules.Does> anyActions(RandomGenerator random) {
+        return Reason.CHECKED.stream()
+                .filter(_ -> random.nextBoolean())
+                .map(reason ->
+                        new ReasonRules.Does(reason, Effect.values()[random.nextInt(reason.canBeOff() ? 0 : 1, 4)]))
+                .toList();
+    }
+
+    private static List<ReasonRules.Floor> anyFloors(RandomGenerator random, long amount) {
+        return Reason.CHECKED.stream()
+                .filter(_ -> random.nextInt(4) == 0)
+                .map(reason -> new ReasonRules.Floor(reason, random.nextBoolean() ? amount : 1))
+                .toList();
     }
 
     public static Event reject(Subject subject) {

@@ -11,6 +11,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.Indexes;
@@ -36,7 +37,7 @@ public final class OneProcessGraph {
     private final OneProcessReads reads;
     private final OneProcessReads background;
     private final List<Saved> unannounced = new ArrayList<>();
-    private Policy policy = Policy.DEFAULT;
+    private Policy policy = Policy.DEFAULT.inFormat(Formats.NEWEST);
     private long position;
 
     /** On stores in memory. */

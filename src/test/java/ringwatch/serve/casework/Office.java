@@ -34,6 +34,7 @@ import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
+import ringwatch.serve.query.AccountLookup;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
@@ -68,6 +69,7 @@ final class Office {
         readers = new Readers(keys, edges, new Kept(facts, cutoffs), () -> keys);
         var node = new OneProcessReads.Node();
         readers.serve(node);
+        new AccountLookup(keys, edges, facts).serve(node);
         reads = new OneProcessReads(List.of(node), new SplittableRandom(seed));
     }
 

@@ -40,7 +40,7 @@ class OldAlertsTest {
                 legs.getLast(),
                 legs,
                 List.of(),
-                new Grading(Rules.DEFAULT, List.of(Name.of("C")), List.of()));
+                new Grading(Rules.DEFAULT, List.of(Name.of("C")), List.of(), false));
 
         assertThat(StrengthSentence.of(exhibit, Currency.getInstance("EUR"))).contains(expected);
     }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.tools.audit.Faults;
@@ -137,7 +138,7 @@ final class MarkingTest {
                 .filter(turn -> (TRUTH[turn] & ~Reasons.bit(Reason.PASS_THROUGH)) != 0)
                 .toArray();
 
-        var checked = new Approvals(answers, TRANSFERS).check(Rules.DEFAULT, wrong);
+        var checked = new Approvals(answers, TRANSFERS).check(Rules.DEFAULT.with(Reason.FROM_MULE, Effect.HOLD), wrong);
 
         assertThat(IntStream.of(wronglyApproved).map(turn -> TRUTH[turn]))
                 .containsAll(List.of(Reason.RING, Reason.MULE, Reason.NEAR_MULE, Reason.HIGH_RISK_FLOW).stream()

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Agenda;
@@ -22,6 +23,7 @@ public final class Grading {
     }
 
     private final Subject subject;
+    private final Reason reason;
     private final Turns.Giver turns;
     private final StrongSearch search;
     private final @Nullable Runnable onWeak;
@@ -35,19 +37,22 @@ public final class Grading {
     private volatile boolean hasEnded;
 
     /** Only the subject's transfer and policy are used, so it may be that of a head start. */
-    public Grading(Subject subject, Turns.Giver turns, StrongSearch search, Consumer<Optional<Evidence>> done) {
-        this(subject, turns, search, null, done);
+    public Grading(
+            Subject subject, Reason reason, Turns.Giver turns, StrongSearch search, Consumer<Optional<Evidence>> done) {
+        this(subject, reason, turns, search, null, done);
     }
 
     /** {@code onWeak} runs if the finding is known to be weak while its evidence is still being read. */
     public Grading(
             Subject subject,
+            Reason reason,
             Turns.Giver turns,
             StrongSearch search,
             @Nullable Runnable onWeak,
             Consumer<Optional<Evidence>> done) {
         this.onWeak = onWeak;
         this.subject = subject;
+        this.reason = reason;
         this.turns = turns;
         this.search = search;
         this.done = done;
@@ -115,7 +120,7 @@ public final class Grading {
         if (found.isEmpty()
                 || !subject.policy().rules().graded()
                 || !found.get().kind().isGraded()) {
-            end(found);
+            end(found.map(subject::floored));
         } else {
             synchronized (this) {
                 finding = found.get();
@@ -137,7 +142,7 @@ public final class Grading {
     }
 
     private boolean isBelowFloor() {
-        return subject.transfer().amountMinor() < subject.policy().rules().strongMinAmountMinor();
+        return subject.policy().rules().isBelowFloor(reason, subject.transfer());
     }
 
     private void endIfWeak() {

@@ -9,6 +9,8 @@ import ringwatch.base.model.Reason;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.party.FromMuleCheck;
+import ringwatch.pipeline.check.party.ReportCheck;
 import ringwatch.pipeline.check.pass.PassCheck;
 import ringwatch.pipeline.check.trail.FlowCheck;
 import ringwatch.pipeline.check.trail.HardSearches;
@@ -27,6 +29,8 @@ public final class Checks {
         byReason.put(Reason.RING, rings);
         byReason.put(Reason.NEAR_MULE, mules);
         byReason.put(Reason.HIGH_RISK_FLOW, new FlowCheck(keys, edges, facts, hard, lists, mules::rowMayBeHighRisk));
+        byReason.put(Reason.FROM_MULE, new FromMuleCheck(keys, facts, mules.filters()));
+        byReason.put(Reason.REPORTED, new ReportCheck(keys, facts, mules.filters(), hard));
         byReason.put(Reason.PASS_THROUGH, new PassCheck(keys, edges, facts, hard, mules::isExempt));
     }
 
@@ -35,7 +39,7 @@ public final class Checks {
         return List.copyOf(byReason.values());
     }
 
-    /** Each under the reason whose settings it follows. No setting bears on {@code mule}. */
+    /** Each under the reason whose settings it follows. That of {@code near_mule} finds {@code mule} too. */
     public Map<Reason, Check> byReason() {
         return Collections.unmodifiableMap(byReason);
     }

@@ -97,7 +97,17 @@ final class EarlyWalk {
             var rules = atBase.policy().rules();
             var scope = Scope.of(atBase, rules.ringWindowMicros(), LongSets.emptySet(), reader.keys()::key);
             for (var calm : Calm.allFor(atBase)) {
-                new QuietWalk(this, calm, atBase, scope, nearest, agenda, limits.maxTrails(), false, this::onJoin)
+                new QuietWalk(
+                                this,
+                                calm,
+                                atBase,
+                                scope,
+                                nearest,
+                                agenda,
+                                limits.maxTrails(),
+                                false,
+                                new Strangers.Everywhere(),
+                                this::onJoin)
                         .begin();
             }
         }

@@ -136,6 +136,7 @@ public final class FlowCheck implements Check {
         var rules = subject.policy().rules();
         var grading = new Grading(
                 subject,
+                Reason.HIGH_RISK_FLOW,
                 hard,
                 (judged, agenda) -> new StrongChainSearch(keys, judged, agenda, hard.limits.maxTrails()).begin(),
                 done);

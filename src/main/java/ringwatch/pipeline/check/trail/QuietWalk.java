@@ -34,9 +34,10 @@ final class QuietWalk {
     private final Agenda agenda;
     private final long maxTrails;
     private final boolean readsEachLeg;
+    private final Strangers strangers;
     private final Consumer<Join> onJoin;
-    private final Half ahead = new Half();
-    private final Half behind = new Half();
+    private final Half ahead;
+    private final Half behind;
     private boolean hasEnded;
 
     // Only when the trails outgrow their room. Backward ones then come in lots, and the forward ones are walked again
@@ -47,7 +48,7 @@ final class QuietWalk {
 
     /** The trails of one heading. */
     private static final class Half {
-        final TrailsByLeg byLeg = new TrailsByLeg(new Dominance(Side.INNER_ACCOUNTS, true));
+        final TrailsByLeg byLeg;
         final Long2ObjectOpenHashMap<Trail> newestAt = new Long2ObjectOpenHashMap<>(2);
 
         /** The trails that were planned, and have not been followed to their longer ones in the usual way. */
@@ -55,6 +56,10 @@ final class QuietWalk {
 
         /** One of its trails may be half of a strong ring. */
         boolean mayMeet;
+
+        Half(Strangers strangers) {
+            byLeg = new TrailsByLeg(new Dominance(Side.INNER_ACCOUNTS, true), strangers);
+        }
 
         void clear() {
             byLeg.clear();
@@ -72,6 +77,7 @@ final class QuietWalk {
             Agenda agenda,
             long maxTrails,
             boolean readsEachLeg,
+            Strangers strangers,
             Consumer<Join> onJoin) {
         this.reader = reader;
         this.calm = calm;
@@ -81,7 +87,10 @@ final class QuietWalk {
         this.agenda = agenda;
         this.maxTrails = maxTrails / 2;
         this.readsEachLeg = readsEachLeg;
+        this.strangers = strangers;
         this.onJoin = onJoin;
+        this.ahead = new Half(strangers);
+        this.behind = new Half(strangers);
     }
 
     void begin() {
@@ -92,7 +101,7 @@ final class QuietWalk {
 
     private void plan(Trail trail) {
         halfOf(trail).unfinished++;
-        agenda.add(() -> {
+        strangers.whenKnown(trail.account, agenda, () -> {
             if (hasEnded) {
                 return;
             } else if (trail.heading == Heading.BACKWARD && behind.byLeg.exceeds(maxTrails)) {
@@ -179,7 +188,7 @@ final class QuietWalk {
     private Optional<Join> joinAtLeg(Trail trail, Half opposite) {
         var join = Optional.<Join>empty();
         for (var other : trail.legs == 0 ? List.<Trail>of() : opposite.byLeg.endingIn(trail.ref)) {
-            join = join.or(() -> Join.of(trail.shorter(), other, scope));
+            join = join.or(() -> joinOf(trail.shorter(), other));
         }
         return join;
     }
@@ -191,11 +200,15 @@ final class QuietWalk {
                 other != null && join.isEmpty();
                 other = other.sameAccount) {
             // The two trail times have opposite signs.
-            join = Math.abs(trail.time + other.time) <= calm.longestRestMicros() ? Join.of(trail, other, scope) : join;
+            join = Math.abs(trail.time + other.time) <= calm.longestRestMicros() ? joinOf(trail, other) : join;
             pairs++;
         }
         agenda.charge(pairs / PAIRS_IN_A_MOVE);
         return join;
+    }
+
+    private Optional<Join> joinOf(Trail trail, Trail other) {
+        return Join.of(trail, other, scope).filter(strangers::areIn);
     }
 
     private void extend(Trail trail, Consumer<List<Trail>> then) {

@@ -112,7 +112,7 @@ public final class RingCheck implements Check {
                 (judged, agenda) -> StrongRingSearch.begin(quiet, judged, nearest, agenda, hard.limits.maxTrails());
         // Only its accounts' names can tell whether a ring keeps off the exempt ones.
         Runnable ifWeak = subject.policy().rules().ringSkipsExempt() ? null : () -> onWeak.accept(Reason.RING);
-        var grading = new Grading(subject, hard, strongSearch, ifWeak, done);
+        var grading = new Grading(subject, Reason.RING, hard, strongSearch, ifWeak, done);
         var early = new EarlyWalk(quiet, subject, nearest, grading, hard.limits);
         reader.gradeBy(new GradingCues(keys, grading, ROUNDS_BEFORE_GRADING, Weighing::asRing, early));
         search(subject, reader, nearest, List.of(), grading::onOrdinarySearchEnded);

@@ -54,6 +54,7 @@ final class ShardQuestions {
 
     /** Both checks serve these, in the same way. */
     void serve(Answers answers) {
+        Strangers.serve(answers, reference);
         answers.serve(Listing.class, Listed.class, (_, listing) -> list(listing, null));
         answers.serve(
                 QuietLegs.class,

@@ -13,6 +13,7 @@ import ringwatch.pipeline.check.grade.Standing;
 /**
  * Looks for a ring that is strong by one measure. Its first {@link QuietWalk} reads only edges, and nearly always finds nothing or a ring that stands. If the
  * ring has an undone leg, the next walk reads every leg's transfer. If it has an account that no ring may pass, the next keeps off that.
+ * If the payer is trusted, the next looks out for {@link Strangers}.
  */
 final class StrongRingSearch {
     private final Keys keys;
@@ -28,6 +29,7 @@ final class StrongRingSearch {
     private final LongSet barred = new LongArraySet();
 
     private boolean hasMetUndone;
+    private Strangers strangers = new Strangers.Everywhere();
 
     private StrongRingSearch(
             QuietReader reader, Calm calm, Subject subject, NearestLegs nearest, Agenda agenda, long maxTrails) {
@@ -51,7 +53,17 @@ final class StrongRingSearch {
 
     private void walk() {
         if (!barred.contains(scope.payer()) && !barred.contains(scope.payee())) {
-            new QuietWalk(reader, calm, subject, scope, nearest, agenda, maxTrails, hasMetUndone, this::confirm)
+            new QuietWalk(
+                            reader,
+                            calm,
+                            subject,
+                            scope,
+                            nearest,
+                            agenda,
+                            maxTrails,
+                            hasMetUndone,
+                            strangers,
+                            this::confirm)
                     .begin();
         }
     }
@@ -64,22 +76,27 @@ final class StrongRingSearch {
             barIfExempt(scope.payer());
             legs.forEach(leg -> barIfExempt(leg.payer()));
         }
+        var walkedWith = strangers;
+        if (strangers instanceof Strangers.Everywhere) {
+            Strangers.ifPayerIsTrusted(
+                    keys, subject, agenda, () -> strangers = new Strangers.Asked(keys, subject.position()));
+        }
         var ring = new ArrayList<Standing>();
         legs.forEach(leg -> Standing.read(agenda, subject, leg.ref(), standing -> {
             ring.add(standing);
             if (ring.size() == legs.size()) {
                 ring.add(new Standing(subject.transfer(), false));
-                finishOrWalkAgain(ring, barredBefore);
+                finishOrWalkAgain(ring, barredBefore, !strangers.equals(walkedWith));
             }
         }));
     }
 
-    private void finishOrWalkAgain(List<Standing> ring, int barredBefore) {
+    private void finishOrWalkAgain(List<Standing> ring, int barredBefore, boolean mayBeAllTrusted) {
         var witness = new Witness(ring.stream().map(Standing::transfer).toList(), subject.position());
         witness.gapsInRing().forEach(account -> barred.add(keys.key(account)));
         boolean isUndone = ring.stream().anyMatch(Standing::isUndone);
         hasMetUndone |= isUndone;
-        if (isUndone || barred.size() > barredBefore) {
+        if (isUndone || mayBeAllTrusted || barred.size() > barredBefore) {
             walk();
         } else {
             agenda.finish(witness.asRing());

@@ -11,16 +11,25 @@ import java.util.List;
 final class TrailsByLeg {
     private final Long2ObjectOpenHashMap<List<Trail>> byRef = new Long2ObjectOpenHashMap<>(2);
     private final Dominance dominance;
+    private final Strangers strangers;
     private long size;
 
     TrailsByLeg(Dominance dominance) {
+        this(dominance, new Strangers.Everywhere());
+    }
+
+    /** A trail that has passed a stranger has no stand-in among those that have not. */
+    TrailsByLeg(Dominance dominance, Strangers strangers) {
+        this.strangers = strangers;
         this.dominance = dominance;
     }
 
     /** Keeps a trail unless others can finish whatever it could, and returns whether it did. */
     boolean admit(Trail trail) {
         var rivals = byRef.computeIfAbsent(trail.ref, _ -> new ArrayList<>(1));
-        if (dominance.covers(rivals, trail)) {
+        boolean isAny = strangers instanceof Strangers.Everywhere || !strangers.areOn(trail);
+        if (dominance.covers(
+                isAny ? rivals : rivals.stream().filter(strangers::areOn).toList(), trail)) {
             return false;
         }
         size++;

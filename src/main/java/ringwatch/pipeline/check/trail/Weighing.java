@@ -41,6 +41,7 @@ final class Weighing {
         for (int i = 0; i < legs.size(); i++) {
             weighAccountBetween(legs.get(i), legs.get((i + 1) % legs.size()));
         }
+        Strangers.ifPayerIsTrusted(keys, subject, agenda, () -> hasFailed = true);
         ifAllStand(witness -> {
             if (witness.isRing()) {
                 agenda.finish(witness.asRing());

@@ -586,7 +586,8 @@ class MuleOracleTest {
                 removals.add(new Event.Identifier(given.customer(), given.identifier(), true));
                 return given;
             }
-            var flag = Flag.values()[random.nextInt(Flag.values().length)];
+            var flag = List.of(Flag.MULE, Flag.EXEMPT_ACCOUNT, Flag.EXEMPT_IDENTIFIER)
+                    .get(random.nextInt(3));
             var subject = flag == Flag.EXEMPT_IDENTIFIER ? identifier() : account();
             removals.add(new Event.Flagged(subject, flag, true));
             return new Event.Flagged(subject, flag, false);

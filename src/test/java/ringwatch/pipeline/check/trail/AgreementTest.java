@@ -122,6 +122,21 @@ final class AgreementTest {
     }
 
     @Test
+    void agreesOnStrengthWhereNearlyAllAccountsAreTrusted() {
+        IntStream.range(0, GRAPHS / 2).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4));
+            trial.isGraded = true;
+            IntStream.range(0, 40)
+                    .filter(_ -> trial.random.nextInt(4 + seed % 8) > 0)
+                    .forEach(n -> trial.save(new Event.Flagged(Name.of("A" + n), Flag.TRUSTED, false)));
+            trial.addGraph(Stream.iterate(0, n -> n + 1).map(n -> "A" + n), true);
+            trial.compare(_ -> true);
+        });
+
+        assertThat(seen).containsKeys("strong RING of 8 at 8", "weak RING of 3 at 3");
+    }
+
+    @Test
     void agreesOnStrengthWhileTransfersAreRejectedAndForgotten() {
         IntStream.range(0, GRAPHS).parallel().forEach(seed -> {
             var trial = new Trial(seed, new Keys(seed, 4));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +100,22 @@ final class StrongFindingsTest {
 
         assertThat(found.weak()).isFalse();
         assertThat(found.accounts()).hasSize(8).doesNotContain(Name.of("HUB"));
+    }
+
+    @Test
+    void aRingOfTrustedAccountsIsWeakAndMasksNoneWithAStranger() {
+        Stream.of("A", "B", "C", "D").forEach(name -> bank.save(new Event.Flagged(Name.of(name), Flag.TRUSTED, false)));
+        bank.pay("A", "B", 1000, 1);
+        bank.pay("B", "C", 1000, 4);
+        bank.pay("C", "D", 1000, 5);
+        assertThat(strengthOf(bank.ring(bank.pay("D", "A", 1000, 6)))).isEqualTo("weak");
+
+        bank.pay("A", "STRANGER", 1000, 2);
+        bank.pay("STRANGER", "B", 1000, 3);
+        var found = bank.ring(bank.pay("D", "A", 1000, 6)).orElseThrow();
+
+        assertThat(found.weak()).isFalse();
+        assertThat(found.accounts()).contains(Name.of("STRANGER"));
     }
 
     @Test

@@ -12,7 +12,7 @@ import ringwatch.store.reference.EventPage;
 
 /**
  * Loads into the {@link AccountTable} what was saved before it began to follow the log, or before a country became
- * high-risk. The mules come first, from a list on each shard. The rest takes a scan of every account, for which no check
+ * high-risk. The mules and the reported accounts come first, from a list on each shard. The rest takes a scan of every account, for which no check
  * waits. Used under the lock.
  */
 final class AccountLoader {

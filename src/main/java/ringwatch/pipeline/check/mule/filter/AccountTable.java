@@ -18,8 +18,8 @@ import ringwatch.base.model.Saved;
 import ringwatch.store.reference.FlagState;
 
 /**
- * Every change of every flag, by name, and the keys of the accounts that a row ever put in a country that was ever
- * high-risk. It answers for positions that {@link Filters#hasFlags} covers.
+ * Every change of the flags for mules and exemptions, by name, and the keys of the accounts that were ever reported, or that a row ever put
+ * in a country that was ever high-risk. It answers for positions that {@link Filters#hasFlags} covers.
  *
  * <p>A subject's versions enter newest first, or as events. So the table never holds one without all later changes that the
  * node has followed, and the newest at or below a position is the one in force, even while loading goes on.
@@ -32,11 +32,12 @@ public final class AccountTable {
         UNKNOWN
     }
 
-    // The kinds of entry, after one for each flag.
+    // The kinds of entry, after one for each of the first three flags.
     private static final int ROW = 3;
     private static final int TRACKED = 4;
     private static final int LOADED = 5;
-    private static final int KINDS = 6;
+    private static final int REPORTED = 6;
+    private static final int KINDS = 7;
 
     // What may be loaded, beside the rows of each country.
     static final String MULES = "mules";
@@ -70,6 +71,11 @@ public final class AccountTable {
     /** False only if no account with this key was ever flagged. */
     public boolean mayBeMule(long key) {
         return log.newest(Flag.MULE.ordinal(), key) != EntryLog.NONE;
+    }
+
+    /** False only if no payment to an account with this key was ever reported. */
+    public boolean mayBeReported(long key) {
+        return log.newest(REPORTED, key) != EntryLog.NONE;
     }
 
     /** Whether any account with this key is a mule at the position. */
@@ -136,7 +142,9 @@ public final class AccountTable {
     /** Takes an event, whether a notice or a shard brought it. Taking it twice changes nothing. */
     void add(Saved saved) {
         switch (saved.event()) {
-            case Event.Flagged flagged -> addFlag(flagged, saved.position());
+            case Event.Flagged flagged when flagged.flag() != Flag.TRUSTED -> addFlag(flagged, saved.position());
+            case Event.Acted(var action)
+            when action.report() != null -> addReported(keys.key(action.report().payee()));
             case Event.Account row
             when !tracked.isEmpty() && matters(row, tracked::contains) ->
                 addRow(keys.key(row.account()), Objects.requireNonNull(row.country()));
@@ -145,6 +153,7 @@ public final class AccountTable {
             case Event.Payment _,
                     Event.Account _,
                     Event.Identifier _,
+                    Event.Flagged _,
                     Event.HighRisk _,
                     Event.Numbered _,
                     Event.Setting _,
@@ -209,6 +218,12 @@ public final class AccountTable {
         boolean isNeeded = hasRoom() || flagged.flag() == Flag.MULE || log.newest(kind, key, subject) != EntryLog.NONE;
         if (isNeeded && (known == EntryLog.NONE || isSet(known) == flagged.remove())) {
             onEntry(log.add(kind, key, position << 1 | (flagged.remove() ? 0 : 1), subject));
+        }
+    }
+
+    private void addReported(long key) {
+        if (!mayBeReported(key)) {
+            log.add(REPORTED, key, 0);
         }
     }
 

@@ -364,6 +364,7 @@ public final class Filters {
                                 keys.key(payment.transfer().payer()),
                                 keys.key(payment.transfer().payee()));
             case Event.Account _, Event.Identifier _, Event.Flagged _, Event.HighRisk _, Event.Forgot _ -> true;
+            case Event.Acted(var action) -> action.report() != null;
             case Event.Numbered _,
                     Event.RulesChanged _,
                     Event.RetentionChanged _,

@@ -14,6 +14,7 @@ import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -130,6 +131,7 @@ public final class MuleSearch extends PathSearch {
         } else {
             var grading = new Grading(
                     subject,
+                    Reason.NEAR_MULE,
                     turns,
                     (_, agenda) -> new StrongPathSearch(keys, filters, subject, lists, agenda).begin(),
                     done);

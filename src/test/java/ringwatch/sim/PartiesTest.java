@@ -1,0 +1,173 @@
+package ringwatch.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Reason;
+import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.Graded;
+
+/** Payments from mules and to reported payees, trusted accounts, and what each reason does. The checkers hold all to the oracle. */
+class PartiesTest {
+    private static final Name PAYEE = Name.of("PAYEE");
+
+    @Test
+    void randomRunsKeepEveryPromiseWhileReportsVerdictsAndRulesRaceTheChecks() {
+        Set<String> seen = new ConcurrentSkipListSet<>();
+
+        var failures = Seeds.failuresAmong(Long.getLong("firstSeed", 0), Long.getLong("seeds", 36), seed -> {
+            var sevenOrMore = new Shape(7 + (int) seed % 3, 0, 12, ofMillis(300), ofMinutes(10));
+            var cluster = new SimulatedCluster(
+                    seed,
+                    scheduler -> (seed % 2 == 0 ? sevenOrMore : Shape.draw(scheduler))
+                            .withLatecomers(seed % 3 == 0 ? 1 : 0));
+            new Casework(cluster).begin();
+            Seeds.play(seed, cluster, mischief -> {
+                if (seed % 3 == 0) {
+                    mischief.playResizing();
+                } else if (seed % 3 == 1) {
+                    mischief.changeRetentionDuring(Mischief::play);
+                } else {
+                    mischief.play();
+                }
+            });
+            cluster.witness.alerts.forEach(alert ->
+                    seen.add((alert.watched() ? "watched" : alert.evidence().strength()) + " "
+                            + alert.evidence().kind()));
+        });
+
+        assertThat(failures).isEmpty();
+        for (var reason : List.of(Reason.RING, Reason.MULE, Reason.FROM_MULE, Reason.REPORTED)) {
+            assertThat(seen).contains("strong " + reason, "weak " + reason, "watched " + reason);
+        }
+    }
+
+    /** No node of the new cluster has heard the report, so each must load it from the shards. */
+    @Test
+    void aReportInABackupStillStands() {
+        var source = SimulatedCluster.withSeed(1);
+        var staff = new Staff(source);
+        staff.save(null, Graded.change(Graded.DEFAULTS));
+        staff.save(null, report(saved(source, "SCAM"), "ana", false, true));
+        var backup = new SimulatedBackup(source);
+        backup.start();
+        source.runUntil("the backup is done", backup::isDone);
+
+        var cluster = SimulatedCluster.restoredFrom(backup, 2);
+        cluster.runUntilCalm();
+
+        for (var host : cluster.hosts) {
+            assertThat(cluster.decide(host, payment("NEXT" + host.id)).reasons())
+                    .containsExactly(Reason.REPORTED);
+        }
+        cluster.healAndCheck();
+    }
+
+    /** They are more than one page, and only the last that it lists is a second bank's. */
+    @Test
+    void oneBanksManyReportsInCasesOfTheirOwnAreNotEnough() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        staff.save(null, Graded.change(Graded.DEFAULTS));
+        var payments = IntStream.range(0, 150).mapToObj(i -> payment("P" + i)).toList();
+        cluster.save(payments);
+        cluster.runFor(ofSeconds(1));
+        var reports = payments.stream()
+                .map(paid -> cluster.witness.first(paid.id()).orElseThrow())
+                .sorted(Comparator.comparing(
+                        first -> Alert.ofReport(first.transfer(), 1, false).caseId()))
+                .toList();
+        reports.subList(0, 149).forEach(first -> staff.save(null, report(first, "north", true, false)));
+        assertThat(cluster.decide(cluster.leader(), payment("BEFORE")).reasons())
+                .isEmpty();
+
+        staff.save(null, report(reports.getLast(), "south", true, false));
+
+        assertThat(cluster.decide(cluster.leader(), payment("AFTER")).reasons()).containsExactly(Reason.REPORTED);
+    }
+
+    private static Witness.First saved(SimulatedCluster cluster, String id) {
+        cluster.decide(cluster.leader(), payment(id));
+        return cluster.witness.first(Name.of(id)).orElseThrow();
+    }
+
+    private static Transfer payment(String id) {
+        return new Transfer(Name.of(id), Name.of("PAYER OF " + id), PAYEE, 1000, 1, false, null);
+    }
+
+    /** Like a second report of its transfer, it raises no alert. */
+    private static Event report(Witness.First first, String by, boolean isOfBank, boolean joinsPayeesCase) {
+        var caseId = Alert.ofReport(first.transfer(), first.position(), joinsPayeesCase)
+                .caseId();
+        return new Event.Acted(Action.reporting(first.transfer(), first.position(), by, 1, "a scam")
+                .counting(new Action.Report(first.transfer().payee(), caseId, isOfBank), null));
+    }
+
+    /** Follows saved transfers closely, so that it races the next ones' checks. */
+    private static final class Casework {
+        private static final List<String> BANKS = List.of("north", "south");
+
+        private final SimulatedCluster cluster;
+        private final Scheduler scheduler;
+        private final List<String> cases = new ArrayList<>();
+        private int left = 120;
+
+        Casework(SimulatedCluster cluster) {
+            this.cluster = cluster;
+            this.scheduler = cluster.scheduler;
+        }
+
+        void begin() {
+            send(Graded.change(Graded.DEFAULTS));
+            cluster.witness.onSaved = cluster.witness.onSaved.andThen(saved -> {
+                if (saved.event() instanceof Event.Live && scheduler.chance(0.5) && left-- > 0) {
+                    scheduler.after(
+                            0, () -> send(anyEvent(scheduler.pick(List.copyOf(cluster.witness.byPosition.values())))));
+                }
+            });
+        }
+
+        private Event anyEvent(Witness.First any) {
+            var payee = any.transfer().payee();
+            return switch (scheduler.random.nextInt(cases.isEmpty() ? 7 : 10)) {
+                case 0 ->
+                    Graded.change(Graded.anyRules(scheduler.random, 50, 800)
+                            .with(Graded.anyReasonRules(scheduler.random, 1000, Subject.HUB)));
+                case 1 -> new Event.Account(payee, null, scheduler.pick(BANKS), null);
+                case 2, 3 -> new Event.Flagged(payee, Flag.TRUSTED, scheduler.chance(0.1));
+                case 4, 5, 6 -> {
+                    boolean isOfBank = scheduler.chance(0.8);
+                    boolean joinsPayeesCase = scheduler.chance(0.7);
+                    cases.add(Alert.ofReport(any.transfer(), any.position(), joinsPayeesCase)
+                            .caseId());
+                    yield report(any, isOfBank ? scheduler.pick(BANKS) : "ana", isOfBank, joinsPayeesCase);
+                }
+                default -> {
+                    var verb =
+                            scheduler.pick(List.of(Action.Verb.CONFIRM, Action.Verb.FALSE_ALARM, Action.Verb.REOPEN));
+                    yield new Event.Acted(
+                            new Action(Action.Target.CASE, Name.of(scheduler.pick(cases)), verb, "ana", 1, "", 0, 0));
+                }
+            };
+        }
+
+        private void send(Event event) {
+            cluster.clients.save(scheduler.pick(cluster.hosts), null, List.of(event));
+        }
+    }
+}
