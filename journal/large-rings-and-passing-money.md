@@ -42,6 +42,13 @@ So they check that its evidence proves it, and `bench --approvals` does not look
 
 `bench`'s first run on many machines called 750 such alerts wrong. It had not read `actions` from the cluster, so its oracle had the reason off.
 
+## What they stop
+
+[Performance](../docs/performance.md#who-is-stopped) has the shares on a running cluster and a new seed. They lie within a few points of the study's.
+Before, with seed 51873 at scale 0.05, rings with large decoys were stopped in 0 percent, those resting in a hub in 2, and those among the busiest people in 39. Innocent stops were 0.073 percent then, and 0.070 now, on another seed and scale.
+
+The rings that still pass mostly end under 500, as about a fifth of the planted ones do.
+
 ## Public data
 
 IBM's AMLworld HI-Small (Altman and others, NeurIPS 2023; CDLA-Sharing-1.0), from a copy that has all its patterns and 2 percent of its ordinary rows, in euros. We submitted the 98,032 transfers to five nodes, once under each setting.
