@@ -13,7 +13,8 @@ import ringwatch.store.FileBytes;
 import ringwatch.store.Memory;
 import ringwatch.store.disk.FolderDisk;
 
-/** A folder in memory, whose files pass for private copies. Real copies would hold a large graph twice. */
+/** A folder in memory, whose files pass for private copies. Real copies would hold a large graph twice, but lie in huge pages as a
+ * node's do. {@code -Dcopies=true} makes them. */
 record MappedDisk(Path path, Disk folder) implements Disk {
     MappedDisk(Path path) {
         this(path, new FolderDisk(path));
@@ -25,6 +26,9 @@ record MappedDisk(Path path, Disk folder) implements Disk {
         try (var file = FileChannel.open(path.resolve(name))) {
             var arena = Arena.ofAuto();
             var mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+            if (Boolean.getBoolean("copies")) {
+                return new FileBytes.InMemory(memory().allocate(file.size()).copyFrom(mapped));
+            }
             return new FileBytes.InMemory(
                     MemorySegment.ofAddress(mapped.address()).reinterpret(mapped.byteSize(), arena, null));
         } catch (IOException failure) {
