@@ -37,6 +37,8 @@ final class MeridianGraph implements Edges, Facts, LargeLists {
     private static final int BATCH = 1 << 22;
     private static final int BATCHES_IN_A_RUN = 8;
     private static final String MANIFEST = "manifest";
+    private static final String AGE = "age";
+    private static final int LIVE_IN_A_RUN = 200_000;
 
     /** The largest provider takes the live traffic of the next two, which gives it 11% of all. */
     private static final boolean HOT_HUB = Boolean.getBoolean("hotHub");
@@ -62,6 +64,8 @@ final class MeridianGraph implements Edges, Facts, LargeLists {
         if (stores.getFirst().size() == 0) {
             loadHistory();
         }
+        nextLive = disks.getFirst().read(AGE).map(FactKey::number).orElse(0L);
+        age(Long.getLong("aged", 0));
         if (memory().getFirst().coldBytes() == 0) {
             touchAllBlocks();
         }
@@ -216,10 +220,28 @@ final class MeridianGraph implements Edges, Facts, LargeLists {
             }
         }
         store.announce(start + keyedLegs.length, new long[0]);
-        while (seal) {
+        if (seal) {
+            checkpoint(number);
+        }
+    }
+
+    /**
+     * Stores so many live transfers in all. A node merges an import into one run, and live traffic adds a few small ones. Without
+     * this a shard has several large runs.
+     */
+    private void age(long transfers) {
+        while (nextLive < transfers) {
+            saveLive(LIVE_IN_A_RUN);
+            IntStream.range(0, STORES).parallel().forEach(this::checkpoint);
+            disks.getFirst().replace(AGE, FactKey.of(nextLive));
+        }
+    }
+
+    private void checkpoint(int number) {
+        var store = stores.get(number);
+        do {
             disks.get(number).replace(MANIFEST, store.freeze().get());
             store.onCheckpointed();
-            seal = store.compact();
-        }
+        } while (store.compact());
     }
 }
