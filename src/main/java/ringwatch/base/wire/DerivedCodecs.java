@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Works out a type's layout in one format from its declaration, once. */
 final class DerivedCodecs {
-    private static final Codec<Long> LONG = codec((out, n) -> out.writeVarLong(n, true), in -> in.readVarLong(true));
+    private static final Codec<Long> LONG = codec(VarLongs::write, VarLongs::read);
     private static final Codec<Integer> INT = codec((out, n) -> out.writeVarInt(n, true), in -> in.readVarInt(true));
     private static final Codec<Boolean> BOOLEAN = codec(Output::writeBoolean, Input::readBoolean);
     private static final Map<Class<?>, Codec<?>> PLAIN = Map.of(
@@ -115,8 +115,9 @@ final class DerivedCodecs {
     private static Codec<Object> listOf(Codec<Object> items) {
         return codec(
                 (out, value) -> {
-                    var list = (List<?>) value;
-                    sized(out, list.size());
+                    // All lists pass here, so each call on one has to look up its class.
+                    var list = ((List<?>) value).toArray();
+                    sized(out, list.length);
                     for (var item : list) {
                         items.write(out, item);
                     }

@@ -39,9 +39,11 @@ record RecordCodec(MethodHandle writer, MethodHandle reader) implements Codec<Ob
                     continue;
                 }
                 var field = new Field(codecs.of(components[i].getAnnotatedType()), Declared.isOptional(components[i]));
-                var getter = Declared.getter(components[i]);
-                var put = LOOKUP.bind(field, "write", MethodType.methodType(void.class, Output.class, Object.class));
-                var get = LOOKUP.bind(field, "read", MethodType.methodType(Object.class, Input.class));
+                var held = types[i] == long.class ? long.class : Object.class;
+                var getter =
+                        access.unreflect(components[i].getAccessor()).asType(MethodType.methodType(held, Object.class));
+                var put = step(field, "write", held, MethodType.methodType(void.class, Output.class, held));
+                var get = step(field, "read", held, MethodType.methodType(held, Input.class));
                 write = MethodHandles.foldArguments(write, MethodHandles.filterArguments(put, 1, getter));
                 read = MethodHandles.foldArguments(read, i, get.asType(MethodType.methodType(types[i], Input.class)));
             }
@@ -49,6 +51,12 @@ record RecordCodec(MethodHandle writer, MethodHandle reader) implements Codec<Ob
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("No codec can be derived for " + type, e);
         }
+    }
+
+    /** Most components are longs, which would be boxed wherever the JIT gives up inlining. */
+    private static MethodHandle step(Field field, String name, Class<?> held, MethodType type)
+            throws ReflectiveOperationException {
+        return held == long.class ? LOOKUP.findStatic(VarLongs.class, name, type) : LOOKUP.bind(field, name, type);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import ringwatch.base.wire.Encoder;
+import ringwatch.base.wire.VarLongs;
 import ringwatch.store.Edges;
 
 /** The answer to a {@link Listing}. Most probes of a large round find nothing, and those take no room here. */
@@ -27,9 +28,9 @@ record Listed(List<Found> found) {
             long time = 0;
             for (int at = 0; at < longs.length; at += STRIDE) {
                 out.writeLong(longs[at]);
-                out.writeVarLong(longs[at + 1], true);
-                out.writeVarLong(longs[at + 2] - time, false);
-                out.writeVarLong(longs[at + 3], true);
+                VarLongs.write(out, longs[at + 1]);
+                VarLongs.writeSigned(out, longs[at + 2] - time);
+                VarLongs.write(out, longs[at + 3]);
                 time = longs[at + 2];
             }
         }
@@ -40,10 +41,10 @@ record Listed(List<Found> found) {
             long time = 0;
             for (int at = 0; at < longs.length; at += STRIDE) {
                 longs[at] = in.readLong();
-                longs[at + 1] = in.readVarLong(true);
-                time += in.readVarLong(false);
+                longs[at + 1] = VarLongs.read(in);
+                time += VarLongs.readSigned(in);
                 longs[at + 2] = time;
-                longs[at + 3] = in.readVarLong(true);
+                longs[at + 3] = VarLongs.read(in);
             }
             return new Edges.Slice(longs, cut, remaining);
         }
