@@ -61,14 +61,14 @@ final class ColdAccount {
 
     private void addBuckets(Band band, int from, int to) {
         var sieve = summary.sieve(band);
-        int last = Slicer.lastBucket(band);
-        for (int bucket = Slicer.firstBucket(band), end = from; bucket <= last; ) {
+        int last = SortKey.lastBucket(band);
+        for (int bucket = SortKey.firstBucket(band), end = from; bucket <= last; ) {
             int start = summary.seek(end, to, bucket, sieve.firstPeriod());
             end = summary.seek(start, to, bucket, sieve.lastPeriod() + 1);
             if (end - start > SortedEdges.ZONE_EDGES) {
                 // One period of a hub has many zones, whose first keys are exact.
-                start = run.zoneStart(start, end, Slicer.firstKey(band, bucket));
-                add(sieve, start, SortedEdges.zoneEnd(run.zoneStart(start, end, Slicer.endKey(band, bucket)), end));
+                start = run.zoneStart(start, end, SortKey.firstKey(band, bucket));
+                add(sieve, start, SortedEdges.zoneEnd(run.zoneStart(start, end, SortKey.endKey(band, bucket)), end));
             } else {
                 add(sieve, start, end);
             }

@@ -115,6 +115,12 @@ final class ColdPart extends SortedEdges {
         return to - from > AT_ONCE;
     }
 
+    /** A search that turns out needless might have read the disk. */
+    @Override
+    int searchesAtOnce() {
+        return 1;
+    }
+
     /** It reads entries only if some share the key's bucket and period. */
     @Override
     int seek(int low, int high, long key) {

@@ -18,8 +18,11 @@ record ListFilter(long offset, int words) {
 
     /** Wrongly true for about one list in a hundred. */
     boolean mayHold(CheckedBytes bytes, long account, Direction direction) {
-        long hash = hash(account, direction);
-        return (~bytes.word(offset + (long) wordOf(hash, words) * Long.BYTES) & bitsOf(hash)) == 0;
+        return (~bytes.word(offsetOf(account, direction)) & bitsOf(hash(account, direction))) == 0;
+    }
+
+    long offsetOf(long account, Direction direction) {
+        return offset + (long) wordOf(hash(account, direction), words) * Long.BYTES;
     }
 
     private static long hash(long account, Direction direction) {

@@ -35,6 +35,10 @@ final class Prefetch {
 
     private record LongPart(Band band, Run run, int from, int to) {}
 
+    /** A list that the filter of a run has let through. */
+    private record Likely(Band band, Run run) {}
+
+    private final List<Likely> likely = new ArrayList<>();
     private final List<LongPart> longParts = new ArrayList<>();
     private final List<Fetch> fetches = new ArrayList<>();
 
@@ -60,9 +64,14 @@ final class Prefetch {
         for (var band : bands) {
             prefetch.noteParts(band, shardOf.apply(band.account()));
         }
-        DiskWaits.await(prefetch.fetches);
         prefetch.load();
-        prefetch.longParts.forEach(prefetch::noteZones);
+        for (var list : prefetch.likely) {
+            prefetch.noteParts(list.band, list.run);
+        }
+        DiskWaits.await(prefetch.fetches);
+        for (var part : prefetch.longParts) {
+            prefetch.noteZones(part);
+        }
         prefetch.load();
         if (prefetch.sum == Long.MIN_VALUE) {
             sumWasRare = true;
@@ -70,10 +79,15 @@ final class Prefetch {
     }
 
     private void noteHomes(Band band, Shard shard) {
-        for (var run : shard.runs()) {
-            if (run.reaches(band, Shard.MAX_REF)) {
-                long home = run.homeOffset(band.account());
-                note(run, home, home);
+        var runs = shard.runs();
+        for (int i = 0; i < runs.length; i++) {
+            if (!runs[i].reaches(band, Shard.MAX_REF)) {
+                continue;
+            } else if (Shard.isFiltered(i)) {
+                long word = runs[i].filterOffset(band.account(), band.direction());
+                note(runs[i], word, word);
+            } else {
+                noteHome(band, runs[i]);
             }
         }
         for (var lists : shard.recent()) {
@@ -81,19 +95,34 @@ final class Prefetch {
         }
     }
 
+    /** Most accounts stand a few slots past their home, and a list ends where the next slot's begin. */
+    private void noteHome(Band band, Run run) {
+        long home = run.homeOffset(band.account());
+        note(run, home, home + LINE_BYTES);
+    }
+
     private void noteParts(Band band, Shard shard) {
-        for (var run : shard.runs()) {
-            if (!run.reaches(band, Shard.MAX_REF)) {
+        var runs = shard.runs();
+        for (int i = 0; i < runs.length; i++) {
+            if (!runs[i].reaches(band, Shard.MAX_REF) || runs[i].form() == Run.Form.BARE) {
                 continue;
-            }
-            if (run.form() == Run.Form.COLD) {
-                run.candidates(band).forEach(part -> part.want(band.direction() == Direction.OUT, fetches));
-            } else if (run.form() == Run.Form.WHOLE) {
-                run.find(band.account(), band.direction(), (_, from, to) -> notePart(band, run, from, to));
+            } else if (!Shard.isFiltered(i)) {
+                noteParts(band, runs[i]);
+            } else if (runs[i].mayHold(band.account(), band.direction())) {
+                noteHome(band, runs[i]);
+                likely.add(new Likely(band, runs[i]));
             }
         }
         for (var lists : shard.recent()) {
             sum += lists.reaches(band, Shard.MAX_REF) ? lists.length(band.account(), band.direction()) : 0;
+        }
+    }
+
+    private void noteParts(Band band, Run run) {
+        if (run.form() == Run.Form.COLD) {
+            run.candidates(band).forEach(part -> part.want(band.direction() == Direction.OUT, fetches));
+        } else {
+            run.find(band.account(), band.direction(), (_, from, to) -> notePart(band, run, from, to));
         }
     }
 
@@ -115,14 +144,15 @@ final class Prefetch {
     }
 
     private void noteZones(LongPart part) {
-        int first = Slicer.firstBucket(part.band);
-        int last = Math.min(Slicer.lastBucket(part.band), first + MOST_BUCKETS - 1);
-        for (int bucket = first, previous = -1; bucket <= last; bucket++) {
-            int start = part.run.zoneStart(Math.max(previous, part.from), part.to, Slicer.nearKey(part.band, bucket));
-            if (start != previous) {
-                noteSamples(part.run, start, SortedEdges.zoneEnd(start, part.to));
+        var band = part.band;
+        int first = SortKey.firstBucket(band);
+        var starts = new int[Math.clamp(SortKey.lastBucket(band) - first + 1L, 0, MOST_BUCKETS)];
+        long key = SortKey.of(first, SortKey.timeOf(band, band.direction() == Direction.OUT));
+        part.run.zoneStarts(part.from, part.to, key, starts, starts.length);
+        for (int i = 0; i < starts.length; i++) {
+            if (i == 0 || starts[i] != starts[i - 1]) {
+                noteSamples(part.run, starts[i], SortedEdges.zoneEnd(starts[i], part.to));
             }
-            previous = start;
         }
     }
 

@@ -195,6 +195,10 @@ final class Run extends SortedEdges implements Source {
         return filter.mayHold(indexBytes, account, direction);
     }
 
+    long filterOffset(long account, Direction direction) {
+        return filter.offsetOf(account, direction);
+    }
+
     long homeOffset(long account) {
         return directory.homeOffset(account);
     }

@@ -16,9 +16,6 @@ final class Selector implements Source.Parts {
     private static final Comparator<Part> EARLIEST_FIRST = Comparator.comparingLong(part -> part.edges.minTime());
     private static final Comparator<Part> LATEST_FIRST = Comparator.comparingLong(part -> -part.edges.maxTime());
 
-    /** With no more edges left, walking to the next bucket reads fewer than a search would. */
-    private static final int MOST_WALKED = 256;
-
     private record Part(SortedEdges edges, int from, int to) {}
 
     private final Selection selection;
@@ -56,29 +53,12 @@ final class Selector implements Source.Parts {
 
     private void readBuckets(Part part) {
         var band = selection.band();
-        var edges = part.edges;
-        long nearTime = rising ? edges.minTime() : edges.maxTime();
-        int last = Slicer.lastBucket(band);
-        for (int bucket = Slicer.firstBucket(band), near = part.from;
-                bucket <= last && selection.hasRoomAt(nearTime); ) {
-            long firstKey = Slicer.firstKey(band, bucket);
-            long endKey = Slicer.endKey(band, bucket);
-            near = seek(part, near, rising ? firstKey : endKey);
-            read(part, rising ? near : near - 1, firstKey, endKey);
-            bucket = near == part.to ? Integer.MAX_VALUE : Math.max(bucket + 1, edges.bucket(near));
+        long nearTime = rising ? part.edges.minTime() : part.edges.maxTime();
+        var buckets = new Buckets(part.edges, part.from, part.to, band, rising);
+        while (selection.hasRoomAt(nearTime) && buckets.advance()) {
+            int first = rising ? buckets.place() : buckets.place() - 1;
+            read(part, first, SortKey.firstKey(band, buckets.bucket()), SortKey.endKey(band, buckets.bucket()));
         }
-    }
-
-    /** A count of activity spans dozens of buckets, and a list of moderate length has only a few edges in each. */
-    private static int seek(Part part, int from, long key) {
-        if (from == part.from || part.to - from > MOST_WALKED || part.edges instanceof ColdPart) {
-            return part.edges.seek(from, part.to, key);
-        }
-        int index = from;
-        while (index < part.to && part.edges.sortKey(index) < key) {
-            index++;
-        }
-        return index;
     }
 
     private void read(Part part, int first, long firstKey, long endKey) {

@@ -35,8 +35,7 @@ record Shard(int epoch, Run[] runs, Recent[] recent) {
         for (int step = 0; step < sources; step++) {
             int i = band.direction() == Direction.OUT ? step : sources - 1 - step;
             Source source = i < runs.length ? runs[i] : recent[i - runs.length];
-            // No filter is asked, since a prefetch has loaded the directories.
-            if (source.reaches(band, maxRef)) {
+            if (source.reaches(band, maxRef) && (i >= runs.length || mayHold(i, band.account(), band.direction()))) {
                 source.find(band, parts);
             }
         }
@@ -45,14 +44,22 @@ record Shard(int epoch, Run[] runs, Recent[] recent) {
     /** Gives the parts of a whole list, but for runs wholly above a ref. */
     void find(long account, Direction direction, long maxRef, Source.Parts parts) {
         for (int i = 0; i < runs.length; i++) {
-            // The oldest run has most lists, so its filter would only add a cache miss.
-            if (runs[i].bounds().minRef() <= maxRef && (i == 0 || runs[i].mayHold(account, direction))) {
+            if (runs[i].bounds().minRef() <= maxRef && mayHold(i, account, direction)) {
                 runs[i].find(account, direction, parts);
             }
         }
         for (var lists : recent) {
             lists.find(account, direction, parts);
         }
+    }
+
+    /** The oldest run has most lists, so its filter would only add a cache miss. */
+    static boolean isFiltered(int run) {
+        return run > 0;
+    }
+
+    private boolean mayHold(int run, long account, Direction direction) {
+        return !isFiltered(run) || runs[run].mayHold(account, direction);
     }
 
     List<Source> sources() {

@@ -1,14 +1,15 @@
 package ringwatch.store.edges;
 
 import static ringwatch.store.Edges.Slice.STRIDE;
+import static ringwatch.store.edges.Rests.WHOLE_PART;
 import static ringwatch.store.edges.SortedEdges.ZONE_EDGES;
 
-import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Arrays;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges.Band;
 import ringwatch.store.Edges.Cut;
 import ringwatch.store.Edges.Slice;
+import ringwatch.store.edges.Rests.Rest;
 
 /**
  * Builds one slice from the parts of a list. Each amount bucket of each part is in order of time, so it merges them from
@@ -24,10 +25,10 @@ final class Slicer implements Source.Parts {
     /** Passing over so many edges takes about as long as a search needs for one that it is given. */
     private static final int UNWANTED_FOR_ONE = 256;
 
-    /** In place of a bucket, for a part that is not yet taken apart. */
-    private static final int WHOLE_PART = -1;
-
     private static final long[] NO_EDGES = {};
+
+    /** What lies beyond a cut is counted by whole zones if it has more than so many edges. */
+    private static final int EXACTLY_COUNTED = 4 * ZONE_EDGES;
 
     /** Where a thread's slices grow, so that each is allocated once, at its size. */
     private static final ThreadLocal<long[]> SCRATCH = ThreadLocal.withInitial(() -> new long[1024 * STRIDE]);
@@ -36,48 +37,17 @@ final class Slicer implements Source.Parts {
     private final boolean earliestFirst;
     private final int limit;
     private final long maxRef;
-    private final ObjectHeapPriorityQueue<Rest> rests = new ObjectHeapPriorityQueue<>(this::compare);
+    private final Rests rests;
     private long[] found = NO_EDGES;
     private int count;
     private int misses;
-
-    /** Unread edges, from the near end of a bucket on. The far end may lie in another bucket, since few are read that far. */
-    private static final class Rest {
-        final SortedEdges edges;
-        final int bucket;
-        int low;
-        int high;
-
-        /** Of its nearest edge. */
-        long rank;
-
-        Rest(SortedEdges edges, int bucket, int low, int high, long rank) {
-            this.edges = edges;
-            this.bucket = bucket;
-            this.low = low;
-            this.high = high;
-            this.rank = rank;
-        }
-    }
 
     Slicer(Band band, int limit, long maxRef) {
         this.band = band;
         this.limit = Math.max(1, limit);
         this.maxRef = maxRef;
         earliestFirst = band.direction() == Direction.OUT;
-    }
-
-    static int firstBucket(Band band) {
-        return SortKey.bucket(Math.max(0, band.minAmount()));
-    }
-
-    static int lastBucket(Band band) {
-        return SortKey.bucket(Math.max(0, band.maxAmount()));
-    }
-
-    /** Where the reading of a bucket starts. An in-list is read downward from just below it. */
-    static long nearKey(Band band, int bucket) {
-        return band.direction() == Direction.OUT ? firstKey(band, bucket) : endKey(band, bucket);
+        rests = new Rests(earliestFirst);
     }
 
     @Override
@@ -89,8 +59,7 @@ final class Slicer implements Source.Parts {
             addMatches(edges, from, to);
         } else if (edges.minTime() >= band.minTime() && edges.maxTime() <= band.maxTime()) {
             // If the cut falls before it, it need only be counted, and times do not matter for that.
-            rests.enqueue(
-                    new Rest(edges, WHOLE_PART, from, to, Math.min(rank(edges.minTime()), rank(edges.maxTime()))));
+            rests.add(new Rest(edges, WHOLE_PART, from, to, Math.min(rank(edges.minTime()), rank(edges.maxTime()))));
         } else {
             addBuckets(edges, from, to);
         }
@@ -99,35 +68,26 @@ final class Slicer implements Source.Parts {
     Slice finish() {
         long cutRank = Long.MIN_VALUE;
         long lastRef = 0;
-        while (!rests.isEmpty() && count < limit && misses < MAX_MISSES) {
-            var nearest = rests.first();
+        while (rests.size() > 0 && count < limit && misses < MAX_MISSES) {
+            var nearest = rests.get(0);
             if (nearest.bucket == WHOLE_PART) {
-                addBuckets(rests.dequeue().edges, nearest.low, nearest.high);
+                rests.removeNearest();
+                addBuckets(nearest.edges, nearest.low, nearest.high);
             } else {
                 cutRank = nearest.rank;
                 lastRef = read(nearest);
             }
         }
-        boolean isInATie = !rests.isEmpty() && rests.first().rank <= cutRank;
+        boolean isInATie = rests.size() > 0 && rests.get(0).rank <= cutRank;
         long remaining = 0;
-        while (!rests.isEmpty()) {
-            remaining += sizeOf(rests.dequeue());
+        for (int i = 0; i < rests.size(); i++) {
+            remaining += sizeOf(rests.get(i));
         }
         long farEnd = earliestFirst ? band.maxTime() : band.minTime();
         return new Slice(
                 count == 0 ? NO_EDGES : Arrays.copyOf(found, count * STRIDE),
                 remaining == 0 ? Cut.past(farEnd) : new Cut(rank(cutRank), isInATie ? lastRef : Cut.ALL),
                 remaining);
-    }
-
-    /** A part that is not yet taken apart may have any ref. */
-    private int compare(Rest one, Rest other) {
-        if (one.rank != other.rank) {
-            return Long.compare(one.rank, other.rank);
-        } else if (one.bucket == WHOLE_PART || other.bucket == WHOLE_PART) {
-            return Integer.compare(one.bucket, other.bucket);
-        }
-        return Long.compare(rank(refOf(one.edges, nearIndex(one))), rank(refOf(other.edges, nearIndex(other))));
     }
 
     private void addMatches(SortedEdges edges, int from, int to) {
@@ -140,12 +100,10 @@ final class Slicer implements Source.Parts {
     }
 
     private void addBuckets(SortedEdges edges, int from, int to) {
-        int last = lastBucket(band);
-        for (int bucket = firstBucket(band), near = from; bucket <= last; ) {
-            int start = near;
-            near = edges.seek(start, to, nearKey(band, bucket));
-            add(edges, bucket, earliestFirst ? near : start, earliestFirst ? to : near);
-            bucket = near == to ? Integer.MAX_VALUE : Math.max(bucket + 1, edges.bucket(near));
+        var buckets = new Buckets(edges, from, to, band, earliestFirst);
+        while (buckets.advance()) {
+            int near = buckets.place();
+            add(edges, buckets.bucket(), earliestFirst ? near : buckets.start(), earliestFirst ? to : near);
         }
     }
 
@@ -155,7 +113,7 @@ final class Slicer implements Source.Parts {
             skipListed(rest);
         }
         if (lookAt(rest)) {
-            rests.enqueue(rest);
+            rests.add(rest);
         }
     }
 
@@ -166,7 +124,7 @@ final class Slicer implements Source.Parts {
         for (int most = rest.high - rest.low; listed < most; ) {
             int middle = (listed + most) >>> 1;
             int index = earliestFirst ? rest.low + middle : rest.high - 1 - middle;
-            if (rest.edges.sortKey(index) == key && !band.spans(band.nearTime(), refOf(rest.edges, index))) {
+            if (rest.edges.sortKey(index) == key && !band.spans(band.nearTime(), rest.edges.refInOrder(index))) {
                 listed = middle + 1;
             } else {
                 most = middle;
@@ -183,7 +141,7 @@ final class Slicer implements Source.Parts {
     /** Takes the nearest edge of all if it is in the band, moves on, and returns its ref. */
     private long read(Rest nearest) {
         var edges = nearest.edges;
-        int index = nearIndex(nearest);
+        int index = rests.nearIndex(nearest);
         long amount = edges.amount(index);
         long ref = edges.ref(index);
         int step = 1;
@@ -196,12 +154,25 @@ final class Slicer implements Source.Parts {
             misses++;
         }
         skip(nearest, step);
+        passMisses(nearest);
         if (lookAt(nearest)) {
-            rests.changed();
+            rests.onNearestMoved();
         } else {
-            rests.dequeue();
+            rests.removeNearest();
         }
-        return refOf(edges, index);
+        return ref & Shard.MAX_REF;
+    }
+
+    /** Over half of what a band's outer buckets hold lies outside it, and need not queue. It stops at the next zone. */
+    private void passMisses(Rest rest) {
+        while (rest.low < rest.high && !entersZone(rests.nearIndex(rest))) {
+            long amount = rest.edges.amount(rests.nearIndex(rest));
+            if (isInBand(amount) || SortKey.bucket(amount) != rest.bucket) {
+                return;
+            }
+            misses++;
+            skip(rest, 1);
+        }
     }
 
     /**
@@ -212,7 +183,9 @@ final class Slicer implements Source.Parts {
         int most = Math.min(UNWANTED_FOR_ONE, rest.high - rest.low);
         int step = earliestFirst ? 1 : -1;
         int passed = 0;
-        for (int index = nearIndex(rest); passed < most && rest.edges.other(index) == band.unwanted(); index += step) {
+        for (int index = rests.nearIndex(rest);
+                passed < most && rest.edges.other(index) == band.unwanted();
+                index += step) {
             passed++;
         }
         return passed;
@@ -223,7 +196,7 @@ final class Slicer implements Source.Parts {
         if (rest.low >= rest.high) {
             return false;
         }
-        long key = rest.edges.sortKey(nearIndex(rest));
+        long key = rest.edges.sortKey(rests.nearIndex(rest));
         long time = SortKey.timeOf(key);
         rest.rank = rank(time);
         return SortKey.bucketOf(key) == rest.bucket && time >= band.minTime() && time <= band.maxTime();
@@ -233,13 +206,19 @@ final class Slicer implements Source.Parts {
         var edges = rest.edges;
         if (edges.isCountedWhole()) {
             return rest.high - rest.low;
-        } else if (rest.bucket == WHOLE_PART) {
-            int start = edges.seek(rest.low, rest.high, SortKey.of(firstBucket(band), 0));
-            return edges.seek(start, rest.high, SortKey.of(lastBucket(band) + 1, 0)) - start;
         }
-        return earliestFirst
-                ? edges.seek(rest.low, rest.high, endKey(band, rest.bucket)) - rest.low
-                : rest.high - edges.seek(rest.low, rest.high, firstKey(band, rest.bucket));
+        boolean isWhole = rest.bucket == WHOLE_PART;
+        long firstKey = isWhole ? SortKey.of(SortKey.firstBucket(band), 0) : SortKey.firstKey(band, rest.bucket);
+        long endKey = isWhole ? SortKey.of(SortKey.lastBucket(band) + 1, 0) : SortKey.endKey(band, rest.bucket);
+        boolean seeksStart = isWhole || !earliestFirst;
+        boolean seeksEnd = isWhole || earliestFirst;
+        int start = seeksStart ? edges.zoneStart(rest.low, rest.high, firstKey) : rest.low;
+        int end = seeksEnd ? SortedEdges.zoneEnd(edges.zoneStart(start, rest.high, endKey), rest.high) : rest.high;
+        if (end - start > EXACTLY_COUNTED) {
+            return end - start;
+        }
+        start = seeksStart ? edges.seek(start, end, firstKey) : start;
+        return (seeksEnd ? edges.seek(start, end, endKey) : end) - start;
     }
 
     private void keep(long other, long amount, long time, long ref) {
@@ -257,10 +236,6 @@ final class Slicer implements Source.Parts {
         return amount >= band.minAmount() && amount <= band.maxAmount();
     }
 
-    private int nearIndex(Rest rest) {
-        return earliestFirst ? rest.low : rest.high - 1;
-    }
-
     private boolean entersZone(int index) {
         return index % ZONE_EDGES == (earliestFirst ? 0 : ZONE_EDGES - 1);
     }
@@ -268,18 +243,5 @@ final class Slicer implements Source.Parts {
     /** It is its own inverse. */
     private long rank(long time) {
         return earliestFirst ? time : ~time;
-    }
-
-    /** A void edge keeps its place among the others. */
-    private static long refOf(SortedEdges edges, int index) {
-        return edges.ref(index) & Shard.MAX_REF;
-    }
-
-    static long firstKey(Band band, int bucket) {
-        return SortKey.of(bucket, Math.clamp(band.minTime(), 0, SortKey.MAX_TIME + 1));
-    }
-
-    static long endKey(Band band, int bucket) {
-        return SortKey.of(bucket, Math.clamp(band.maxTime(), -1, SortKey.MAX_TIME) + 1);
     }
 }

@@ -1,5 +1,7 @@
 package ringwatch.store.edges;
 
+import ringwatch.store.Edges.Band;
+
 /** The order within a list, as one number: amount bucket, then time. Equal keys are ordered by position. */
 final class SortKey {
     /** Enough for microseconds until the year 2255. */
@@ -30,6 +32,27 @@ final class SortKey {
     /** One past {@link #MAX_TIME} gives the first key of the next bucket. */
     static long of(int bucket, long time) {
         return ((long) bucket << TIME_BITS) + time;
+    }
+
+    static int firstBucket(Band band) {
+        return bucket(Math.max(0, band.minAmount()));
+    }
+
+    static int lastBucket(Band band) {
+        return bucket(Math.max(0, band.maxAmount()));
+    }
+
+    /** Where a band's time starts in a bucket, or else just after its end. */
+    static long timeOf(Band band, boolean start) {
+        return start ? Math.clamp(band.minTime(), 0, MAX_TIME + 1) : Math.clamp(band.maxTime(), -1, MAX_TIME) + 1;
+    }
+
+    static long firstKey(Band band, int bucket) {
+        return of(bucket, timeOf(band, true));
+    }
+
+    static long endKey(Band band, int bucket) {
+        return of(bucket, timeOf(band, false));
     }
 
     static long ofEdge(long amount, long time) {

@@ -1,5 +1,7 @@
 package ringwatch.store.edges;
 
+import java.util.Arrays;
+
 /** Numbered edges that never change. Those of one list stand together, in the order of their {@link SortKey}. */
 abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
     /** Each group of this many edges has its lowest and highest amount noted, so that a slice can step over it. */
@@ -11,6 +13,12 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
     /** A search in a zone first looks at the last of each so many edges. */
     static final int SAMPLED = 8;
 
+    /** A processor has about so many cache misses under way at once. */
+    private static final int SEARCHES_AT_ONCE = 8;
+
+    /** A search reads about so many edges, and with no more than that for each key a walk reads fewer. */
+    private static final int READS_OF_A_SEARCH = 8;
+
     abstract long other(int index);
 
     abstract long amount(int index);
@@ -19,6 +27,11 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
 
     /** That of a void edge lies above every position. */
     abstract long ref(int index);
+
+    /** A void edge keeps its place among the others. */
+    final long refInOrder(int index) {
+        return ref(index) & Shard.MAX_REF;
+    }
 
     abstract long sortKey(int index);
 
@@ -50,6 +63,56 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
         return start + countBelow(start, Math.min(zoneEnd, firstSample(start)), 1, key);
     }
 
+    /** How many keys are best given to {@link #seekEach}. */
+    int searchesAtOnce() {
+        return SEARCHES_AT_ONCE;
+    }
+
+    /**
+     * As {@link #seek} for a key and the same time in the next few buckets. The binary searches take each step together, and no branch
+     * depends on an edge, so that their cache misses overlap.
+     */
+    final void seekEach(int from, int to, long firstKey, int[] places, int count) {
+        if (count == 1) {
+            places[0] = seek(from, to, firstKey);
+        } else if (to - from <= READS_OF_A_SEARCH * count) {
+            for (int i = 0, index = from; i < count; places[i++] = index) {
+                while (index < to && sortKey(index) < SortKey.of(i, firstKey)) {
+                    index++;
+                }
+            }
+        } else {
+            zoneStarts(from, to, firstKey, places, count);
+            // The last step is taken twice, since the place may lie just past the zone.
+            for (int steps = Math.min(ZONE_EDGES, Integer.highestOneBit(to - from) << 1); steps > 0; steps >>>= 1) {
+                int step = Math.max(1, steps >>> 1);
+                for (int i = 0; i < count; i++) {
+                    int next = Math.min(to, places[i] + step);
+                    places[i] += (next - places[i]) & ifBelow(sortKey(next - 1), SortKey.of(i, firstKey));
+                }
+            }
+        }
+    }
+
+    /** As {@link #zoneStart} for the keys of {@link #seekEach}. */
+    final void zoneStarts(int from, int to, long firstKey, int[] starts, int count) {
+        Arrays.fill(starts, 0, count, from / ZONE_EDGES);
+        for (int zones = Math.ceilDiv(to, ZONE_EDGES) - from / ZONE_EDGES; zones > 1; zones -= zones >>> 1) {
+            int half = zones >>> 1;
+            for (int i = 0; i < count; i++) {
+                starts[i] += half & ifBelow(firstKeyOf(starts[i] + half), SortKey.of(i, firstKey));
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            starts[i] = Math.max(from, starts[i] * ZONE_EDGES);
+        }
+    }
+
+    /** All bits if the one key is below the other, and else none. */
+    private static int ifBelow(long key, long other) {
+        return (int) ((key - other) >> (Long.SIZE - 1));
+    }
+
     /** The start of the last zone in the part whose first key is below this one, or else the part's own start. */
     final int zoneStart(int from, int to, long key) {
         int below = from / ZONE_EDGES;
@@ -68,7 +131,7 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
     private int countBelow(int from, int to, int step, long key) {
         int count = 0;
         for (int index = from; index < to; index += step) {
-            count += (int) ((sortKey(index) - key) >>> (Long.SIZE - 1));
+            count -= ifBelow(sortKey(index), key);
         }
         return count;
     }
