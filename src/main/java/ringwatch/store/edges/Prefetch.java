@@ -12,7 +12,7 @@ import ringwatch.store.Fetch;
 
 /**
  * Brings into the processor's cache what the slices of some bands will read. A slice waits for one cache miss after
- * another: the directory, the list, and in a long list a zone. Here each step is taken for all bands and runs together.
+ * another: the filter, the directory and the list. Here each step is taken for all bands and runs together.
  * Its loads are first noted and then made in one tight loop, because misses overlap only if few instructions part them.
  * Likewise it fetches together what they will need from the disk.
  */
@@ -23,9 +23,6 @@ final class Prefetch {
     /** No processor has more misses under way at once. */
     private static final int MOST_NOTED = 64;
 
-    /** The amounts that can follow a leg span so many. */
-    private static final int MOST_BUCKETS = 4;
-
     /** Of a longer list's zone keys a search reads too few to load them all. */
     private static final int MOST_KEY_BYTES = 8 * LINE_BYTES;
 
@@ -33,13 +30,10 @@ final class Prefetch {
     @SuppressWarnings("UnusedVariable")
     private static volatile boolean sumWasRare;
 
-    private record LongPart(Band band, Run run, int from, int to) {}
-
     /** A list that the filter of a run has let through. */
     private record Likely(Band band, Run run) {}
 
     private final List<Likely> likely = new ArrayList<>();
-    private final List<LongPart> longParts = new ArrayList<>();
     private final List<Fetch> fetches = new ArrayList<>();
 
     /** Each load is of a run, at an offset. */
@@ -69,9 +63,6 @@ final class Prefetch {
             prefetch.noteParts(list.band, list.run);
         }
         DiskWaits.await(prefetch.fetches);
-        for (var part : prefetch.longParts) {
-            prefetch.noteZones(part);
-        }
         prefetch.load();
         if (prefetch.sum == Long.MIN_VALUE) {
             sumWasRare = true;
@@ -83,7 +74,8 @@ final class Prefetch {
         for (int i = 0; i < runs.length; i++) {
             if (!runs[i].reaches(band, Shard.MAX_REF)) {
                 continue;
-            } else if (Shard.isFiltered(i)) {
+            }
+            if (Shard.isFiltered(i)) {
                 long word = runs[i].filterOffset(band.account(), band.direction());
                 note(runs[i], word, word);
             } else {
@@ -106,7 +98,8 @@ final class Prefetch {
         for (int i = 0; i < runs.length; i++) {
             if (!runs[i].reaches(band, Shard.MAX_REF) || runs[i].form() == Run.Form.BARE) {
                 continue;
-            } else if (!Shard.isFiltered(i)) {
+            }
+            if (!Shard.isFiltered(i)) {
                 noteParts(band, runs[i]);
             } else if (runs[i].mayHold(band.account(), band.direction())) {
                 noteHome(band, runs[i]);
@@ -122,11 +115,11 @@ final class Prefetch {
         if (run.form() == Run.Form.COLD) {
             run.candidates(band).forEach(part -> part.want(band.direction() == Direction.OUT, fetches));
         } else {
-            run.find(band.account(), band.direction(), (_, from, to) -> notePart(band, run, from, to));
+            run.find(band.account(), band.direction(), (_, from, to) -> notePart(run, from, to));
         }
     }
 
-    private void notePart(Band band, Run run, int from, int to) {
+    private void notePart(Run run, int from, int to) {
         if (to - from <= SortedEdges.SHORT_EDGES) {
             note(run, run.entryOffset(from), run.entryOffset(to));
             return;
@@ -135,31 +128,6 @@ final class Prefetch {
         long last = run.firstKeyOffset((to - 1) / ZONE_EDGES);
         if (last - first <= MOST_KEY_BYTES) {
             note(run, first, last);
-        }
-        if (to - from <= ZONE_EDGES) {
-            noteSamples(run, from, to);
-        } else {
-            longParts.add(new LongPart(band, run, from, to));
-        }
-    }
-
-    private void noteZones(LongPart part) {
-        var band = part.band;
-        int first = SortKey.firstBucket(band);
-        var starts = new int[Math.clamp(SortKey.lastBucket(band) - first + 1L, 0, MOST_BUCKETS)];
-        long key = SortKey.of(first, SortKey.timeOf(band, band.direction() == Direction.OUT));
-        part.run.zoneStarts(part.from, part.to, key, starts, starts.length);
-        for (int i = 0; i < starts.length; i++) {
-            if (i == 0 || starts[i] != starts[i - 1]) {
-                noteSamples(part.run, starts[i], SortedEdges.zoneEnd(starts[i], part.to));
-            }
-        }
-    }
-
-    private void noteSamples(Run run, int from, int to) {
-        for (int index = SortedEdges.firstSample(from); index < to; index += SortedEdges.SAMPLED) {
-            long amount = run.entryOffset(index) + Long.BYTES;
-            note(run, amount, amount + Long.BYTES);
         }
     }
 

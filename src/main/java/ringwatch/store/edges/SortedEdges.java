@@ -11,7 +11,7 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
     static final int SHORT_EDGES = 12;
 
     /** A search in a zone first looks at the last of each so many edges. */
-    static final int SAMPLED = 8;
+    private static final int SAMPLED = 8;
 
     /** A processor has about so many cache misses under way at once. */
     private static final int SEARCHES_AT_ONCE = 8;
@@ -95,7 +95,7 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
     }
 
     /** As {@link #zoneStart} for the keys of {@link #seekEach}. */
-    final void zoneStarts(int from, int to, long firstKey, int[] starts, int count) {
+    private void zoneStarts(int from, int to, long firstKey, int[] starts, int count) {
         Arrays.fill(starts, 0, count, from / ZONE_EDGES);
         for (int zones = Math.ceilDiv(to, ZONE_EDGES) - from / ZONE_EDGES; zones > 1; zones -= zones >>> 1) {
             int half = zones >>> 1;
@@ -140,7 +140,7 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
         return Math.min(to, (index | (ZONE_EDGES - 1)) + 1);
     }
 
-    static int firstSample(int from) {
+    private static int firstSample(int from) {
         return from | (SAMPLED - 1);
     }
 }
