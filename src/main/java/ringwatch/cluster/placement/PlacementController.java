@@ -65,6 +65,7 @@ public final class PlacementController {
     private volatile double logBytesPerRound;
     private long proposedVersion;
     private int roundsLed;
+    private boolean hasRehearsed;
 
     private record Moment(long nanos, long logBytes) {}
 
@@ -148,6 +149,7 @@ public final class PlacementController {
         // A leader that moved its own seat away would leave the log without one until the next election.
         if (roundsLed <= ROUNDS_TO_SETTLE || handOver.isOwed() || isBehindTheLog()) {
             offers.forgetOpenOnes();
+            rehearse();
             return;
         }
         var placement = ledger.placement();
@@ -163,6 +165,16 @@ public final class PlacementController {
                 .or(() -> new Rebalance(placement, nodes, presence.seated(), offers, callOffs).next())
                 .or(() -> isPending ? Optional.of(placement.renewed()) : Optional.empty())
                 .ifPresent(this::place);
+    }
+
+    /** A first round loads classes for tens of milliseconds, and on a leader all transfers would wait for that. */
+    private void rehearse() {
+        var placement = ledger.placement();
+        if (!hasRehearsed && presence.statuses().count() == placement.members().size()) {
+            hasRehearsed = true;
+            var _ = trimPoint();
+            var _ = new Rebalance(placement, nodes, presence.seated(), new SeatOffers(), new CallOffs()).next();
+        }
     }
 
     /** It does not wait to settle. If the leader is wrong, five seats are as safe, and the sixth soon comes back. */
@@ -222,7 +234,7 @@ public final class PlacementController {
                 .orElse(0);
         var copies = ledger.placement().copies();
         var sites = ledger.placement().sitesLeft();
-        for (int shard = 0; shard < copies.size(); shard++) {
+        for (int shard = 0; shard < copies.size() && point > ledger.trimmedThrough(); shard++) {
             point = Math.min(point, onThreeDisksThrough(shard, copies.get(shard), sites));
         }
         return point;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,13 +112,19 @@ final class Rebalance {
         // Waiting for all who are on their way keeps a shard from moving twice.
         boolean allAreHere = current.holders().stream().allMatch(node -> isUp.test(node) || isGone.test(node));
         var stranded = room.stranded();
+        // The leader's front loop waits for this, and most shards share their nodes with many others.
+        var atRest = new HashMap<List<Integer>, Boolean>();
         for (int shard : shardsInTurn()) {
+            if (atRest.computeIfAbsent(current.copies().get(shard), this::isAtRest)) {
+                continue;
+            }
             finishMove(shard);
             callOffWithoutRoom(shard);
             replaceGoneAndLent(shard, stranded);
             spread(shard, allAreHere);
         }
         boolean isCalm = copies.stream()
+                .distinct()
                 .allMatch(nodes -> nodes.size() == COPIES && nodes.stream().allMatch(isUp::test));
         var here = current.holders().stream().filter(isUp::test).toList();
         if (isCalm && allAreHere && isUneven(here)) {
@@ -131,6 +138,16 @@ final class Rebalance {
             return Optional.empty();
         }
         return Optional.of(current.next(members, seats, copies, current.retired()));
+    }
+
+    /** Whether a shard on these nodes is not moving, and has no cause to. */
+    private boolean isAtRest(List<Integer> nodes) {
+        return nodes.size() == COPIES
+                && nodes.stream()
+                        .noneMatch(node -> isGone.test(node)
+                                || isLogOnly(node)
+                                || state.isOverdue(node)
+                                || sites.count(nodes, sites.of(node)) > usualCopies);
     }
 
     private List<Integer> shardsInTurn() {
