@@ -28,6 +28,8 @@ In the flood, with about 90,000 decided a second under a sound leader, trips too
 
 ## The lead goes by steal
 
+This rule [did harm, and is gone](the-price-of-a-move.md).
+
 | Sign | Verdict |
 | --- | --- |
 | Pings, with a smaller margin | Leading slows a member's pings, so the lead might go round for ever. Not built |

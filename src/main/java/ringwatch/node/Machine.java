@@ -58,11 +58,6 @@ public interface Machine {
     /** Adds what its threads and sockets cost to the node's metrics. */
     default void showCosts(PrometheusRegistry registry) {}
 
-    /** How long its cores have lately waited for the host that they run on, in percent of how long they worked. */
-    default int stealPercent() {
-        return 0;
-    }
-
     default Pace pace() {
         return Pace.PROMPT;
     }

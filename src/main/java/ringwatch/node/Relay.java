@@ -164,7 +164,6 @@ final class Relay implements Follower.Listener {
         parts.follower.tick();
         parts.sequencer.wake();
         parts.handOver.setStandsStill(parts.placementController.standsStill(parts.id));
-        parts.handOver.setStealPercent(parts.machine.stealPercent());
         parts.handOver.tick();
         if (parts.sequencer.leads()) {
             parts.archiveBound.enforce(parts.front.nowNanos());

@@ -131,12 +131,6 @@ final class Faults {
         return curable("starve " + host.id, host.processor::restore);
     }
 
-    /** The same, in a way that the machine can see. */
-    Runnable steal(Host host, double share) {
-        host.processor.stealPercent = (int) (100 * (1 - share) / share);
-        return starve(host, share);
-    }
-
     Runnable starveAll(double share) {
         var ends = hosts.stream().map(host -> starve(host, share)).toList();
         return () -> ends.forEach(Runnable::run);

@@ -72,41 +72,14 @@ class LeadTest {
         assertMovesOnceWithin(ofMillis(1200));
     }
 
-    /** Its pings are not slow enough by themselves. */
+    /** A host's steal comes and goes, and a move would cost more than it does. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void whileTransfersTimeOutALeaderWithMuchStealLosesTheLeadToTheMemberWithNone(long seed) {
-        start(seed, FIVE_FOR_THE_LOG_AND_SIX);
-        var followers = cluster.followers().subList(0, 4);
-        sendForEightSeconds(3);
-
-        cluster.faults.steal(first, 0.65);
-        followers.subList(0, 3).forEach(host -> cluster.faults.steal(host, 0.8));
-
-        assertMovesOnceWithin(ofSeconds(4));
-        assertThat(cluster.leader()).isSameAs(followers.getLast());
-        cluster.healAndCheck();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void stealThatCostsNoTransferMovesNothing(long seed) {
-        start(seed, FIVE_FOR_THE_LOG_AND_SIX);
-        sendForEightSeconds(0);
-
-        cluster.faults.steal(first, 0.65);
-
-        assertStaysFor(ofSeconds(7));
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void stealThatAllShareMovesNothing(long seed) {
+    void aLeaderThatLosesAThirdOfItsProcessorStaysThoughAFewTransfersTimeOut(long seed) {
         start(seed, FIVE_FOR_THE_LOG_AND_SIX);
         sendForEightSeconds(3);
 
-        cluster.faults.steal(first, 0.65);
-        cluster.followers().subList(0, 4).forEach(host -> cluster.faults.steal(host, 0.8));
+        cluster.faults.starve(first, 0.65);
 
         assertStaysFor(ofSeconds(7));
     }

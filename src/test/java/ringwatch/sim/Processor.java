@@ -16,9 +16,6 @@ final class Processor {
     /** How many times longer work takes now, because more threads compute than there are cores. */
     DoubleSupplier crowding = () -> 1;
 
-    /** What the machine's kernel would tell. It knows nothing of a quota. */
-    int stealPercent;
-
     /** Hosts that are starved together stand still at different times. */
     void starve(double share, Scheduler scheduler) {
         runsNanos = (long) (share * PERIOD_NANOS);
@@ -26,7 +23,6 @@ final class Processor {
     }
 
     void restore() {
-        stealPercent = 0;
         runsNanos = PERIOD_NANOS;
     }
 

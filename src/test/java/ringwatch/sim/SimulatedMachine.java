@@ -126,11 +126,6 @@ final class SimulatedMachine implements Machine, Transport {
     }
 
     @Override
-    public int stealPercent() {
-        return host.processor.stealPercent;
-    }
-
-    @Override
     public int checkLoops() {
         return 1 + host.id % 2;
     }

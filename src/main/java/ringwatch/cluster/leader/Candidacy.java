@@ -10,7 +10,10 @@ import ringwatch.cluster.leader.LeaderPoll.Opinion;
  * Whether this member should take the lead, going by the nodes' opinions. There is one test: most nodes would get their
  * batches back much sooner under this member, and have said so for a while. A leader that is starved, far away, cut off,
  * stuck on a disk or never ready fails it alike. Where all are slow together nobody would gain, and nothing moves.
- * Against a leader whose {@link Steal} is costing transfers, any gain counts.
+ *
+ * <p>Under a heavy load a move has a price, since the new leader's code is cold, and a host's bad spell may end by itself. So a leader
+ * that still serves is put up with until it has cost that price. Whenever the spell ends, that loses at most twice what
+ * foresight would have. See journal/the-price-of-a-move.md.
  */
 final class Candidacy {
     /** Differences below this are noise, and so is any within a factor of two. */
@@ -38,6 +41,12 @@ final class Candidacy {
     /** A leader that is of no use is never put up with for long. */
     private static final long LONGEST_HOLD_IN_HASTE_NANOS = Nanos.seconds(3);
 
+    /** Up to so many transfers a second, a cold leader keeps up. */
+    private static final long EASY_RATE = 10_000;
+
+    /** Of the transfers beyond that rate, a move times out so long's worth. */
+    private static final long PRICE_NANOS = Nanos.millis(250);
+
     /** A tick that comes later than this was held up, and the time in between proves nothing. */
     private static final long LONGEST_STEP_NANOS = Nanos.millis(30);
 
@@ -45,9 +54,10 @@ final class Candidacy {
      * What this member knows of the leader, besides the nodes' opinions.
      *
      * @param isLate many transfers are timing out under it
-     * @param isStarved some are, and its steal is much worse than this member's
+     * @param timeouts how many have, ever
+     * @param rate transfers a second
      */
-    record Leader(long term, int caution, boolean isLate, boolean isStarved) {}
+    record Leader(long term, int caution, boolean isLate, long timeouts, long rate) {}
 
     private record Heard(long nanos, @Nullable Opinion opinion) {}
 
@@ -61,6 +71,9 @@ final class Candidacy {
     private long evidenceNanos;
     private long strandedNanos;
     private long contentNanos;
+
+    /** The timeouts from before the evidence began. */
+    private long earlierTimeouts;
 
     /** For how long more this member doubts what it hears, because it may have been cut off together with those who complain. */
     private long doubtNanos;
@@ -98,9 +111,12 @@ final class Candidacy {
                 .filter(node -> nowNanos - node.nanos <= staleNanos / 2)
                 .count();
         doubtNanos = 2 * heardJustNow > nodes ? Math.max(0, doubtNanos - stepNanos) : staleNanos;
-        var tally = tally(leader.isStarved);
+        var tally = tally();
         // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
         boolean isWanted = doubtNanos == 0 && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
+        if (evidenceNanos == 0) {
+            earlierTimeouts = leader.timeouts;
+        }
         int pace = leader.isLate ? LATE_HASTE : 1;
         evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
         strandedNanos = isWanted && 4 * tally.stranded > reach() ? strandedNanos + stepNanos : 0;
@@ -112,22 +128,22 @@ final class Candidacy {
         }
         // A member that the nodes rank lower waits longer, so the best comes first.
         long holdNanos = HOLD_NANOS * caution(leader.caution) + HOLD_NANOS * tally.ranks / (4L * tally.gaining);
-        return evidenceNanos >= holdNanos || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
+        long price = caution(leader.caution) * (leader.rate - EASY_RATE) * PRICE_NANOS / Nanos.seconds(1);
+        return (evidenceNanos >= holdNanos && leader.timeouts - earlierTimeouts >= price)
+                || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
     }
 
     private int caution(int leadersCaution) {
         return Math.max(leastCaution, contentNanos >= PROVEN_NANOS ? 1 : leadersCaution);
     }
 
-    private Tally tally(boolean anyGainCounts) {
+    private Tally tally() {
         int gaining = 0;
         int stranded = 0;
         int ranks = 0;
         for (var node : heard.values()) {
             var opinion = node.opinion;
-            if (opinion != null
-                    && opinion.term() == term
-                    && (gains(opinion) || (anyGainCounts && opinion.leaderNanos() > opinion.yoursNanos()))) {
+            if (opinion != null && opinion.term() == term && gains(opinion)) {
                 gaining++;
                 stranded += opinion.leaderNanos() >= LeaderPoll.USELESS_NANOS ? 1 : 0;
                 ranks += opinion.rank();

@@ -37,10 +37,8 @@ public final class HandOver {
 
     private static final long LATE_SPAN_NANOS = Nanos.millis(500);
 
-    /** A move times out some hundred transfers at a high rate, so steal is put up with until one in so many has over the next span. */
-    private static final int STARVED_ONE_IN = 2000;
-
-    private static final long STARVED_SPAN_NANOS = Nanos.seconds(2);
+    /** The load is judged over this span. */
+    private static final long RATE_SPAN_NANOS = Nanos.seconds(2);
 
     /** A graph node that the nodes chose over all log-only members leads for so long, times its caution. */
     private static final long BORROWED_LEAD_NANOS = Nanos.seconds(20);
@@ -53,7 +51,6 @@ public final class HandOver {
     private final LeaderPoll poll;
     private final BooleanSupplier isBackedUp;
     private final BooleanSupplier isCatchingUp;
-    private final Steal steal;
     private final Candidacy candidacy;
     private final RecentPast transfers = new RecentPast();
     private final RecentPast timeouts = new RecentPast();
@@ -83,7 +80,6 @@ public final class HandOver {
         candidacy = new Candidacy(log.sharesScarceCores());
         this.isBackedUp = isBackedUp;
         this.isCatchingUp = isCatchingUp;
-        steal = new Steal(loop, mesh);
         triedNanos = loop.nowNanos() - RETRY_NANOS;
         mesh.listen(LeaderPoll.Ping.class, loop, (from, ping) -> {
             candidacy.hear(from, ping.opinion(), loop.nowNanos());
@@ -113,11 +109,6 @@ public final class HandOver {
         this.standsStill = standsStill;
     }
 
-    /** This machine's {@link Steal}. */
-    public void setStealPercent(int percent) {
-        steal.setOwn(percent);
-    }
-
     /** Whether this node has a lead that it should pass on, and could. When all stop at once, there is nobody to take it. */
     public boolean isOwed() {
         return log.state().leader() == self && (isFit() ? mustGiveBack() : successor() != ReplicatedLog.NOBODY);
@@ -130,9 +121,6 @@ public final class HandOver {
         int nodes = ledger.placement().members().size();
         var leader = judge(state, now);
         boolean isWanted = candidacy.tick(leader, nodes, SILENT_GAPS * LeaderPoll.gapNanos(ledger), now);
-        if (state.leader() == self) {
-            steal.tell(ledger.placement().seats(), now);
-        }
         if (now - triedNanos < RETRY_NANOS) {
             return;
         }
@@ -145,9 +133,8 @@ public final class HandOver {
             log.handOver(successor());
         } else if (isWanted && state.leader() != self && couldLead()) {
             LOG.warn(
-                    "Taking the lead from node {}, since the nodes' batches come back {}",
-                    state.leader(),
-                    leader.isStarved() ? "slowly while its host starves it" : "slowly or not at all");
+                    "Taking the lead from node {}, since the nodes' batches come back slowly or not at all",
+                    state.leader());
             triedNanos = now;
             caution = candidacy.cautionAfter(poll.leadersCaution());
             log.handOver(self);
@@ -179,13 +166,13 @@ public final class HandOver {
         return new Candidacy.Leader(
                 state.term(),
                 poll.leadersCaution(),
-                timesOut(LATE_ONE_IN, LATE_SPAN_NANOS, now),
-                steal.isMuchWorseAt(state.leader(), now) && timesOut(STARVED_ONE_IN, STARVED_SPAN_NANOS, now));
+                LATE_ONE_IN * rise(timeouts, LATE_SPAN_NANOS, now) > rise(transfers, LATE_SPAN_NANOS, now),
+                timeouts.at(now),
+                rise(transfers, RATE_SPAN_NANOS, now) * Nanos.seconds(1) / RATE_SPAN_NANOS);
     }
 
-    private boolean timesOut(int oneIn, long spanNanos, long now) {
-        long then = now - spanNanos;
-        return oneIn * (timeouts.at(now) - timeouts.at(then)) > transfers.at(now) - transfers.at(then);
+    private static long rise(RecentPast count, long spanNanos, long now) {
+        return count.at(now) - count.at(now - spanNanos);
     }
 
     private int successor() {

@@ -218,7 +218,6 @@ public final class NodeProcess {
             settings.every(SETTINGS_NANOS, () -> followSettings(node));
             JvmMetrics.builder().register(node.metrics());
             node.metrics().register(new KernelCounts());
-            machine.measureSteal(settings);
             try (var api = ApiServer.start(config, self, tls, node, node.metrics(), machine.heap())) {
                 certificates.show(node.metrics());
                 settings.every(SETTINGS_NANOS, certificates::look);

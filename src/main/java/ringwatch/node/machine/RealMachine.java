@@ -48,7 +48,6 @@ public final class RealMachine implements Machine, AutoCloseable {
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
     private final HeapAccount heap = HeapAccount.ofWholeHeap();
-    private final StealMeter steal = new StealMeter();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
 
@@ -204,16 +203,6 @@ public final class RealMachine implements Machine, AutoCloseable {
     /** Those that it has made so far. */
     List<QueuedLoop> loops() {
         return List.copyOf(loops);
-    }
-
-    /** On a loop that no transfer waits for. */
-    void measureSteal(Loop loop) {
-        loop.every(StealMeter.PERIOD_NANOS, () -> steal.note(KernelCounts.coreTime()));
-    }
-
-    @Override
-    public int stealPercent() {
-        return steal.percent();
     }
 
     @Override
