@@ -1,9 +1,9 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
@@ -52,7 +52,7 @@ final class ReadAhead {
 
     private final Keys keys;
     private final Notices notices;
-    private final Map<Topic, Slot> slots = new HashMap<>();
+    private final SequencedMap<Topic, Slot> slots = new LinkedHashMap<>();
 
     ReadAhead(Keys keys, Notices notices) {
         this.keys = keys;
@@ -61,8 +61,9 @@ final class ReadAhead {
 
     /** For an account that is about to enter as a mule or as a neighbour. */
     void start(LinkGraph graph, Level level, Name account) {
-        if (slots.size() >= MAX_ANSWERS) {
-            slots.clear();
+        // The oldest have long been used. The latest may not even be answered yet.
+        while (slots.size() >= MAX_ANSWERS / 2) {
+            slots.pollFirstEntry();
         }
         if (notices.isCurrent && (level == Level.MULE || !graph.hasLeg(account))) {
             read(graph, level, account);
