@@ -43,7 +43,7 @@ public record Row(
     /** What the rules make of these findings. */
     public static Row under(
             Rules rules, Name id, long position, List<Reason> strong, List<Reason> weak, long decidedAtMicros) {
-        if (strong.isEmpty()) {
+        if (!dependsOnRules(strong)) {
             return new Row(id, position, strong, decidedAtMicros, rules.version(), weak);
         }
         var byWatch =
@@ -58,11 +58,20 @@ public record Row(
                 rules.version(),
                 weak,
                 Objects.requireNonNull(byWatch.get(true)),
-                decision == strongestOf(stopping, Reason::usualEffect) ? null : decision);
+                decision == usualDecision(stopping) ? null : decision);
+    }
+
+    /** No rule bears on a timeout. Every node reads each row, and timeouts come by the thousand just when it has no time. */
+    public static boolean dependsOnRules(List<Reason> strong) {
+        return !strong.isEmpty() && !(strong.size() == 1 && strong.getFirst() == Reason.TIMEOUT);
+    }
+
+    public static Decision usualDecision(List<Reason> reasons) {
+        return strongestOf(reasons, Reason::usualEffect);
     }
 
     public Decision decision() {
-        return ruled != null ? ruled : strongestOf(reasons, Reason::usualEffect);
+        return ruled != null ? ruled : usualDecision(reasons);
     }
 
     private static Decision strongestOf(List<Reason> reasons, Function<Reason, Effect> effects) {

@@ -93,11 +93,13 @@ public final class Rows implements Change {
 
     /** Those that decide. */
     public List<Reason> reasons(int i) {
-        return strong(reasons.getInt(i)) == 0 ? List.of() : get(i).row().reasons();
+        var strong = reasonsOf(strong(reasons.getInt(i)));
+        return Row.dependsOnRules(strong) ? get(i).row().reasons() : strong;
     }
 
     public Decision decision(int i) {
-        return strong(reasons.getInt(i)) == 0 ? Decision.APPROVE : get(i).row().decision();
+        var strong = reasonsOf(strong(reasons.getInt(i)));
+        return Row.dependsOnRules(strong) ? get(i).row().decision() : Row.usualDecision(strong);
     }
 
     public long decidedAtMicros(int i) {
