@@ -28,7 +28,10 @@ public final class Detours {
     /** After the first answer, the direct one has this long. */
     private static final long GRACE_NANOS = Nanos.millis(8);
 
-    /** How often a detour is compared with the direct route. */
+    /**
+     * How often a detour is compared with the direct route, and a direct route that has answered is doubted. All nodes knock when the
+     * leader is slow, and a round of knocks costs it ten packets or more.
+     */
     private static final long REVIEW_NANOS = Nanos.millis(250);
 
     /** A detour that has answered no knock for so long is given up, since the direct route may work one way. */
@@ -62,6 +65,7 @@ public final class Detours {
 
     private Route route;
     private @Nullable Round round;
+    private boolean hasAnsweredDirectly;
     private long knockedNanos;
     private long sentLargeNanos;
 
@@ -87,6 +91,7 @@ public final class Detours {
         if (!route.leader().equals(leadership.current())) {
             route = new Route(leadership.current(), Route.DIRECT);
             round = null;
+            hasAnsweredDirectly = false;
         }
         return route;
     }
@@ -113,7 +118,7 @@ public final class Detours {
             if (round != null && round.answered.isEmpty() && loop.nowNanos() - round.beganNanos >= DEAD_NANOS) {
                 route = new Route(route.leader(), Route.DIRECT);
             }
-            knockAfter(KNOCK_GAP_NANOS);
+            knockAfter(round == null && hasAnsweredDirectly ? REVIEW_NANOS : KNOCK_GAP_NANOS);
         }
     }
 
@@ -148,6 +153,7 @@ public final class Detours {
         var leader = route().leader();
         if (ended.equals(round)) {
             route = new Route(leader, best(ended.answered));
+            hasAnsweredDirectly = !route.isDetour();
             round = null;
         }
     }
