@@ -38,6 +38,7 @@ import ringwatch.cluster.log.ratis.ElectionDrill;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Node;
+import ringwatch.node.machine.NodeProcess;
 import ringwatch.node.machine.RealMachine;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
@@ -127,6 +128,9 @@ public final class Rehearsal {
         long startNanos = System.nanoTime();
         try {
             FileUtils.deleteFully(scratchFolder);
+            if (tls.isPresent()) {
+                Preloading.loadAllBehind(NodeProcess.class);
+            }
             var rehearsal = new Rehearsal(real, tls, scratchFolder);
             var drill = CompletableFuture.supplyAsync(
                     () -> rehearsal.drill(real),
@@ -141,7 +145,7 @@ public final class Rehearsal {
                     rounds * 2 * LINES,
                     terms,
                     Duration.ofNanos(System.nanoTime() - startNanos));
-        } catch (IOException | URISyntaxException | RuntimeException e) {
+        } catch (IOException | URISyntaxException | ClassNotFoundException | LinkageError | RuntimeException e) {
             LOG.warn("The warm-up failed, so this node's first transfers may time out", e);
         }
     }
