@@ -21,10 +21,13 @@ public record Pace(long uplinkGapNanos, long entryGapNanos, int entriesUnderWay)
     public static final Pace THRIFTY = new Pace(Nanos.millis(6), Nanos.millis(10), 1);
 
     private static final int MOST_NODES_OF_A_SMALL_CLUSTER = 12;
-    private static final long GAP_NANOS_PER_NODE = Nanos.micros(125);
-    private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(4);
+    private static final long GAP_NANOS_PER_NODE = Nanos.micros(160);
+    private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(6);
 
-    /** An entry also costs a packet to each node, so a large cluster makes fewer. */
+    /**
+     * An entry also costs a packet to each node and one back, so a large cluster makes fewer. They then arrive no later, since they
+     * queue less: see journal/a-trip-through-the-log.md.
+     */
     long entryGapNanos(int nodes) {
         return Math.max(entryGapNanos, Math.min(nodes * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS));
     }
