@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 import beat
+import releases
 import safety
 import service
 import timing
@@ -50,6 +51,17 @@ def _with_call(history: History, path: str, status: int, reply: Json, sent: str 
     now = history.record.calls[-1].ended + 10
     call = Call(0, path, sent, now, now, status, json.dumps(reply))
     return replace(history.record, calls=[*history.record.calls, call])
+
+
+def _released(history: History, row: Json) -> Record:
+    return _with_call(
+        history, "/v1/resolutions", 200, {"items": [row] * (1 + len(history.resolutions.items)), "next": "x"}
+    )
+
+
+def _never_released(history: History) -> Record:
+    row = next(a.answer for a in history.decided if a.is_calm and "timeout" not in a.answer["reasons"])
+    return _alter(history, "/v1/decisions", row, decision="review", reasons=["timeout"])
 
 
 def _with_fault(history: History, fault: Fault) -> Record:
@@ -188,6 +200,8 @@ LIES: dict[safety.Check, Lie] = {
     ),
     safety.decisions_are_right: lambda h: _alter(h, "/v1/", _ring_row(h), decision="approve", reasons=[]),
     safety.one_alert_for_each_reason: lambda h: _alter(h, "/v1/alerts", _ring_alert(h, 1), **_ring_alert(h)),
+    releases.only_clean_timeouts_are_released_and_once: lambda h: _released(h, _ring_row(h)),
+    releases.every_undisputed_timeout_is_released: _never_released,
     safety.evidence_is_true: lambda h: _alter(
         h, "/v1/alerts", _ring_alert(h), transfers=_ring_alert(h)["transfers"][::-1]
     ),

@@ -97,6 +97,7 @@ class History:
         self.references: dict[str, list[Attempt]] = defaultdict(list)
         self.lookups: list[Attempt] = []
         self.feeds = {"decisions": Feed(), "alerts": Feed(), "cases": Feed(stable_field="id")}
+        self.resolutions = Feed()
         for call in record.calls:
             self._sort(call)
         self.rows = {row["id"]: row for row in self.own("decisions", "id")}
@@ -187,6 +188,8 @@ class History:
             )
         elif route and route[0] in self.feeds and call.status == 200:
             self.feeds[route[0]].add(call)
+        elif route == ["resolutions"] and call.status == 200:
+            self.resolutions.add(call)
 
 
 def _as_the_hub_knows(line: Json, bank: str) -> Json:

@@ -77,7 +77,7 @@ class Recorder:
         ]
 
         async def sweep_node(node: int) -> None:
-            for feed in FEEDS:
+            for feed in (*FEEDS, "resolutions"):
                 cursor, more = "", True
                 while more:
                     cursor, more = await self._page(node, feed, cursor, 10_000)

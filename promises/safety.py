@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from decimal import Decimal
 from itertools import pairwise
 
+import releases
 from bank import answers
 from evidence import is_sound
 from history import HighWater, History, describe, row_of
@@ -341,6 +342,8 @@ CHECKS: list[Check] = [
     stamps_rise_with_position,
     decisions_are_right,
     one_alert_for_each_reason,
+    releases.only_clean_timeouts_are_released_and_once,
+    releases.every_undisputed_timeout_is_released,
     evidence_is_true,
     alerts_cite_only_the_announced,
     committed_never_goes_back,

@@ -72,10 +72,8 @@ final class Pipeline {
                     parts.ingest.onAnnounced(notice);
                 }
                 case Rows rows -> answerOwn(rows);
-                case Alerted _,
-                        Change.Reported _,
-                        Change.Opened _,
-                        Change.Signed _ -> {} // Only the writer has work to do.
+                case Change.Signed signed -> parts.casework.waits().onSaved(signed.changes());
+                case Alerted _, Change.Reported _, Change.Opened _ -> {} // Only the writer has work to do.
                 case Change.OutOfTurn(var batch) -> parts.outbox.onOutOfTurn(batch);
                 case Change.Lapsed(var batch) -> parts.outbox.onLapsed(batch);
                 case Change.Placed placed -> onPlaced(placed);

@@ -16,6 +16,8 @@ import ringwatch.cluster.ledger.SavedEvents;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.pipeline.write.Scrubber;
 import ringwatch.serve.casework.Expiry;
+import ringwatch.serve.casework.LateReleases;
+import ringwatch.serve.casework.OwnResolutions;
 
 /** Starts a node's parts, feeds the {@link Pipeline} from the log, and gives the parts their ticks. Owned by the front loop. */
 final class Relay implements Follower.Listener {
@@ -27,6 +29,7 @@ final class Relay implements Follower.Listener {
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Expiry expiry;
+    private final LateReleases lateReleases;
     private final Rush rush;
     private IntConsumer formatListener = _ -> {};
     private int format = Formats.WRITTEN.oldest();
@@ -39,10 +42,16 @@ final class Relay implements Follower.Listener {
         ledger = parts.ledger;
         pipeline = new Pipeline(parts);
         rush = new Rush(machine.rushRate());
-        expiry = new Expiry(
+        var host = new OwnResolutions.Host(parts.front, ledger, parts.intake, parts.keyring::adminTokenHash);
+        expiry = new Expiry(parts.casework, host, parts.sequencer::leads);
+        lateReleases = new LateReleases(
                 parts.casework,
-                new Expiry.Host(
-                        parts.front, ledger, parts.intake, parts.sequencer::leads, parts.keyring::adminTokenHash));
+                host,
+                parts.id,
+                parts.presence::canCheck,
+                () -> parts.clock.read(parts.front.nowNanos()).micros(),
+                parts.storage.queue::lagNanos,
+                parts.ingest::isRefusing);
     }
 
     Parts parts() {
@@ -121,6 +130,7 @@ final class Relay implements Follower.Listener {
         Invariant.check(!begun, "a node begins once", ledger.index());
         begun = true;
         var state = ledger.state();
+        parts.casework.waits().beginAfter(ledger.lastPosition());
         pipeline.tellChecks(state.announcedThrough(), List.of());
         var unannounced = SavedEvents.unannouncedIn(state);
         var portions = parts.parcels.begin(unannounced, wholeShards);
@@ -187,6 +197,8 @@ final class Relay implements Follower.Listener {
             parts.sequencer.setSparing(rush.isOn());
             parts.headStarts.setSparing(rush.isOn());
             expiry.tick();
+            lateReleases.tick();
+            parts.casework.waits().tick();
         }
     }
 }

@@ -82,6 +82,7 @@ class ExpiryTest {
                 null,
                 new Event.Flagged(MULE, Flag.MULE, false),
                 expiry(ofSeconds(3), Action.Verb.RELEASE),
+                Staff.rule(Rules.Field.RELEASE_CLEAN_TIMEOUTS, 0),
                 Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
         var clean = timeOut(transfer("clean", "A", "B", 999));
         var large = timeOut(transfer("large", "C", "D", 1000));

@@ -70,7 +70,8 @@ final class RefusedIsNotSaved implements Checker {
     private boolean isTheLedgersOwn(Event event) {
         return event instanceof Event.Forgot
                 || event instanceof Event.MemberChanged
-                || (event instanceof Event.Acted(var action) && action.by().equals(Signature.EXPIRY))
+                || (event instanceof Event.Acted(var action)
+                        && List.of(Signature.EXPIRY, Signature.LATE_CHECK).contains(action.by()))
                 || (event instanceof Event.TokenRevoked(var hash) && expires(hash))
                 || (event instanceof Event.FileImported file && importedFiles.add(file.digest()));
     }

@@ -44,6 +44,7 @@ final class SimulatedCluster {
 
     private final Health health;
     private final List<Checker> checkers;
+    private final CleanTimeoutsAreReleased lateChecks;
     private final List<FeedReader<Row>> rowReaders = new ArrayList<>();
     private final List<FeedReader<Alert>> alertReaders = new ArrayList<>();
 
@@ -74,7 +75,9 @@ final class SimulatedCluster {
         world = new World(scheduler, backup == null ? "" : "new-");
         clients = new Clients(scheduler, hosts, this::onSeen);
         workload = new Workload(scheduler, world, clients, hosts);
+        lateChecks = new CleanTimeoutsAreReleased(witness);
         checkers = new ArrayList<>(List.of(
+                lateChecks,
                 new AcknowledgedIsSaved(scheduler, witness),
                 new RefusedIsNotSaved(witness),
                 new PositionsKeepOrder(witness),
@@ -98,6 +101,7 @@ final class SimulatedCluster {
             backup.restoreOnto(hosts, config);
             witness.parcels.putAll(backup.parcels());
             witness.inherit(backup.pastConfig(), backup.past(), backup.untilPosition(), config);
+            lateChecks.onRestored();
             witness.saved.forEach(
                     saved -> onSeen(new Seen.Sent(List.of(RefusedIsNotSaved.asSent(saved.event())), null)));
         }
@@ -272,6 +276,7 @@ final class SimulatedCluster {
         runUntil("every client has its answer", () -> workload.isOver() && clients.areIdle());
         runUntil("every node is ready", () -> hosts.stream().allMatch(Host::isReady));
         runUntil("every reader has every row and alert", this::readersAreThrough);
+        runUntil("every clean timeout is released", lateChecks.dueNow());
         stopForgetting();
         awaitTrim();
         runUntil("every shard has three good copies", this::isAtRest);

@@ -20,6 +20,9 @@ public record Signature(
     /** The name under which holds and tokens end. */
     public static final String EXPIRY = "expiry";
 
+    /** The name under which a timeout is released once its checks have found nothing. */
+    public static final String LATE_CHECK = "late_check";
+
     /** The name under which a backup's sessions end. */
     public static final String RESTORE = "restore";
 

@@ -27,6 +27,16 @@ record Answer(int status, Json.Members members, boolean hasId) {
         return new Answer(status, all, true);
     }
 
+    Answer and(Json.Members further) {
+        return new Answer(
+                status,
+                json -> {
+                    members.write(json);
+                    further.write(json);
+                },
+                hasId);
+    }
+
     Reply reply() {
         return new Reply(
                 status,

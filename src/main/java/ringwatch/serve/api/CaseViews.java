@@ -55,6 +55,11 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
+    /** A bank is not told who resolved its transfer, or why. */
+    static Json.Members resolution(String idPrefix, History.Entry entry) {
+        return json -> Json.object(json, "resolution", idPrefix.isEmpty() ? action(entry) : deed(entry));
+    }
+
     static Json.Members actionWithSubject(History.Entry entry) {
         return json -> {
             action(entry).write(json);

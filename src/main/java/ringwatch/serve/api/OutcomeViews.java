@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import ringwatch.base.model.Action;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Numbering;
 import ringwatch.base.model.Reason;
@@ -53,6 +54,11 @@ final class OutcomeViews {
             case Outcome.Refused(String cause) -> new Status(Status.Code.RJCT, "refused", "Send it again: " + cause);
             case Outcome.Unknown _ -> new Status(Status.Code.PDNG, "unknown", "Perhaps not saved. Send it again.");
         };
+    }
+
+    static Status status(Action.Verb resolution) {
+        return new Status(
+                resolution == Action.Verb.RELEASE ? Status.Code.ACCP : Status.Code.RJCT, resolution.label(), "");
     }
 
     /** Of a transaction that was not submitted. */

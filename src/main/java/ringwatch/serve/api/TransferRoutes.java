@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.model.Name;
@@ -24,9 +25,11 @@ import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.History;
 import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Pacs008Reader;
+import ringwatch.serve.iso.Status;
 import ringwatch.serve.iso.Totals;
 
 /** The main job: a bank submits transfers and is told their decisions. It never sees an id outside its own space. */
@@ -39,6 +42,22 @@ final class TransferRoutes {
             <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-05T10:00:00</CreDtTm></GrpHdr><CdtTrfTxInf>
             <IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><DbtrAcct><Id><IBAN>A</IBAN></Id></DbtrAcct>
             <CdtrAcct><Id><IBAN>B</IBAN></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>""";
+
+    /** What became of a request's valid transfers, in order, and by position the resolutions that it waited for. */
+    private record Results(String idPrefix, List<Outcome> outcomes, Map<Long, History.Entry> resolutions) {
+        History.@Nullable Entry resolutionOf(Outcome outcome) {
+            return !resolutions.isEmpty() && outcome instanceof Outcome.Decided(Row row)
+                    ? resolutions.get(row.position())
+                    : null;
+        }
+
+        Status statusOf(Outcome outcome) {
+            var resolution = resolutionOf(outcome);
+            return resolution == null
+                    ? OutcomeViews.status(outcome)
+                    : OutcomeViews.status(resolution.action().verb());
+        }
+    }
 
     private record Refusal(String cause, Reply reply) {}
 
@@ -68,11 +87,12 @@ final class TransferRoutes {
     private void warmUp() {
         var json = SAMPLE_JSON.getBytes(UTF_8);
         var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
-        List<Outcome> outcomes = List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0)));
+        var results =
+                new Results("", List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0))), Map.of());
         var parse = new OldResends(parser, "", false, 0, AccountPatterns.NONE);
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            inJson(RequestRows.read(BodyType.JSON, json, Schema.TRANSFER, Declarations.NONE, parse), outcomes, "");
-            var _ = readXml(xml, RequestRows.of(parse), null).apply(outcomes);
+            inJson(RequestRows.read(BodyType.JSON, json, Schema.TRANSFER, Declarations.NONE, parse), results);
+            var _ = readXml(xml, RequestRows.of(parse), null).apply(results);
         }
     }
 
@@ -90,28 +110,47 @@ final class TransferRoutes {
                 parser, call.idPrefix(), names.mayHaveAny(), fieldNames.position(), patterns.in(service.rules()));
         if (call.body().type() == BodyType.XML) {
             var batch = RequestRows.of(resends);
-            var reply = readXml(
-                    call.body().take(),
-                    batch,
-                    wantsXml(call) ? null : outcomes -> inJson(batch, outcomes, call.idPrefix()));
+            var reply = readXml(call.body().take(), batch, wantsXml(call) ? null : results -> inJson(batch, results));
             return decide(call, resends, batch, reply);
         }
         var batch = RequestRows.read(call, declarations.of(fieldNames.json()), resends);
-        return decide(call, resends, batch, outcomes -> inJson(batch, outcomes, call.idPrefix()));
+        return decide(call, resends, batch, results -> inJson(batch, results));
     }
 
     private CompletionStage<Reply> decide(
-            Call call, OldResends resends, RequestRows<Transfer> batch, Function<List<Outcome>, Reply> reply) {
+            Call call, OldResends resends, RequestRows<Transfer> batch, Function<Results, Reply> reply) {
+        var patience = Patience.of(service, call);
         call.workers().onBadRows(batch.faults());
         var decided = resends.decide(call, service, batch, valid -> save(call, valid));
-        return call.after(decided.toCompletableFuture(), outcomes -> {
-            if (!outcomes.isEmpty()
-                    && outcomes.getFirst() instanceof Outcome.Refused(String cause)
-                    && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {
-                return refusal(cause);
-            }
-            return weighted(reply.apply(outcomes));
-        });
+        if (patience == null) {
+            return call.after(
+                    decided.toCompletableFuture(),
+                    outcomes -> answer(new Results(call.idPrefix(), outcomes, Map.of()), reply));
+        }
+        return decided.thenComposeAsync(
+                outcomes -> {
+                    var timeouts = outcomes.stream()
+                            .flatMap(each -> each instanceof Outcome.Decided(Row row) && row.timedOut()
+                                    ? Stream.of(row)
+                                    : Stream.empty())
+                            .toList();
+                    return timeouts.isEmpty()
+                            ? answer(new Results(call.idPrefix(), outcomes, Map.of()), reply)
+                                    .now()
+                            : patience.resolutionsOf(timeouts)
+                                    .thenApply(found -> answer(new Results(call.idPrefix(), outcomes, found), reply));
+                },
+                call.executor());
+    }
+
+    private Reply answer(Results results, Function<Results, Reply> reply) {
+        var outcomes = results.outcomes;
+        if (!outcomes.isEmpty()
+                && outcomes.getFirst() instanceof Outcome.Refused(String cause)
+                && outcomes.stream().allMatch(Outcome.Refused.class::isInstance)) {
+            return refusal(cause);
+        }
+        return weighted(reply.apply(results));
     }
 
     private Reply weighted(Reply reply) {
@@ -137,16 +176,18 @@ final class TransferRoutes {
         return weighted(last.reply);
     }
 
-    private static Reply inJson(RequestRows<Transfer> batch, List<Outcome> outcomes, String idPrefix) {
+    private static Reply inJson(RequestRows<Transfer> batch, Results results) {
+        var outcomes = results.outcomes;
         var answers = new ArrayList<Answer>(outcomes.size());
         for (int i = 0; i < outcomes.size(); i++) {
             var answer = OutcomeViews.answer(outcomes.get(i));
             // A row never changes, so one that is stored under another spelling of the id shows that.
             if (outcomes.get(i) instanceof Outcome.Decided(Row row)
                     && isUnderOtherId(batch.values().get(i), row)) {
-                answer = answer.withId(row.id().toString().substring(idPrefix.length()));
+                answer = answer.withId(row.id().toString().substring(results.idPrefix.length()));
             }
-            answers.add(answer);
+            var resolution = results.resolutionOf(outcomes.get(i));
+            answers.add(resolution == null ? answer : answer.and(CaseViews.resolution(results.idPrefix, resolution)));
         }
         return batch.reply(answers);
     }
@@ -161,18 +202,18 @@ final class TransferRoutes {
     }
 
     /** Adds the message's transactions to the batch, and returns the way to answer them: with a pacs.002, unless one for JSON is given. */
-    private Function<List<Outcome>, Reply> readXml(
-            byte[] message, RequestRows<Transfer> batch, @Nullable Function<List<Outcome>, Reply> inJson) {
+    private Function<Results, Reply> readXml(
+            byte[] message, RequestRows<Transfer> batch, @Nullable Function<Results, Reply> inJson) {
         var items = new ArrayList<Item>();
         var summary = Pacs008Reader.read(new ByteArrayInputStream(message), parser, item -> {
             items.add(item);
             batch.add(item);
         });
-        Function<List<Outcome>, Reply> inXml = outcomes -> {
+        Function<Results, Reply> inXml = results -> {
             var id = Pacs002Writer.newId();
             long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-            var statuses =
-                    batch.results(outcomes.stream().map(OutcomeViews::status).toList(), OutcomeViews::status);
+            var statuses = batch.results(
+                    results.outcomes.stream().map(results::statusOf).toList(), OutcomeViews::status);
             var out = new ByteArrayOutputStream();
             Pacs002Writer.write(
                     new Pacs002Writer.Report(id, nowMicros, summary.version(), items, summary.mismatches()),

@@ -5,11 +5,14 @@ import java.io.ByteArrayOutputStream;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Event;
 import ringwatch.pipeline.ingest.Outcome;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.iso.Pacs002Writer;
@@ -39,8 +42,15 @@ final class TransferStatusRoutes {
         }
         Supplier<RuntimeException> missing =
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id));
+        var patience = Patience.of(service, call);
+        Function<StoredTransfer, CompletionStage<TransferFile>> read =
+                stored -> call.read(service.fileOf(stored), missing, file -> file);
         return call.read(new TransferInPath(service, call).find(), missing, stored -> stored)
-                .thenCompose(stored -> call.read(service.fileOf(stored), missing, file -> reply(call, id, file)));
+                .thenCompose(read)
+                .thenCompose(file -> patience != null && file.isWaiting()
+                        ? patience.outlast(file).thenCompose(_ -> read.apply(file.stored()))
+                        : CompletableFuture.completedFuture(file))
+                .thenApply(file -> reply(call, id, file));
     }
 
     private Reply reply(Call call, String id, TransferFile file) {
@@ -57,8 +67,8 @@ final class TransferStatusRoutes {
                     Views.transfer(file.stored(), currency).write(json);
                     file.history()
                             .resolution()
-                            .ifPresent(entry -> Json.object(
-                                    json, "resolution", isBank ? CaseViews.deed(entry) : CaseViews.action(entry)));
+                            .ifPresent(entry ->
+                                    CaseViews.resolution(call.idPrefix(), entry).write(json));
                     views.deadline(file).write(json);
                     views.movement(file, !isBank).write(json);
                 })

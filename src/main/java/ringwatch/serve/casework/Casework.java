@@ -3,6 +3,7 @@ package ringwatch.serve.casework;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,11 +41,17 @@ public final class Casework {
     private final Readers readers;
     private final Inquiries inquiries;
     private final Front front;
+    private final Waits waits;
 
     public Casework(Readers readers, Inquiries inquiries, Front front) {
         this.readers = readers;
         this.inquiries = inquiries;
         this.front = front;
+        this.waits = new Waits(front.loop);
+    }
+
+    public Waits waits() {
+        return waits;
     }
 
     public Oversight oversight() {
@@ -181,6 +188,36 @@ public final class Casework {
                 cursor -> cursor.shard,
                 cursor -> new DueTransfers.Scan(cursor.source, cursor.after, wanted),
                 found(done)));
+    }
+
+    CompletableFuture<Read<OwnResolutions.Found<DueTransfers.Due>>> standingsOfDue(List<DueTransfers.Due> due) {
+        var ids = due.stream().map(DueTransfers.Due::id).distinct().toList();
+        return after(standings(ids), standings -> {
+            var unread = Set.copyOf(Standing.unread(ids, standings));
+            var left = due.stream().filter(each -> unread.contains(each.id())).toList();
+            return CompletableFuture.completedFuture(new Read.Found<>(new OwnResolutions.Found<>(standings, left)));
+        });
+    }
+
+    /** A part for each shard. */
+    CompletableFuture<Read<List<Timeouts.Part>>> timeoutsOf(
+            List<Integer> shards, Function<Integer, Timeouts.Scan> scan) {
+        return inquiries.asFarAsFollowed(
+                Ledger::index,
+                _ -> (_, reads, done) ->
+                        reads.<Integer, Timeouts.Part>askAll(shards, shard -> shard, scan::apply, found(done)));
+    }
+
+    /** Their checks must have ended. */
+    CompletableFuture<Read<OwnResolutions.Found<Timeouts.Timeout>>> standingsOfLate(List<Timeouts.Timeout> timeouts) {
+        return inquiries.asFarAsFollowed(
+                Timeouts.Known::of,
+                known -> (moment, reads, done) -> readers.lateChecks.standings(
+                        reads,
+                        timeouts,
+                        known,
+                        moment,
+                        standings -> done.accept(new Read.Found<>(new OwnResolutions.Found<>(standings, List.of())))));
     }
 
     /** The first release or rejection after a position, of one of a case's transfers, by someone other than the asker. */

@@ -3,37 +3,26 @@ package ringwatch.serve.casework;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
-import ringwatch.base.model.Event;
-import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
 import ringwatch.cluster.ledger.Aging;
-import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Stamps;
-import ringwatch.pipeline.ingest.Amendment;
-import ringwatch.pipeline.ingest.Author;
-import ringwatch.pipeline.ingest.Intake;
-import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.query.Read;
 
 /**
  * Resolves the transfers that have waited for longer than {@code hold_for}. It runs on the leader, by the time that the members agree
- * on, and saves ordinary actions under their preconditions. So a second leader, or an analyst at the same moment, does no harm.
+ * on, and saves them as {@link OwnResolutions}.
  *
  * <p>It stores nothing. One sweep follows what falls due, and a slower one goes over all that is older, again and again for as long as
  * any stays behind. Each pass goes as far as the decisions' dates are due, and then as far as the cluster's running time says
@@ -55,10 +44,6 @@ public final class Expiry {
 
     private static final int MAX_PER_BATCH = 1000;
 
-    /** The node's parts that it works through. */
-    public record Host(
-            Loop front, Ledger ledger, Intake intake, BooleanSupplier leads, Supplier<String> folderTokenHash) {}
-
     /** A place in one shard's part of a list. */
     static final class Cursor {
         final int shard;
@@ -75,7 +60,8 @@ public final class Expiry {
         }
     }
 
-    private final Host host;
+    private final OwnResolutions.Host host;
+    private final BooleanSupplier leads;
     private final Casework casework;
     private @Nullable Sweep fresh;
     private @Nullable Sweep backlog;
@@ -83,31 +69,33 @@ public final class Expiry {
     private long announcedBefore;
     private boolean isBusy;
 
-    public Expiry(Casework casework, Host host) {
+    public Expiry(Casework casework, OwnResolutions.Host host, BooleanSupplier leads) {
+        this.leads = leads;
         this.casework = casework;
         this.host = host;
     }
 
     public void tick() {
-        var rules = host.ledger.policy().rules();
+        var rules = host.ledger().policy().rules();
 
         if (rules.onExpiry().isEmpty()
-                || !host.leads.getAsBoolean()
-                || casework.expiryPause().lasts(host.ledger)) {
+                || !leads.getAsBoolean()
+                || casework.expiryPause().lasts(host.ledger())) {
             fresh = null;
             return;
         } else if (fresh == null || backlog == null || fresh.rules.version() != rules.version()) {
-            fresh = new Sweep(rules, host.ledger.aging().progressAtAge(rules.holdForMicros() + OVERLAP_MICROS), false);
+            fresh = new Sweep(
+                    rules, host.ledger().aging().progressAtAge(rules.holdForMicros() + OVERLAP_MICROS), false);
             backlog = new Sweep(rules, new Aging.Progress(0, 0, 0), true);
         }
-        if (!host.ledger.owed().hasUndecidedThrough(announcedBefore)) {
+        if (!host.ledger().owed().hasUndecidedThrough(announcedBefore)) {
             decidedThrough = announcedBefore;
-            announcedBefore = host.ledger.announcedThrough();
+            announcedBefore = host.ledger().announcedThrough();
         }
         var next = fresh.dueNanos - backlog.dueNanos <= 0 ? fresh : backlog;
-        var clocks = host.ledger.stamps().standing();
+        var clocks = host.ledger().stamps().standing();
         boolean isAgreed = clocks.refusal() == null || clocks.refusal() == Stamps.Refusal.AHEAD;
-        if (!isBusy && isAgreed && host.front.nowNanos() - next.dueNanos >= 0) {
+        if (!isBusy && isAgreed && host.front().nowNanos() - next.dueNanos >= 0) {
             isBusy = true;
             var _ = next.step(clocks.timeMicros())
                     .whenCompleteAsync(
@@ -119,7 +107,7 @@ public final class Expiry {
                                     next.onFailed(failure);
                                 }
                             },
-                            host.front);
+                            host.front());
         }
     }
 
@@ -128,7 +116,7 @@ public final class Expiry {
         private final Action.Verb verb;
         private final boolean goesBack;
         private final List<Cursor> cursors = new ArrayList<>();
-        private long dueNanos = host.front.nowNanos();
+        private long dueNanos = host.front().nowNanos();
         private long beganNanos = dueNanos;
         private boolean goesByDates = true;
 
@@ -136,7 +124,7 @@ public final class Expiry {
             this.rules = rules;
             this.verb = rules.onExpiry().orElseThrow();
             this.goesBack = goesBack;
-            for (int shard = 0; shard < host.ledger.placement().copies().size(); shard++) {
+            for (int shard = 0; shard < host.ledger().placement().copies().size(); shard++) {
                 cursors.add(new Cursor(shard, DueTransfers.Source.TIMEOUTS, from.rows()));
                 if (verb == Action.Verb.REJECT) {
                     cursors.add(new Cursor(shard, DueTransfers.Source.ALERTED, from.position()));
@@ -150,7 +138,7 @@ public final class Expiry {
                     goesByDates ? nowMicros - rules.holdForMicros() : Long.MAX_VALUE,
                     goesByDates
                             ? decidedThrough
-                            : host.ledger
+                            : host.ledger()
                                     .aging()
                                     .progressAtAge(rules.holdForMicros())
                                     .position(),
@@ -162,101 +150,24 @@ public final class Expiry {
                         var due = parts.stream()
                                 .flatMap(part -> part.items().stream())
                                 .toList();
-                        var step = new Step(nowMicros);
-                        return new Halving<>(
-                                        step::tryOnce, (DueTransfers.Due item) -> step.staying.add(item.position()))
-                                .save(due)
-                                .thenApply(_ -> step.hasFailed || moveOn(parts, step.staying));
+                        var round = new OwnResolutions<>(
+                                host,
+                                rules,
+                                DueTransfers.Due::position,
+                                casework::standingsOfDue,
+                                standing ->
+                                        ResolutionRules.forExpiry(rules, casework.expiryPause(), nowMicros, standing));
+                        return round.resolve(due).thenApply(isDone -> !isDone || moveOn(parts, round::stays));
                     },
                     () -> true);
         }
 
-        /** Resolves what one scan has found. */
-        private final class Step {
-            private final long nowMicros;
-            private final Set<Long> staying = new HashSet<>();
-            private boolean hasFailed;
-
-            Step(long nowMicros) {
-                this.nowMicros = nowMicros;
-            }
-
-            /** Gives those that must be judged again. */
-            CompletionStage<List<DueTransfers.Due>> tryOnce(List<DueTransfers.Due> due) {
-                var ids = due.stream().map(DueTransfers.Due::id).distinct().toList();
-                return hasFailed
-                        ? completedFuture(List.of())
-                        : ifFound(
-                                casework.standings(ids),
-                                standings -> {
-                                    var unread = Set.copyOf(Standing.unread(ids, standings));
-                                    return resolve(due, standings)
-                                            .thenApply(left -> Stream.concat(
-                                                            left.stream(),
-                                                            due.stream().filter(item -> unread.contains(item.id())))
-                                                    .toList());
-                                },
-                                this::fail);
-            }
-
-            private CompletionStage<List<DueTransfers.Due>> resolve(
-                    List<DueTransfers.Due> due, List<Standing> standings) {
-                if (host.ledger.policy().rules().version() != rules.version()) {
-                    return completedFuture(fail());
-                }
-                var byPosition = due.stream().collect(Collectors.toMap(DueTransfers.Due::position, item -> item));
-                var offered = new ArrayList<DueTransfers.Due>();
-                var events = new ArrayList<Event>();
-                var preconditions = new ArrayList<>(
-                        List.of(Precondition.at(host.ledger.lastPosition(), new Precondition.Thing.AllRules())));
-                for (var standing : standings) {
-                    var item = byPosition.get(standing.file().position());
-                    if (item == null) {
-                        continue; // Its id has gone to a later transfer.
-                    }
-                    if (ResolutionRules.forExpiry(rules, nowMicros, standing) instanceof Ruling.Allowed(var action)) {
-                        offered.add(item);
-                        events.add(new Event.Acted(action));
-                        preconditions.add(standing.precondition(verb));
-                    } else if (standing.file().isWaiting()) {
-                        staying.add(item.position());
-                    }
-                }
-                return events.isEmpty()
-                        ? completedFuture(List.of())
-                        : save(offered, events, Precondition.allOf(preconditions));
-            }
-
-            /** No alert speaks against a rejection. */
-            private CompletionStage<List<DueTransfers.Due>> save(
-                    List<DueTransfers.Due> offered, List<Event> events, Precondition read) {
-                var author = new Author(host.folderTokenHash.get(), host.front.nowNanos(), () -> true);
-                return host.intake
-                        .save(new Amendment(
-                                events,
-                                author,
-                                verb == Action.Verb.RELEASE ? read : read.without(Precondition.Thing.Alerts.class)))
-                        .thenApplyAsync(
-                                receipt -> switch (receipt) {
-                                    case Receipt.Stored _ -> List.of();
-                                    case Receipt.Outdated _, Receipt.TooLarge _ -> offered;
-                                    default -> fail();
-                                },
-                                host.front);
-            }
-
-            private List<DueTransfers.Due> fail() {
-                hasFailed = true;
-                return List.of();
-            }
-        }
-
-        private boolean moveOn(List<DueTransfers.Part> parts, Set<Long> staying) {
+        private boolean moveOn(List<DueTransfers.Part> parts, Predicate<DueTransfers.Due> stays) {
             for (int i = 0; i < parts.size(); i++) {
                 var cursor = cursors.get(i);
                 cursor.after = parts.get(i).through();
                 parts.get(i).items().stream()
-                        .filter(item -> staying.contains(item.position()))
+                        .filter(stays)
                         .forEach(item -> cursor.againAfter = Math.min(cursor.againAfter, item.key() - 1));
             }
             return parts.stream().anyMatch(DueTransfers.Part::hasMore);
@@ -265,11 +176,11 @@ public final class Expiry {
         /** To halt would not help, since the next leader would do the same. */
         void onFailed(Throwable cause) {
             LOG.error("Holds could not be expired. It will be tried again", cause);
-            dueNanos = host.front.nowNanos() + BACKLOG_PAUSE_NANOS;
+            dueNanos = host.front().nowNanos() + BACKLOG_PAUSE_NANOS;
         }
 
         void onStepped(boolean hasMore) {
-            long now = host.front.nowNanos();
+            long now = host.front().nowNanos();
             boolean goesOn = hasMore || goesByDates;
             if (!hasMore) {
                 goesByDates = !goesByDates;
@@ -292,7 +203,7 @@ public final class Expiry {
                     read -> read instanceof Read.Found<T>(T value)
                             ? next.apply(value)
                             : completedFuture(otherwise.get()),
-                    host.front);
+                    host.front());
         }
     }
 }

@@ -22,6 +22,11 @@ public record ExpiryPause(long restoredThrough) {
                         : forks.getLast().positions());
     }
 
+    /** Such a transfer is never released for its late check. */
+    boolean brought(long position) {
+        return position <= restoredThrough;
+    }
+
     /** On the front loop. The rule has been set since just if to unset it would undo a change. */
     boolean lasts(Ledger ledger) {
         var unset = new Event.RulesChanged(Rules.DEFAULT, List.of(Rules.Field.ON_EXPIRY));

@@ -12,6 +12,7 @@ public final class Readers {
     final CaseQueue cases;
     final Standings standings;
     final TimeoutQueue timeouts;
+    final Timeouts lateChecks;
     final Resolutions resolutions;
     final Neighbours neighbours;
     final Exhibits exhibits;
@@ -28,6 +29,7 @@ public final class Readers {
         citingCases = new CitingCases(archive);
         standings = new Standings(archive, citingCases);
         timeouts = new TimeoutQueue(archive, standings, holdings);
+        lateChecks = new Timeouts(archive, standings);
         resolutions = new Resolutions(archive, citingCases);
         neighbours = new Neighbours(archive, edges);
         tracer = new Tracer(archive, edges);
@@ -47,6 +49,7 @@ public final class Readers {
         cases.serve(answers);
         citingCases.serve(answers);
         timeouts.serve(answers);
+        lateChecks.serve(answers);
         resolutions.serve(answers);
         neighbours.serve(answers);
         gradings.serve(answers);

@@ -68,30 +68,45 @@ public final class ResolutionRules {
                 : new Ruling.Spared(Cause.CHANGED_SINCE);
     }
 
-    /** For a transfer whose time is up. Nobody has looked at it, so it is paid only if nothing at all speaks against that. */
-    static Ruling forExpiry(Rules rules, long nowMicros, Standing standing) {
-        var transfer = standing.file().transfer();
+    /** For a timeout whose checks have ended. Nobody has looked at it, so it is paid only if nothing at all speaks against that. */
+    static Ruling forLateCheck(Rules rules, long nowMicros, Standing standing) {
+        var why = "Its checks ended late, and would have approved it";
+        return unattended(rules, own(Action.Verb.RELEASE, Signature.LATE_CHECK, why, nowMicros, standing), standing);
+    }
+
+    /** For a transfer whose time is up. What {@link #forLateCheck} releases, or will if its checks find nothing, does not expire. */
+    static Ruling forExpiry(Rules rules, ExpiryPause restore, long nowMicros, Standing standing) {
+        var file = standing.file();
+        if (!file.isWaiting()) {
+            return new Ruling.Spared(Cause.NOT_WAITING);
+        }
+        var row = requireNonNull(file.stored().row());
+        if (row.decidedAtMicros() > nowMicros - rules.holdForMicros()) {
+            return new Ruling.Refused("its time is not up");
+        } else if (rules.releasesCleanTimeouts()
+                && row.timedOut()
+                && !restore.brought(file.position())
+                && forLateCheck(rules, nowMicros, standing.asIfChecked()) instanceof Ruling.Allowed) {
+            return forLateCheck(rules, nowMicros, standing);
+        }
         var why = "Unresolved after " + RuleValues.window(rules.holdForMicros());
-        var wish = new Action(
-                Action.Target.TRANSFER,
-                transfer.id(),
-                rules.onExpiry().orElseThrow(),
-                Signature.EXPIRY,
-                nowMicros,
-                why,
-                0,
-                0);
+        return unattended(
+                rules, own(rules.onExpiry().orElseThrow(), Signature.EXPIRY, why, nowMicros, standing), standing);
+    }
+
+    private static Ruling unattended(Rules rules, Action wish, Standing standing) {
         if (!standing.file().isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
-        } else if (requireNonNull(standing.file().stored().row()).decidedAtMicros()
-                > nowMicros - rules.holdForMicros()) {
-            return new Ruling.Refused("its time is not up");
         } else if (wish.verb() == Action.Verb.REJECT) {
             return allow(wish, standing);
-        } else if (rules.needsApprovalToRelease(transfer.amountMinor())) {
+        } else if (rules.needsApprovalToRelease(standing.file().transfer().amountMinor())) {
             return new Ruling.Refused("it needs a second approval");
         }
         return standing.isUndisputed() ? allow(wish, standing) : new Ruling.Spared(Cause.CHANGED_SINCE);
+    }
+
+    private static Action own(Action.Verb verb, String by, String why, long nowMicros, Standing standing) {
+        return new Action(Action.Target.TRANSFER, standing.file().transfer().id(), verb, by, nowMicros, why, 0, 0);
     }
 
     /**

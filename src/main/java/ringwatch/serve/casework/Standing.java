@@ -161,6 +161,12 @@ public record Standing(
         return requests.stream().anyMatch(entry -> entry.status() == Approvals.Status.WAITING && isForRelease(entry));
     }
 
+    /** As it would be if its check ended now. */
+    Standing asIfChecked() {
+        var lasting = objections.stream().filter(objection -> objection.ground != Ground.STILL_CHECKING);
+        return new Standing(file, cases, requests, flags, around, lasting.toList(), read, format);
+    }
+
     /** Whether it may be paid without anybody reading its file. */
     boolean isClean() {
         return file.unwatchedFindings().isEmpty() && isUndisputed();

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,9 +47,20 @@ final class Standings {
 
     /** The files were read after {@code checked} was. */
     void read(Reads reads, List<TransferFile> files, Checked checked, Moment moment, Consumer<List<Standing>> done) {
+        read(reads, files, _ -> true, checked, moment, done);
+    }
+
+    /** The same for a caller who knows that no case cites some of them. */
+    void read(
+            Reads reads,
+            List<TransferFile> files,
+            Predicate<TransferFile> mayBeCited,
+            Checked checked,
+            Moment moment,
+            Consumer<List<Standing>> done) {
         citingCases.find(
                 reads,
-                asCited(files),
+                asCited(files.stream().filter(mayBeCited).toList()),
                 moment.alerts(),
                 found -> new Reading(reads, files, checked, moment).finish(found, done));
     }

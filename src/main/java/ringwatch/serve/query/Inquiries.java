@@ -70,17 +70,24 @@ public final class Inquiries {
 
     /** With something more that the ledger has at that moment. */
     public <L, T> CompletableFuture<Read<T>> ofShards(Function<Ledger, L> look, Function<L, OfShards<T>> queryOf) {
-        return start((job, done) -> afterBarrier(done, () -> {
-            var query = queryOf.apply(look.apply(ledger));
-            var moment = new Moment(
-                    ledger.lastPosition(),
-                    ledger.announcedThrough(),
-                    ledger.owed().rows(),
-                    ledger.owed().hasTimeoutAbove(ledger.announcedThrough()),
-                    ledger.owed().alerts(),
-                    ledger.policy().cutoff());
-            router.run(job.asOf(ledger.index()), reads -> query.run(moment, reads, done));
-        }));
+        return start((job, done) -> afterBarrier(done, () -> run(job, queryOf.apply(look.apply(ledger)), done)));
+    }
+
+    /** The same with no barrier, so it may be stale. It is for what is saved under a precondition, and shown to nobody. */
+    public <L, T> CompletableFuture<Read<T>> asFarAsFollowed(
+            Function<Ledger, L> look, Function<L, OfShards<T>> queryOf) {
+        return start((job, done) -> run(job, queryOf.apply(look.apply(ledger)), done));
+    }
+
+    private <T> void run(Job job, OfShards<T> query, Consumer<Read<T>> done) {
+        var moment = new Moment(
+                ledger.lastPosition(),
+                ledger.announcedThrough(),
+                ledger.owed().rows(),
+                ledger.owed().hasTimeoutAbove(ledger.announcedThrough()),
+                ledger.owed().alerts(),
+                ledger.policy().cutoff());
+        router.run(job.asOf(ledger.index()), reads -> query.run(moment, reads, done));
     }
 
     /** For a query that starts now and may answer in part: whether it should answer with what it has, lest it be given up. */

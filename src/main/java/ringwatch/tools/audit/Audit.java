@@ -69,6 +69,7 @@ final class Audit {
         findings.addAll(rows.findings(records).toList());
         findings.addAll(alerts.findings(records, rows, totals, forgotten).toList());
         findings.addAll(List.of(lateness.finding(), cases.finding(!forgotten.any()), agreement(contents)));
+        findings.add(ReleaseAudit.finding(records, rules, alerts::reasonsOf, effort));
         findings.addAll(secondJudgement
                 .findings(List.copyOf(nodes.values()), rules, alerts::reasonsOf, totals.settled())
                 .toList());

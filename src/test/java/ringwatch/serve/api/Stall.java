@@ -2,8 +2,10 @@ package ringwatch.serve.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import ringwatch.base.loop.Deadline;
 import ringwatch.tools.cli.LocalCluster;
 
@@ -11,21 +13,18 @@ import ringwatch.tools.cli.LocalCluster;
 final class Stall {
     private Stall() {}
 
-    /** The request comes just after the stall has begun, before its node can know. Their late checks have ended when this returns. */
+    /** The request comes just after the stall has begun, before its node can know. Their late checks have ended when this returns, and have released none. */
     static void timeOut(LocalCluster cluster, String... transfers) throws Exception {
         var sender = Caller.adminAt(cluster, 0);
-        sender.get("/v1/committed").ok();
-        for (int node = 2; node < 5; node++) {
-            cluster.freeze(node);
+        if (sender.get("/v1/rules").ok().get("release_clean_timeouts").asBoolean()) {
+            sender.overwrite("/v1/rules", "{'release_clean_timeouts':false}").ok();
         }
-        var answer =
-                CompletableFuture.supplyAsync(() -> sender.once().submitLines(transfers), Thread::startVirtualThread);
-        Thread.sleep(Deadline.LONGEST.plusMillis(500));
-        for (int node = 2; node < 5; node++) {
-            cluster.thaw(node);
-        }
-        var lines = answer.join().lines();
-        awaitItsEnd(cluster);
+        var lines = around(
+                        cluster,
+                        Deadline.LONGEST.plusMillis(500),
+                        List.of(() -> sender.once().submitLines(transfers)))
+                .getFirst()
+                .lines();
         cluster.awaitChecks();
         assertThat(lines)
                 .extracting(line -> sender.get("/v1/transfers/" + line.get("id").asString())
@@ -35,6 +34,25 @@ final class Stall {
                         .map(reason -> reason.asString())
                         .toList())
                 .allSatisfy((List<String> reasons) -> assertThat(reasons).contains("timeout"));
+    }
+
+    /** Makes the calls, all to node 0 or 1, in one stall. */
+    static List<Caller.Got> around(LocalCluster cluster, Duration length, List<Supplier<Caller.Got>> calls)
+            throws Exception {
+        Caller.adminAt(cluster, 0).get("/v1/committed").ok();
+        for (int node = 2; node < 5; node++) {
+            cluster.freeze(node);
+        }
+        var answers = calls.stream()
+                .map(call -> CompletableFuture.supplyAsync(call, Thread::startVirtualThread))
+                .toList();
+        Thread.sleep(length);
+        for (int node = 2; node < 5; node++) {
+            cluster.thaw(node);
+        }
+        var got = answers.stream().map(CompletableFuture::join).toList();
+        awaitItsEnd(cluster);
+        return got;
     }
 
     static void awaitItsEnd(LocalCluster cluster) throws InterruptedException {

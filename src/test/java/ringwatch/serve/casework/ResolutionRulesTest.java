@@ -52,7 +52,8 @@ class ResolutionRulesTest {
         var rules = Rules.DEFAULT.with(Rules.Field.HOLD_FOR, 1).with(Rules.Field.ON_EXPIRY, 1);
         var weak = office.weakRing(office.timeout("leg"));
         var opened = office.open(weak);
-        Supplier<Ruling> expiry = () -> ResolutionRules.forExpiry(rules, 10, standing(weak.transfer()));
+        Supplier<Ruling> expiry =
+                () -> ResolutionRules.forExpiry(rules, new ExpiryPause(0), 10, standing(weak.transfer()));
         assertThat(expiry.get()).isInstanceOf(Ruling.Spared.class);
 
         office.act(Target.CASE, opened, Verb.CONFIRM);
@@ -287,7 +288,8 @@ class ResolutionRulesTest {
         var ids = List.of(office.timeout("to", "A", "NOTED"), office.timeout("from", "NOTED", "B"));
 
         for (var id : ids) {
-            assertThat(ResolutionRules.forExpiry(rules, 10, standing(id))).isInstanceOf(Ruling.Spared.class);
+            assertThat(ResolutionRules.forExpiry(rules, new ExpiryPause(0), 10, standing(id)))
+                    .isInstanceOf(Ruling.Spared.class);
             assertThat(ResolutionRules.forCleanTimeout(wish(id, Verb.RELEASE), page(), standing(id)))
                     .isInstanceOf(Ruling.Spared.class);
             assertThat(one(id, Verb.RELEASE, Viewpoint.blind("ben"), 0)).isInstanceOf(Ruling.Refused.class);

@@ -71,6 +71,15 @@ final class AuditTest {
     }
 
     @Test
+    void aLateCheckThatReleasesWhatItMustNotFails() throws IOException {
+        List.of(1, 5, 5).forEach(records::releaseLate);
+        assertFails(
+                "T1 was released, and is no timeout",
+                "T5 was released despite its alert for high_risk_flow",
+                "T5 was resolved twice");
+    }
+
+    @Test
     void aNodeWithItsOwnOrderFails() throws IOException {
         records.rowsOfLastNode = records.rows.reversed();
         assertFails("shows other decisions");

@@ -22,6 +22,7 @@ final class CannedRecords {
     final List<ObjectNode> rows = new ArrayList<>();
     final List<ObjectNode> alerts = new ArrayList<>();
     final List<ObjectNode> cases = new ArrayList<>();
+    final List<ObjectNode> resolutions = new ArrayList<>();
     final Map<String, ObjectNode> transfers = new HashMap<>();
     final ObjectNode totals =
             JSON.valueToTree(Map.of("live_transfers", 5, "decisions", 5, "alerts", 3, "owed_checks", 0));
@@ -74,6 +75,7 @@ final class CannedRecords {
             case "/v1/committed" -> Map.of("announced_through", announcedThrough);
             case "/v1/decisions" -> page(request, node == 4 ? rowsOfLastNode : rows);
             case "/v1/alerts" -> page(request, alerts);
+            case "/v1/resolutions" -> page(request, resolutions);
             case "/v1/cases" -> page(request, cases);
             case String path
             when path.startsWith("/v1/cases/") ->
@@ -84,6 +86,13 @@ final class CannedRecords {
             default -> transfers.get(request.path().substring("/v1/transfers/".length()));
         };
         request.response().setStatusCode(body == null ? 404 : 200).end(JSON.writeValueAsString(body));
+    }
+
+    void releaseLate(int position) {
+        resolutions.add(JSON.createObjectNode()
+                .put("id", "T" + position)
+                .put("transfer_position", position)
+                .put("by", "late_check"));
     }
 
     /** Approved at so many seconds after the others. */
