@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param repeatable whether it is harmless to send it again when it may already have taken effect
  * @param token null for the client's own
  * @param position its {@link #POSITION_HEADER}, or null to leave that to the client
+ * @param bank its {@link #BANK_HEADER}, or null for the client's own, if that has one
+ * @param waitSeconds how long its answer may wait for a resolution
  */
 public record Call(
         HttpMethod method,
@@ -24,13 +26,18 @@ public record Call(
         byte[] body,
         boolean repeatable,
         @Nullable String token,
-        @Nullable Long position) {
+        @Nullable Long position,
+        @Nullable String bank,
+        int waitSeconds) {
     public static final String JSON = "application/json";
     public static final String NDJSON = "application/x-ndjson";
     public static final String XML = "application/xml";
 
     /** In an answer, the position that it is as of. A change that has it undoes nothing above that position. */
     public static final String POSITION_HEADER = "Ringwatch-Position";
+
+    /** The bank that a switch's token acts as, percent-encoded. */
+    public static final String BANK_HEADER = "Ringwatch-Bank";
 
     /** In a strained node's answers to transfers: how many it wants, from 1 to 99, for each hundred that a node with room gets. */
     public static final String WEIGHT_HEADER = "Ringwatch-Weight";
@@ -49,12 +56,22 @@ public record Call(
     }
 
     public Call(HttpMethod method, String path, @Nullable String contentType, byte[] body, boolean repeatable) {
-        this(method, path, contentType, body, repeatable, null, null);
+        this(method, path, contentType, body, repeatable, null, null, null, 0);
     }
 
     /** The same call with another token, for a gateway that sends for many banks over the same connections. */
     public Call as(String otherToken) {
-        return new Call(method, path, contentType, body, repeatable, otherToken, position);
+        return new Call(method, path, contentType, body, repeatable, otherToken, position, bank, waitSeconds);
+    }
+
+    /** The same call as one of the banks, for a token of the role {@code switch}. */
+    public Call forBank(String name) {
+        return new Call(method, path, contentType, body, repeatable, token, position, name, waitSeconds);
+    }
+
+    /** The same submission or read of a transfer, whose answer waits up to so many seconds, and 10 at most, for a resolution. */
+    public Call waiting(int seconds) {
+        return new Call(method, path, contentType, body, repeatable, token, position, bank, seconds);
     }
 
     /** The same change, worked out from what an answer showed. It gets 412 if it would undo anything that came after that answer. */
@@ -63,7 +80,7 @@ public record Call(
     }
 
     Call at(long seenThrough) {
-        return new Call(method, path, contentType, body, repeatable, token, seenThrough);
+        return new Call(method, path, contentType, body, repeatable, token, seenThrough, bank, waitSeconds);
     }
 
     /** Why no node would take it, if so. The words never quote a token. */
@@ -134,7 +151,7 @@ public record Call(
 
     /** The same call, for a route that answers a second copy as it did the first. */
     public Call asRepeatable() {
-        return new Call(method, path, contentType, body, true, token, position);
+        return new Call(method, path, contentType, body, true, token, position, bank, waitSeconds);
     }
 
     /** Percent-encodes an id or a cursor, for a path or a query. */

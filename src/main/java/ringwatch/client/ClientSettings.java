@@ -18,8 +18,15 @@ import ringwatch.base.model.Member;
  * @param authority the PEM certificate to trust, for {@code https} nodes
  * @param threads each has its own connection to each node
  * @param retryFor how long after its start a call is still sent again; zero to send each call once, but for a change that first has to learn its position
+ * @param bank that a switch's token acts as, in each call that names none
  */
-public record ClientSettings(List<URI> nodes, String token, Optional<Path> authority, int threads, Duration retryFor) {
+public record ClientSettings(
+        List<URI> nodes,
+        String token,
+        Optional<Path> authority,
+        int threads,
+        Duration retryFor,
+        Optional<String> bank) {
     private static final Duration DEFAULT_RETRY_FOR = Duration.ofMinutes(2);
     private static final int MAX_PORT = 65_535;
 
@@ -29,6 +36,10 @@ public record ClientSettings(List<URI> nodes, String token, Optional<Path> autho
         }
         nodes.forEach(ClientSettings::addressOf);
         token = token.strip();
+    }
+
+    public ClientSettings(List<URI> nodes, String token, Optional<Path> authority, int threads, Duration retryFor) {
+        this(nodes, token, authority, threads, retryFor, Optional.empty());
     }
 
     public ClientSettings(List<URI> nodes, String token, Optional<Path> authority) {
@@ -64,18 +75,22 @@ public record ClientSettings(List<URI> nodes, String token, Optional<Path> autho
     }
 
     public ClientSettings withNodes(List<URI> nodes) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
     }
 
     public ClientSettings withToken(String token) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
+    }
+
+    public ClientSettings withBank(String name) {
+        return new ClientSettings(nodes, token, authority, threads, retryFor, Optional.of(name));
     }
 
     public ClientSettings withThreads(int threads) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
     }
 
     public ClientSettings withRetryFor(Duration retryFor) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
     }
 }

@@ -333,6 +333,12 @@ final class Link {
             if (call.position() != null) {
                 stream.putHeader(Call.POSITION_HEADER, call.position().toString());
             }
+            if (call.bank() != null) {
+                stream.putHeader(Call.BANK_HEADER, Call.encode(call.bank()));
+            }
+            if (call.waitSeconds() > 0) {
+                stream.putHeader("Prefer", "wait=" + call.waitSeconds());
+            }
             if (call.contentType() != null) {
                 stream.putHeader(HttpHeaders.CONTENT_TYPE, call.contentType());
             }

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,10 @@ public final class RingwatchClient implements AutoCloseable {
         return call.lacksPosition() ? openCalls.start(() -> positions.send(call)) : call(call, System.nanoTime());
     }
 
-    private CompletableFuture<Reply> call(Call call, long startNanos) {
+    private CompletableFuture<Reply> call(Call given, long startNanos) {
+        var call = given.bank() == null && settings.bank().isPresent()
+                ? given.forBank(settings.bank().get())
+                : given;
         var fault = call.fault(settings.token());
         if (fault.isPresent()) {
             return CompletableFuture.failedFuture(new CallFailed("The call was not sent, because " + fault.get()));
@@ -119,7 +123,12 @@ public final class RingwatchClient implements AutoCloseable {
      * can have saved it.
      */
     public CompletableFuture<Reply> submitLines(List<byte[]> transfers) {
-        return openCalls.start(new Rounds(transfers)::start);
+        return submitLines(transfers, UnaryOperator.identity());
+    }
+
+    /** The same, with each request changed first, as by {@link Call#forBank} or {@link Call#waiting}. */
+    public CompletableFuture<Reply> submitLines(List<byte[]> transfers, UnaryOperator<Call> change) {
+        return openCalls.start(new Rounds(transfers, change)::start);
     }
 
     public CompletableFuture<Reply> transfer(String id) {
@@ -173,6 +182,7 @@ public final class RingwatchClient implements AutoCloseable {
 
         private final CompletableFuture<Reply> result = new CompletableFuture<>();
         private final List<byte[]> transfers;
+        private final UnaryOperator<Call> change;
         private final List<String> answers;
         private final List<Long> unsavedNanos;
         private final List<Integer> open;
@@ -184,7 +194,8 @@ public final class RingwatchClient implements AutoCloseable {
         private int refusals;
         private int retries;
 
-        Rounds(List<byte[]> transfers) {
+        Rounds(List<byte[]> transfers, UnaryOperator<Call> change) {
+            this.change = change;
             this.transfers = List.copyOf(transfers);
             answers = new ArrayList<>(Collections.nCopies(transfers.size(), ""));
             unsavedNanos = new ArrayList<>(Collections.nCopies(transfers.size(), 0L));
@@ -201,7 +212,7 @@ public final class RingwatchClient implements AutoCloseable {
                 return;
             }
             var body = ndjson(open.stream().map(transfers::get).toList());
-            var sent = call(Call.transfers(Call.NDJSON, body), startNanos);
+            var sent = call(change.apply(Call.transfers(Call.NDJSON, body)), startNanos);
             var _ = result.whenComplete((_, _) -> sent.cancel(false));
             var _ = sent.whenComplete((reply, failure) -> {
                 try {

@@ -44,13 +44,19 @@ public record Fingerprint(
     }
 
     /**
-     * What a status may find a payment by. Both digests are long ones, in its bank's id space, or 0 if it lacks their ids.
+     * What a status may find a payment by. The digests are long ones, in its bank's id space, or 0 if it lacks their ids.
      *
      * @param bulk of the id of the message that it first came in
      * @param createdSeconds that message's {@code CreDtTm}, which tells it from another with its id
      * @param instruction of its {@code InstrId} and {@code EndToEndId}
+     * @param messageId as it was written, for a later report of its status. Null if no report could have it, as is the next
      */
-    public record Origin(long bulk, long createdSeconds, long instruction) {}
+    public record Origin(
+            long bulk,
+            long createdSeconds,
+            long instruction,
+            @Nullable String messageId,
+            @Nullable String endToEndId) {}
 
     public Fingerprint(Kind kind, long key, long message, long numbering, int offsetMicros, long txId) {
         this(kind, key, message, numbering, offsetMicros, txId, null);

@@ -20,7 +20,15 @@ public record Grant(
     public enum Role {
         BANK,
         ANALYST,
-        ADMIN
+        ADMIN,
+        /** It acts as whichever bank a request names. */
+        @Since(6)
+        SWITCH;
+
+        /** Whether its holder works for the hub, and so sees all banks' transfers, and who did what. */
+        public boolean isStaff() {
+            return this == ANALYST || this == ADMIN;
+        }
     }
 
     public Grant(String tokenHash, String name, Role role) {
@@ -41,6 +49,11 @@ public record Grant(
 
     public Grant named(String other) {
         return new Grant(tokenHash, other, role, disabled, expiresMicros, isSession);
+    }
+
+    /** The rights of a switch's token in a request for one bank. */
+    public Grant actingAs(String bank) {
+        return new Grant(tokenHash, bank, Role.BANK, disabled, expiresMicros, isSession);
     }
 
     /** What an operator lists and revokes it by. */

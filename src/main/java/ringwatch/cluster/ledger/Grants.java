@@ -46,7 +46,7 @@ final class Grants {
     }
 
     boolean isOfBank(Signature signature) {
-        return behind(signature).anyMatch(grant -> grant.role() == Grant.Role.BANK);
+        return behind(signature).anyMatch(grant -> !grant.role().isStaff());
     }
 
     private Stream<Grant> behind(Signature signature) {

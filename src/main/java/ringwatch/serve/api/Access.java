@@ -6,7 +6,10 @@ import ringwatch.base.model.Grant.Role;
 enum Access {
     /** Needs no token. */
     ANYONE,
+    /** But a switch must name a bank, and then counts as that. */
     ANY_TOKEN,
+    /** A switch too. */
+    ANY_TOKEN_AS_IT_IS,
     BANK,
     ANALYST,
     /** Likewise, but a node that is out of touch lets the call through with no caller, if the token was good when it last knew. */
@@ -15,9 +18,10 @@ enum Access {
 
     boolean admits(Role role) {
         return switch (this) {
-            case ANYONE, ANY_TOKEN -> true;
-            case BANK -> role != Role.ANALYST;
-            case ANALYST, ANALYST_AS_LAST_KNOWN -> role != Role.BANK;
+            case ANYONE, ANY_TOKEN_AS_IT_IS -> true;
+            case ANY_TOKEN -> role != Role.SWITCH;
+            case BANK -> role == Role.BANK || role == Role.ADMIN;
+            case ANALYST, ANALYST_AS_LAST_KNOWN -> role.isStaff();
             case ADMIN -> role == Role.ADMIN;
         };
     }

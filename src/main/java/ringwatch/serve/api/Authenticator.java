@@ -14,6 +14,8 @@ import ringwatch.serve.query.Read;
 final class Authenticator {
     private static final String SCHEME = "Bearer ";
 
+    final NamedBanks banks;
+
     private final Service service;
 
     /** A query that is running may be older than the token of one who has just missed. */
@@ -21,6 +23,7 @@ final class Authenticator {
 
     Authenticator(Service service) {
         this.service = service;
+        this.banks = new NamedBanks(service);
     }
 
     static String tokenHash(@Nullable String authorization) {

@@ -1,5 +1,8 @@
 package ringwatch.serve.api;
 
+import static ringwatch.client.Call.BANK_HEADER;
+
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +25,28 @@ final class Bearer {
     }
 
     /** The token is trusted from now on, even if it may not make this call. */
+    void trust(Grant token) {
+        trustedTokenHash = token.tokenHash();
+    }
+
     void admit(Grant grant, Routes.Route route) {
-        trustedTokenHash = grant.tokenHash();
         if (!route.access().admits(grant.role())) {
+            var unless = grant.role() == Grant.Role.SWITCH && route.access().admits(Grant.Role.BANK)
+                    ? " without the header " + BANK_HEADER
+                    : "";
             var role = grant.role().name().toLowerCase(Locale.ROOT);
             throw new Problem(
-                    403, "Authorization: the role " + role + " may not " + route.method() + " " + route.template());
+                    403,
+                    "Authorization: the role " + role + " may not " + route.method() + " " + route.template() + unless);
+        }
+    }
+
+    /** Once {@link NamedBanks} has looked. */
+    void requireBank(String bank, Read<List<String>> banks) {
+        if (banks instanceof Read.Unavailable<List<String>>(String cause)) {
+            throw notNow.apply(cause);
+        } else if (!authenticator.banks.isKnown(bank)) {
+            throw NamedBanks.unknown(bank);
         }
     }
 

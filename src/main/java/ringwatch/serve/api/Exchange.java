@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Grant;
@@ -41,6 +42,7 @@ final class Exchange {
     private Stage stage = Stage.READING;
     private long stageBeganNanos = System.nanoTime();
     private String routeName = "none";
+    private boolean hasWaited;
     private boolean endedUnidentified;
     private boolean isLight;
 
@@ -113,18 +115,36 @@ final class Exchange {
             admit(route, grant);
             return;
         }
-        // The body is read meanwhile, at the cost of all unknown tokens.
-        // Paused, it would queue where nothing counts it.
-        reader.claim(memory.requestBytes);
-        request.handler(this::onPiece);
-        request.endHandler(_ -> endedUnidentified = true);
-        var _ = shared.authenticator()
-                .lookUp(tokenHash)
-                .thenAcceptAsync(read -> whileReading(() -> admit(route, bearer.inForce(read))), listener);
+        await(shared.authenticator().lookUp(tokenHash), read -> admit(route, bearer.inForce(read)));
     }
 
-    private void admit(Routes.Route route, Grant grant) {
-        shared.doorway().keep(channel(), grant.name());
+    /** The body is read meanwhile, at the cost of all unknown tokens. Paused, it would queue where nothing counts it. */
+    private <T> void await(CompletableFuture<T> query, Consumer<T> then) {
+        if (!hasWaited) {
+            hasWaited = true;
+            reader.claim(memory.requestBytes);
+            request.handler(this::onPiece);
+            request.endHandler(_ -> endedUnidentified = true);
+        }
+        var _ = query.thenAcceptAsync(answer -> whileReading(() -> then.accept(answer)), listener);
+    }
+
+    private void admit(Routes.Route route, Grant token) {
+        shared.doorway().keep(channel(), token.name());
+        bearer.trust(token);
+        var banks = shared.authenticator().banks;
+        var bank = NamedBanks.in(request.headers(), token);
+        if (bank == null || banks.isKnown(bank)) {
+            admitAs(route, bank == null ? token : token.actingAs(bank));
+        } else {
+            await(banks.lookUp(), read -> {
+                bearer.requireBank(bank, read);
+                admitAs(route, token.actingAs(bank));
+            });
+        }
+    }
+
+    private void admitAs(Routes.Route route, Grant grant) {
         bearer.admit(grant, route);
         reader.accept(grant.name());
         if (endedUnidentified) {

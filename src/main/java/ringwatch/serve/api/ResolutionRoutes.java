@@ -40,7 +40,7 @@ final class ResolutionRoutes {
         routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, Seen.reading(service, this::onTransfer));
         routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, Seen.reading(service, this::resolveCase));
         routes.add("POST", "/v1/timeouts/release", Access.ANALYST, Seen.reading(service, this::releaseClean));
-        routes.add("GET", "/v1/resolutions", Access.ANY_TOKEN, this::resolutions);
+        routes.add("GET", "/v1/resolutions", Access.ANY_TOKEN_AS_IT_IS, this::resolutions);
     }
 
     /**
@@ -207,7 +207,7 @@ final class ResolutionRoutes {
                 });
     }
 
-    /** A bank learns what became of its transfers, but not who decided it or why. */
+    /** A bank learns what became of its transfers, and a switch of all, but not who decided it or why. */
     private CompletionStage<Reply> resolutions(Call call) {
         var prefix = call.idPrefix();
         var bank = prefix.isEmpty() ? "" : call.caller().name();
@@ -220,7 +220,8 @@ final class ResolutionRoutes {
                                 json.writeNumberProperty(
                                         "transfer_position", entry.action().transferPosition());
                             }
-                            (bank.isEmpty() ? CaseViews.action(entry) : CaseViews.deed(entry)).write(json);
+                            (call.caller().role().isStaff() ? CaseViews.action(entry) : CaseViews.deed(entry))
+                                    .write(json);
                         })
                 .handle(call);
     }

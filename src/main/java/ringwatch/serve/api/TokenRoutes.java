@@ -15,6 +15,7 @@ import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Signature;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
@@ -153,7 +154,11 @@ final class TokenRoutes {
     }
 
     private static String name(JsonRow row) {
-        return Names.tokenName("name", Objects.requireNonNullElse(row.get("name"), ""));
+        var name = Names.tokenName("name", Objects.requireNonNullElse(row.get("name"), ""));
+        if (name.equalsIgnoreCase(Signature.LATE_CHECK)) {
+            throw new BadInput("name", name, "a name that the cluster does not act under itself");
+        }
+        return name;
     }
 
     private static Grant.Role role(JsonRow row) {
@@ -161,7 +166,7 @@ final class TokenRoutes {
         try {
             return Grant.Role.valueOf(text.toUpperCase(Locale.ROOT));
         } catch (IllegalArgumentException _) {
-            throw new BadInput("role", text, "bank, analyst or admin");
+            throw new BadInput("role", text, "bank, switch, analyst or admin");
         }
     }
 

@@ -58,7 +58,11 @@ final class TransferStatusRoutes {
         if ("xml".equals(call.query("format"))
                 || Accept.prefersXml(call.request().getHeader(HttpHeaders.ACCEPT), Reply.JSON)) {
             var out = new ByteArrayOutputStream();
-            var report = Pacs002Writer.Report.onSaved(Pacs002Writer.newId(), service.nowMicros(), id);
+            var report = Pacs002Writer.Report.onSaved(
+                    Pacs002Writer.newId(),
+                    service.nowMicros(),
+                    id,
+                    file.transfer().print().origin());
             Pacs002Writer.write(report, List.of(statusOf(file)), out);
             return new Reply(status, Reply.XML, out.toByteArray(), Map.of());
         }

@@ -81,7 +81,9 @@ final class Identity {
                 seconds(header.first(Part.CREATED), parser.zone()).orElse(0L),
                 endToEnd == null
                         ? 0
-                        : ofInstruction(idPrefix, Objects.requireNonNullElse(instruction, endToEnd), endToEnd));
+                        : ofInstruction(idPrefix, Objects.requireNonNullElse(instruction, endToEnd), endToEnd),
+                Pacs002Writer.reference(header.first(Part.MESSAGE_ID)),
+                Pacs002Writer.reference(transaction.parts().first(Part.END_TO_END_ID)));
     }
 
     static long ofBulk(String idPrefix, String messageId) {

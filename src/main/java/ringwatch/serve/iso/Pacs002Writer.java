@@ -2,6 +2,7 @@ package ringwatch.serve.iso;
 
 import com.ctc.wstx.stax.WstxOutputFactory;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -12,6 +13,7 @@ import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Times;
+import ringwatch.base.model.Fingerprint;
 
 /** Writes the status report on a pacs.008. It is valid whatever came: a reference that breaks the schema is left out. */
 public final class Pacs002Writer {
@@ -35,15 +37,22 @@ public final class Pacs002Writer {
             this(id, createdMicros, version, items, List.of());
         }
 
-        /** For a transfer of which only the id is known. That is its UETR if it can be one, and else its {@code TxId}. */
-        public static Report onSaved(String id, long createdMicros, String transferId) {
+        /**
+         * For a transfer of which only the id is known, and perhaps its origin. The id is its UETR if it can be one, and else its {@code TxId}.
+         */
+        public static Report onSaved(
+                String id, long createdMicros, String transferId, Fingerprint.@Nullable Origin origin) {
             var part = UETR.matcher(References.uetr(transferId)).matches() ? Part.UETR : Part.TRANSACTION_ID;
-            var parts = Parts.ofTexts(List.of(part.name(), transferId));
+            var texts = new ArrayList<>(List.of(part.name(), transferId));
+            if (origin != null && origin.endToEndId() != null) {
+                texts.addAll(List.of(Part.END_TO_END_ID.name(), origin.endToEndId()));
+            }
+            var message = new Message("pacs.008", origin == null ? null : origin.messageId());
             return new Report(
                     id,
                     createdMicros,
                     USUAL_VERSION,
-                    List.of(new Transaction(new Message("pacs.008", null), new Parts(), parts, 1)));
+                    List.of(new Transaction(message, new Parts(), Parts.ofTexts(texts), 1)));
         }
 
         /** The version that is usually paired with the message's. The report is plain ISO 20022, in no scheme's profile. */
@@ -170,7 +179,7 @@ public final class Pacs002Writer {
         }
     }
 
-    private static @Nullable String reference(@Nullable String text) {
+    static @Nullable String reference(@Nullable String text) {
         boolean fits = text != null
                 && text.length() <= MAX_REFERENCE_CHARS
                 && BadInput.shown(text).equals(text);

@@ -5,15 +5,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.client.FollowUps;
+import ringwatch.client.RingwatchClient;
 import ringwatch.serve.iso.Totals;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.SenderOptions;
 import ringwatch.tools.dataset.OutcomeFile;
 import tools.jackson.databind.JsonNode;
 
@@ -28,11 +28,8 @@ final class OutcomesCommand extends Printing implements Callable<Integer> {
     @Mixin
     private DirOption dir = new DirOption();
 
-    @Option(
-            names = "--token-file",
-            paramLabel = "FILE",
-            description = "Holds a bank's token. Default: the admin token in DIR.")
-    private @Nullable Path tokenFile;
+    @Mixin
+    private SenderOptions sender = new SenderOptions();
 
     @Parameters(paramLabel = "FILE", description = "NDJSON, or pacs.002, pacs.004 or camt.056. Plain or .gz.")
     private Path file = Path.of("");
@@ -41,7 +38,7 @@ final class OutcomesCommand extends Printing implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (var client = dir.connectAs(tokenFile)) {
+        try (var client = new RingwatchClient(sender.settingsFor(dir))) {
             var calls = new FollowUps(client);
             var mismatches = OutcomeFile.send(file, (type, body) -> send(calls, type, body));
             Totals.report(file, mismatches, err()::println);

@@ -12,6 +12,7 @@ import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.SenderOptions;
 import ringwatch.tools.dataset.FileOptions;
 import ringwatch.tools.dataset.Submitter;
 
@@ -23,12 +24,15 @@ final class SubmitCommand extends Printing implements Callable<Integer>, Submitt
     @Mixin
     private FileOptions files = new FileOptions();
 
+    @Mixin
+    private SenderOptions sender = new SenderOptions();
+
     @Parameters(paramLabel = "FILE", description = "CSV, NDJSON or pacs.008; plain or .gz.")
     private Path file = Path.of("");
 
     @Override
     public Integer call() throws IOException {
-        try (var client = RingwatchClient.staying(dir.clientSettings())) {
+        try (var client = RingwatchClient.staying(sender.settingsFor(dir))) {
             var config = dir.folder().config();
             return new Submitter(client, new EventParser(config.currency(), config.zone()), file, this)
                             .submit(files.options(config.currency()))

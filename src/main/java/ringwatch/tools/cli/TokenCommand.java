@@ -31,7 +31,11 @@ final class TokenCommand extends Printing {
     @Command(name = "create", description = "Prints a new token. It cannot be shown again.")
     void create(
             @Mixin DirOption dir,
-            @Option(names = "--role", required = true, paramLabel = "ROLE", description = "bank, analyst or admin.")
+            @Option(
+                            names = "--role",
+                            required = true,
+                            paramLabel = "ROLE",
+                            description = "bank, switch, analyst or admin.")
                     Grant.Role role,
             @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whose token it is.")
                     String name,

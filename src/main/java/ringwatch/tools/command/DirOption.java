@@ -39,10 +39,13 @@ public final class DirOption {
 
     /** With the token in a file, or else as the admin. */
     public RingwatchClient connectAs(@Nullable Path tokenFile) throws IOException {
+        return new RingwatchClient(clientSettingsAs(tokenFile));
+    }
+
+    ClientSettings clientSettingsAs(@Nullable Path tokenFile) throws IOException {
         var folder = folder();
         return tokenFile == null
-                ? connect()
-                : new RingwatchClient(new ClientSettings(
-                        folder.urls(), Files.readString(tokenFile).strip(), folder.authority()));
+                ? clientSettings()
+                : new ClientSettings(folder.urls(), Files.readString(tokenFile), folder.authority());
     }
 }

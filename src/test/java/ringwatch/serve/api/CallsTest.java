@@ -59,7 +59,7 @@ class CallsTest {
                 .map(route -> route.method().toLowerCase(Locale.ROOT) + " " + route.template() + " "
                         + Arrays.stream(Grant.Role.values())
                                 .filter(role -> route.access() != Access.ANYONE
-                                        && route.access().admits(role))
+                                        && route.access().admits(role == Grant.Role.SWITCH ? Grant.Role.BANK : role))
                                 .map(role -> role.name().toLowerCase(Locale.ROOT))
                                 .toList());
         assertThat(described).containsExactlyInAnyOrderElementsOf(routed.toList());
