@@ -147,8 +147,8 @@ final class DerivedCodecs {
         return new Pair<>(writer, reader);
     }
 
-    /** The JIT trusts a record's fields not to change, so it inlines both into the codec of a record that has such a component. */
-    private record Pair<T>(BiConsumer<Output, T> writer, Function<Input, T> reader) implements Codec<T> {
+    /** Every derived codec but a record's is one, and a record's calls the two directly. */
+    record Pair<T>(BiConsumer<Output, T> writer, Function<Input, T> reader) implements Codec<T> {
         @Override
         public void write(Output out, T value) {
             writer.accept(out, value);

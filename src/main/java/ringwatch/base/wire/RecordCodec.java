@@ -9,11 +9,13 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A record as its components, one after another. Writing and reading are each one composed method handle, which the
- * JIT compiles like hand-written code. It trusts a record's fields not to change, and so compiles nested codecs in place.
+ * JIT compiles like hand-written code. Nested codecs are part of it.
  *
  * @param writer takes (Output, Object)
  * @param reader takes (Input) and gives Object
@@ -38,25 +40,17 @@ record RecordCodec(MethodHandle writer, MethodHandle reader) implements Codec<Ob
                             read, i, MethodHandles.constant(types[i], Declared.blank(components[i])));
                     continue;
                 }
-                var field = new Field(codecs.of(components[i].getAnnotatedType()), Declared.isOptional(components[i]));
-                var held = types[i] == long.class ? long.class : Object.class;
+                var field = Field.of(codecs.of(components[i].getAnnotatedType()), components[i]);
+                var held = field.reader.type().returnType();
                 var getter =
                         access.unreflect(components[i].getAccessor()).asType(MethodType.methodType(held, Object.class));
-                var put = step(field, "write", held, MethodType.methodType(void.class, Output.class, held));
-                var get = step(field, "read", held, MethodType.methodType(held, Input.class));
-                write = MethodHandles.foldArguments(write, MethodHandles.filterArguments(put, 1, getter));
-                read = MethodHandles.foldArguments(read, i, get.asType(MethodType.methodType(types[i], Input.class)));
+                write = MethodHandles.foldArguments(write, MethodHandles.filterArguments(field.writer, 1, getter));
+                read = MethodHandles.foldArguments(read, i, field.reader.asType(MethodType.methodType(types[i], Input.class)));
             }
             return new RecordCodec(write, read.asType(MethodType.methodType(Object.class, Input.class)));
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("No codec can be derived for " + type, e);
         }
-    }
-
-    /** Most components are longs, which would be boxed wherever the JIT gives up inlining. */
-    private static MethodHandle step(Field field, String name, Class<?> held, MethodType type)
-            throws ReflectiveOperationException {
-        return held == long.class ? LOOKUP.findStatic(VarLongs.class, name, type) : LOOKUP.bind(field, name, type);
     }
 
     @Override
@@ -84,19 +78,52 @@ record RecordCodec(MethodHandle writer, MethodHandle reader) implements Codec<Ob
         return thrown instanceof RuntimeException runtime ? runtime : new IllegalStateException(thrown);
     }
 
-    record Field(Codec<Object> codec, boolean optional) {
-        void write(Output out, @Nullable Object value) {
-            if (optional) {
-                out.writeBoolean(value != null);
+    /**
+     * One component's part of the two handles. It has no method of its own: the JIT would compile that once for all types, and then
+     * look up the codec at each call.
+     */
+    record Field(MethodHandle writer, MethodHandle reader) {
+        private static final MethodType WRITES = MethodType.methodType(void.class, Output.class, Object.class);
+        private static final MethodType READS = MethodType.methodType(Object.class, Input.class);
+
+        static Field of(Codec<Object> codec, RecordComponent component) throws ReflectiveOperationException {
+            if (component.getType() == long.class) {
+                return new Field(
+                        LOOKUP.findStatic(VarLongs.class, "write", WRITES.changeParameterType(1, long.class)),
+                        LOOKUP.findStatic(VarLongs.class, "read", READS.changeReturnType(long.class)));
             }
-            if (!optional || value != null) {
-                codec.write(out, Objects.requireNonNull(value));
-            }
+            var present = bare(codec);
+            var notNull = LOOKUP.findStatic(Objects.class, "requireNonNull", MethodType.genericMethodType(1));
+            var field = new Field(
+                    MethodHandles.filterArguments(present.writer, 1, notNull),
+                    MethodHandles.filterReturnValue(present.reader, notNull));
+            return Declared.isOptional(component) ? field.optional() : field;
         }
 
-        @Nullable
-        Object read(Input in) {
-            return !optional || in.readBoolean() ? Objects.requireNonNull(codec.read(in)) : null;
+        private static Field bare(Codec<Object> codec) throws ReflectiveOperationException {
+            if (codec instanceof RecordCodec(var writer, var reader)) {
+                return new Field(writer, reader);
+            }
+            var pair = (DerivedCodecs.Pair<Object>) codec;
+            var accept = LOOKUP.findVirtual(BiConsumer.class, "accept", WRITES.erase());
+            var apply = LOOKUP.findVirtual(Function.class, "apply", READS.erase());
+            return new Field(
+                    accept.bindTo(pair.writer()).asType(WRITES),
+                    apply.bindTo(pair.reader()).asType(READS));
+        }
+
+        /** A flag goes first, and nothing follows it for null. */
+        private Field optional() throws ReflectiveOperationException {
+            var flag = LOOKUP.findStatic(Field.class, "writeFlag", WRITES.changeReturnType(boolean.class));
+            var isSet = LOOKUP.findVirtual(Input.class, "readBoolean", MethodType.methodType(boolean.class));
+            return new Field(
+                    MethodHandles.guardWithTest(flag, writer, MethodHandles.empty(WRITES)),
+                    MethodHandles.guardWithTest(isSet, reader, MethodHandles.empty(READS)));
+        }
+
+        static boolean writeFlag(Output out, @Nullable Object value) {
+            out.writeBoolean(value != null);
+            return value != null;
         }
     }
 }
