@@ -2,6 +2,7 @@ package ringwatch.store.edges;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.ref.Reference;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,13 @@ final class CheckedBytes implements Words {
     private static final int STREAM_BITS = 18;
 
     private static final int KEPT_COPIES = 7;
+
+    /**
+     * Each read of an ordinary segment fetches its class, its bounds and its scope first. The JIT knows all those of this one, so a
+     * read need only be within {@link #wordStarts}.
+     */
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     /** The first {@code size} bytes of a file, and the checksums of their blocks. */
     record Origin(String name, FileBytes file, long size, int[] checksums) {
@@ -54,6 +62,11 @@ final class CheckedBytes implements Words {
 
     private final long start;
 
+    /** Of {@link #bytes} if they lie outside the heap, and else 0. Such memory is freed only once it is unreachable. */
+    private final long address;
+
+    private final long wordStarts;
+
     /** Only if they are read from the file. Shared without a lock: at worst two threads copy the same stretch. */
     private final @Nullable Copy @Nullable [] copies;
 
@@ -63,6 +76,8 @@ final class CheckedBytes implements Words {
         this.origin = origin;
         this.bytes = bytes;
         this.copyBits = copyBits;
+        address = bytes.isNative() ? bytes.address() : 0;
+        wordStarts = bytes.byteSize() - Long.BYTES + 1;
         start = origin.size - bytes.byteSize();
         copies = copyBits == 0 ? null : new Copy[KEPT_COPIES];
     }
@@ -97,12 +112,19 @@ final class CheckedBytes implements Words {
 
     @Override
     public long word(long offset) {
-        return copies == null ? bytes.get(WORD, offset - start) : wordOfFile(offset);
+        if (address == 0) {
+            return copies == null ? bytes.get(WORD, offset - start) : wordOfFile(offset);
+        }
+        try {
+            return ALL_MEMORY.get(WORD, address + Objects.checkIndex(offset - start, wordStarts));
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     /** Of use only to bring it into the processor's cache. An offset past the end counts as the last. */
-    byte peek(long offset) {
-        return copies == null ? bytes.get(ValueLayout.JAVA_BYTE, Math.min(offset - start, bytes.byteSize() - 1)) : 0;
+    long peek(long offset) {
+        return copies == null ? word(Math.min(offset, start + wordStarts - 1)) : 0;
     }
 
     /** Fills the room from the file. */

@@ -18,7 +18,7 @@ import ringwatch.store.Fetch;
  */
 final class Prefetch {
     static final int LINE_BYTES = 64;
-    private static final int USUAL_LINES = 8;
+    private static final int USUAL_LINES = 6;
 
     /** No processor has more misses under way at once. */
     private static final int MOST_NOTED = 64;

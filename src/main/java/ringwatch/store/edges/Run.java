@@ -211,7 +211,7 @@ final class Run extends SortedEdges implements Source {
         return firstKeysOffset + (long) zone * Long.BYTES;
     }
 
-    byte peek(long offset) {
+    long peek(long offset) {
         return indexBytes.peek(offset);
     }
 
