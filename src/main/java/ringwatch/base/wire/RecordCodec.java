@@ -45,7 +45,8 @@ record RecordCodec(MethodHandle writer, MethodHandle reader) implements Codec<Ob
                 var getter =
                         access.unreflect(components[i].getAccessor()).asType(MethodType.methodType(held, Object.class));
                 write = MethodHandles.foldArguments(write, MethodHandles.filterArguments(field.writer, 1, getter));
-                read = MethodHandles.foldArguments(read, i, field.reader.asType(MethodType.methodType(types[i], Input.class)));
+                read = MethodHandles.foldArguments(
+                        read, i, field.reader.asType(MethodType.methodType(types[i], Input.class)));
             }
             return new RecordCodec(write, read.asType(MethodType.methodType(Object.class, Input.class)));
         } catch (ReflectiveOperationException e) {

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
@@ -86,7 +84,7 @@ public final class Presence {
     private final Ledger ledger;
     private final Leadership leadership;
     private final Strains strains;
-    private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+    private final PerNode<Peer> peers;
     private volatile List<Member> introduced = List.of();
     private volatile boolean awaitsShards = true;
 
@@ -96,6 +94,7 @@ public final class Presence {
 
     public Presence(Loop loop, Mesh mesh, Ledger ledger, Leadership leadership) {
         this.loop = loop;
+        this.peers = new PerNode<>(() -> new Peer(loop.nowNanos()));
         this.mesh = mesh;
         this.ledger = ledger;
         this.leadership = leadership;
@@ -179,7 +178,7 @@ public final class Presence {
     }
 
     public boolean anyCanCheck() {
-        return peers.keySet().stream().anyMatch(this::canCheck);
+        return peers.nodes().anyMatch(this::canCheck);
     }
 
     /** Whether this node hears some copy of each, on a graph node. One that is still loading or replaying answers nothing. */
@@ -334,7 +333,6 @@ public final class Presence {
     }
 
     private Peer peer(int node) {
-        var peer = peers.get(node);
-        return peer != null ? peer : peers.computeIfAbsent(node, _ -> new Peer(loop.nowNanos()));
+        return peers.of(node);
     }
 }

@@ -1,7 +1,5 @@
 package ringwatch.cluster.mesh;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,11 +31,14 @@ public final class Strains {
     @WireId(6)
     record Report(long nanos) {}
 
-    private record Heard(long nanos, long atNanos) {}
+    private static final class Heard {
+        volatile long nanos;
+        volatile long atNanos;
+    }
 
     private final Mesh mesh;
     private final Supplier<IntStream> checkers;
-    private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
+    private final PerNode<Heard> heard = new PerNode<>(Heard::new);
     private LongSupplier queueNanos = () -> 0;
     private double forCoreNanos;
     private double inQueueNanos;
@@ -59,7 +60,9 @@ public final class Strains {
     }
 
     public void hear(int node, long nanos, long nowNanos) {
-        heard.put(node, new Heard(nanos, nowNanos));
+        var last = heard.of(node);
+        last.atNanos = nowNanos;
+        last.nanos = nanos;
     }
 
     public long ownNanos() {
@@ -68,11 +71,7 @@ public final class Strains {
 
     /** 0 for a node that has told nothing lately. */
     public long nanosOf(int node) {
-        if (node == mesh.self()) {
-            return ownNanos;
-        }
-        var last = heard.get(node);
-        return last == null ? 0 : last.nanos;
+        return node == mesh.self() ? ownNanos : heard.of(node).nanos;
     }
 
     /** The part of it that sets the node apart from those with room. */
@@ -116,7 +115,10 @@ public final class Strains {
 
     /** A node has room unless its strain is a quarter above that of the best fifth. So some always have, however busy all are. */
     private void review(long nowNanos) {
-        heard.values().removeIf(last -> nowNanos - last.atNanos >= FORGET_NANOS);
+        heard.nodes()
+                .mapToObj(heard::of)
+                .filter(last -> nowNanos - last.atNanos >= FORGET_NANOS)
+                .forEach(last -> last.nanos = 0);
         long[] all = checkers.get().mapToLong(this::nanosOf).sorted().toArray();
         long easyNanos = all.length == 0 ? 0 : all[all.length / 5];
         toleratedNanos = Math.max(HARMLESS_NANOS, easyNanos + easyNanos / 4);

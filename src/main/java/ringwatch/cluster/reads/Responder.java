@@ -119,9 +119,11 @@ final class Responder {
     private void resume() {
         long written = copies.writtenIndex();
         long now = loop.nowNanos();
-        errands.stream()
-                .filter(errand -> errand.visit.isIn(Question.Lane.QUICK) && now - errand.visit.sinceNanos >= PARK_NANOS)
-                .forEach(Errand::handBack);
+        for (var errand : errands) {
+            if (errand.visit.isIn(Question.Lane.QUICK) && now - errand.visit.sinceNanos >= PARK_NANOS) {
+                errand.handBack();
+            }
+        }
         errands.removeIf(errand -> errand.hasReplied);
         for (int left = parked.size(); left > 0; left--) {
             var visit = parked.remove();
@@ -143,9 +145,12 @@ final class Responder {
     }
 
     private boolean isAboutAnErrand(Visit visit) {
-        var label = visit.asks.label().urgent();
-        return errands.stream()
-                .anyMatch(errand -> errand.visit.asks.label().urgent().equals(label));
+        for (var errand : errands) {
+            if (errand.visit.asks.label().urgent().equals(visit.asks.label().urgent())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void answer(Visit visit) {

@@ -1,10 +1,9 @@
 package ringwatch.cluster.reads;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToLongFunction;
 import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.mesh.PerNode;
 
 /**
  * Which copies get this node's questions. A copy's <i>cost</i> is the round trips that this node has seen, which show distance, plus
@@ -78,8 +77,8 @@ final class Routes {
 
     private final int self;
     private final IntToLongFunction strainNanos;
-    private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
-    private final Map<Integer, Choice> choices = new ConcurrentHashMap<>();
+    private final PerNode<Copy> copies = new PerNode<>(Copy::new);
+    private final PerNode<Choice> choices = new PerNode<>(Choice::new);
     private final Trips overall = new Trips();
     private volatile boolean arePooled;
 
@@ -90,7 +89,7 @@ final class Routes {
 
     /** Without the waits for packets. With them, every idle link would look quicker than home, until it was as busy. */
     void onReply(int node, long tripNanos, long now) {
-        copy(node).trips.add(tripNanos, now);
+        copies.of(node).trips.add(tripNanos, now);
         if (node != self) {
             overall.add(tripNanos, now);
         }
@@ -101,20 +100,21 @@ final class Routes {
     }
 
     void onAbsent(int node, long now) {
-        var copy = copy(node);
+        var copy = copies.of(node);
         copy.absentNanos = now;
         copy.wasAbsent = true;
     }
 
     /** Whether it is too early for this asker to go back to it. */
     boolean isReturning(int node, long now) {
-        var copy = copy(node);
+        var copy = copies.of(node);
         return copy.wasAbsent && node != self && (double) (now - copy.absentNanos) < lot(node) * RETURN_NANOS;
     }
 
     /** This node's own strain delays its questions wherever they go. */
     double costNanos(int node) {
-        return copy(node).trips.meanNanos + (node == self ? 0 : STRAIN_WEIGHT * (double) strainNanos.applyAsLong(node));
+        return copies.of(node).trips.meanNanos
+                + (node == self ? 0 : STRAIN_WEIGHT * (double) strainNanos.applyAsLong(node));
     }
 
     /** With pooled caches this node counts as any other. Or all would turn to themselves just when all are busy, and read far more. */
@@ -128,9 +128,8 @@ final class Routes {
 
     /** Whether one more message for a group goes to the other copy. */
     boolean leaves(int group, int home, int other, long now) {
-        var choice = choices.get(group);
-        choice = choice != null ? choice : choices.computeIfAbsent(group, _ -> new Choice());
-        boolean isWorse = copy(home).trips.count > 0 && costNanos(home) > costWithTollNanos(other);
+        var choice = choices.of(group);
+        boolean isWorse = copies.of(home).trips.count > 0 && costNanos(home) > costWithTollNanos(other);
         if (isWorse != choice.homeIsWorse) {
             choice.turnedNanos = now;
             choice.homeIsWorse = isWorse;
@@ -142,12 +141,12 @@ final class Routes {
 
     /** How much longer than the usual round trip one to this node takes, or 0 if that is not known. */
     long distanceNanos(int node) {
-        var trips = copy(node).trips;
+        var trips = copies.of(node).trips;
         return trips.count > 0 ? (long) Math.max(0, trips.meanNanos - overall.meanNanos) : 0;
     }
 
     boolean isStale(int node, int home, long now) {
-        var trips = copy(node).trips;
+        var trips = copies.of(node).trips;
         long ageNanos = now - trips.timedNanos;
         return trips.count == 0
                 || ageNanos >= STALE_AT_EASE_NANOS
@@ -157,10 +156,5 @@ final class Routes {
     /** From 0 up to 1, and always the same for this asker and that node. */
     private double lot(int node) {
         return (double) (HashCommon.murmurHash3((long) self << Integer.SIZE | node) >>> 11) * 0x1p-53;
-    }
-
-    private Copy copy(int node) {
-        var copy = copies.get(node);
-        return copy != null ? copy : copies.computeIfAbsent(node, _ -> new Copy());
     }
 }

@@ -201,10 +201,15 @@ final class ProbeOrder {
 
     /** Spends half on first probes and the rest on further slices, oldest first. What one part leaves, the other gets. */
     private void share(List<Trail> open, long allowance) {
-        var busy = open.stream().filter(Trail::isProbed).toList();
-        long forFirsts = Math.max(
-                allowance / 2,
-                allowance - busy.stream().mapToLong(Probe::workLeft).sum());
+        var busy = new ArrayList<Trail>();
+        long busyWork = 0;
+        for (var trail : open) {
+            if (trail.isProbed()) {
+                busy.add(trail);
+                busyWork += Probe.workLeft(trail);
+            }
+        }
+        long forFirsts = Math.max(allowance / 2, allowance - busyWork);
         long first = firstLimit(allowance, Math.min(open.size(), forFirsts / Probe.LOOKUP_WORK));
         long left = allowance;
         for (int i = 0; i < open.size() && allowance - left < forFirsts; i++) {

@@ -1,7 +1,10 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Evidence;
@@ -24,22 +27,23 @@ record Witness(List<Transfer> legs, long position) {
 
     /** The payees that only share a key with the next leg's payer. */
     List<Name> gapsInRing() {
-        return IntStream.range(0, legs.size())
-                .filter(i -> !meet(legs.get(i), legs.get((i + 1) % legs.size())))
-                .mapToObj(i -> legs.get(i).payee())
-                .toList();
+        var gaps = new ArrayList<Name>(0);
+        for (int i = 0; i < legs.size(); i++) {
+            if (!meet(legs.get(i), legs.get((i + 1) % legs.size()))) {
+                gaps.add(legs.get(i).payee());
+            }
+        }
+        return gaps;
     }
 
     List<Name> payers() {
-        return legs.stream().map(Transfer::payer).toList();
+        return each(Transfer::payer);
     }
 
     Evidence asRing() {
-        var inTimeOrder = new Witness(
-                legs.stream()
-                        .sorted(Comparator.comparingLong(Transfer::timeMicros))
-                        .toList(),
-                position);
+        var sorted = new ArrayList<>(legs);
+        sorted.sort(Comparator.comparingLong(Transfer::timeMicros));
+        var inTimeOrder = new Witness(sorted, position);
         return inTimeOrder.evidence(Reason.RING, inTimeOrder.payers());
     }
 
@@ -49,7 +53,14 @@ record Witness(List<Transfer> legs, long position) {
     }
 
     private Evidence evidence(Reason kind, List<Name> accounts) {
-        return new Evidence(kind, legs.stream().map(Transfer::id).toList(), accounts, List.of(), position);
+        return new Evidence(kind, each(Transfer::id), accounts, List.of(), position);
+    }
+
+    /** One transfer in eight closes a ring, which is too often for streams. */
+    private List<Name> each(Function<Transfer, Name> name) {
+        var names = new Name[legs.size()];
+        Arrays.setAll(names, i -> name.apply(legs.get(i)));
+        return List.of(names);
     }
 
     static boolean meet(Transfer leg, Transfer next) {
