@@ -26,6 +26,7 @@ public final class GatheredWrites extends FlushConsolidationHandler {
             var broken = new BrokenStreams(http2.connection());
             http2.connection().addListener(broken);
             codec.pipeline()
+                    .addBefore(codec.name(), "join", new JoinedWrites())
                     .addBefore(
                             codec.name(),
                             "gather",
