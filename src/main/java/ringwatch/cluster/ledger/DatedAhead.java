@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.model.Event;
@@ -46,8 +47,9 @@ final class DatedAhead {
             add(new Group(ANY_PAYER, firstPosition, newest - wallMicros, wallMicros, newest));
             return;
         }
+        var mayBeLater = mayBeLater(events, wallMicros);
         for (int i = 0; i < events.size(); i++) {
-            if (mayBeLater(events, i, wallMicros) && events.get(i) instanceof Event.Payment payment) {
+            if (mayBeLater.test(i) && events.get(i) instanceof Event.Payment payment) {
                 long time = payment.transfer().timeMicros();
                 add(new Group(groupOf(payment.transfer().payer()), firstPosition + i, time - wallMicros, time, time));
             }
@@ -77,13 +79,15 @@ final class DatedAhead {
     }
 
     /** Spares unpacking nearly all rows. A stamp is as good as the time of saving. */
-    private static boolean mayBeLater(Events events, int row, long micros) {
+    private static IntPredicate mayBeLater(Events events, long micros) {
         return switch (events) {
-            case Events.Live live ->
-                LiveBatches.terms(live.packed(), live.offsets()[row], 0).timeMicros() > micros;
-            case Events.History history -> history.times().get(row) > micros;
-            case Events.Accounts _, Events.Identifiers _ -> false;
-            default -> true;
+            case Events.Live live -> {
+                long[] terms = LiveBatches.terms(live.packed(), live.offsets(), new long[live.size()]);
+                yield row -> terms[2 * row + 1] > micros;
+            }
+            case Events.History history -> row -> history.times().get(row) > micros;
+            case Events.Accounts _, Events.Identifiers _ -> _ -> false;
+            default -> _ -> true;
         };
     }
 

@@ -1,6 +1,8 @@
 package ringwatch.cluster.ledger;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +85,10 @@ final class Debts {
     }
 
     private List<Page> pages = new ArrayList<>();
+
+    /** Of each page, so that a search loads no page but the one that it finds. */
+    private final LongArrayList lastPositions = new LongArrayList();
+
     private int size;
     private int added;
     private int lastFound;
@@ -103,6 +109,7 @@ final class Debts {
         }
         var page = new Page(block, batch);
         pages.add(page);
+        lastPositions.add(page.lastPosition());
         size += page.owed;
         return page;
     }
@@ -173,23 +180,14 @@ final class Debts {
 
     /** Of the first page that ends at or above a position. Verdicts come in runs, so that is usually the last one found. */
     private int indexFrom(long position) {
-        if (lastFound < pages.size()
-                && pages.get(lastFound).firstPosition() <= position
-                && position <= pages.get(lastFound).lastPosition()) {
-            return lastFound;
+        long[] lasts = lastPositions.elements();
+        if (lastFound >= pages.size()
+                || lasts[lastFound] < position
+                || (lastFound > 0 && lasts[lastFound - 1] >= position)) {
+            int found = Arrays.binarySearch(lasts, 0, pages.size(), position);
+            lastFound = found < 0 ? -found - 1 : found;
         }
-        int low = 0;
-        int high = pages.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (pages.get(middle).lastPosition() < position) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        lastFound = low;
-        return low;
+        return lastFound;
     }
 
     private void tidy() {
@@ -202,6 +200,8 @@ final class Debts {
             }
         }
         pages = kept;
+        lastPositions.clear();
+        kept.forEach(page -> lastPositions.add(page.lastPosition()));
         firstOwed = 0;
         firstUndecided = 0;
     }

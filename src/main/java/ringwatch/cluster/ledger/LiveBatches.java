@@ -10,6 +10,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.FormatTag;
+import ringwatch.base.wire.VarLongs;
 
 /**
  * Reads batches of live transfers in place, one after another. Each is its sender, its sequence number and its size, and then
@@ -20,7 +21,6 @@ import ringwatch.base.wire.FormatTag;
  */
 final class LiveBatches {
     private static final Codec<Transfer> TRANSFER = Codec.of(Transfer.class);
-    private static final Codec<Long> NUMBER = Codec.of(Long.class);
 
     /** A transfer's bytes begin, after any {@link FormatTag}, with its id, its payer and its payee. */
     static final int NAMES = 3;
@@ -70,19 +70,22 @@ final class LiveBatches {
         return new Name(in.readBytes(in.readVarInt(true)));
     }
 
-    /** What follows a transfer's names. */
-    record Terms(long amountMinor, long timeMicros) {}
-
-    /** The stamp is the transfer's time if it needed one. */
-    static Terms terms(byte[] packed, int offset, long stampMicros) {
-        var in = new Input(packed, offset, packed.length - offset);
-        FormatTag.pass(in);
-        for (int name = 0; name < NAMES; name++) {
-            in.skip(in.readVarInt(true));
+    /** Each transfer's amount and time, in pairs. One that needed a stamp has its own of the {@code stamps}. */
+    static long[] terms(byte[] packed, int[] offsets, long[] stamps) {
+        var all = new long[2 * offsets.length];
+        var in = new Input(packed);
+        for (int i = 0; i < offsets.length; i++) {
+            in.setPosition(offsets[i]);
+            FormatTag.pass(in);
+            for (int name = 0; name < NAMES; name++) {
+                int length = in.readVarInt(true);
+                in.setPosition(in.position() + length);
+            }
+            all[2 * i] = VarLongs.read(in);
+            long timeMicros = VarLongs.read(in);
+            all[2 * i + 1] = in.readBoolean() ? stamps[i] : timeMicros;
         }
-        long amountMinor = NUMBER.read(in);
-        long timeMicros = NUMBER.read(in);
-        return new Terms(amountMinor, in.readBoolean() ? stampMicros : timeMicros);
+        return all;
     }
 
     /** The keys of each transfer's {@link #NAMES}. */

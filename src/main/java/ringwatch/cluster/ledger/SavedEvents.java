@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,9 @@ public final class SavedEvents extends AbstractList<Saved> {
 
         private final Events.@Nullable Portion portion;
 
-        /** Two threads may work them out at once, to the same result. */
+        // Two threads may work these out at once, to the same result.
         private volatile long @Nullable [] keys;
+        private volatile long @Nullable [] liveTerms;
 
         Batch(Events events) {
             this.events = events;
@@ -77,14 +79,23 @@ public final class SavedEvents extends AbstractList<Saved> {
             return known;
         }
 
-        /** Of a row that has keys. */
-        private LiveBatches.Terms terms(int row) {
-            if (rows instanceof Events.Live live) {
-                return LiveBatches.terms(live.packed(), live.offsets()[row], live.stamps()[row]);
+        /** Of a row that has keys, as is the next. */
+        private long amountMinor(int row) {
+            return rows instanceof Events.History history ? history.amounts().get(row) : liveTerms()[2 * row];
+        }
+
+        private long timeMicros(int row) {
+            return rows instanceof Events.History history ? history.times().get(row) : liveTerms()[2 * row + 1];
+        }
+
+        private long[] liveTerms() {
+            var known = liveTerms;
+            if (known == null) {
+                var live = (Events.Live) rows;
+                known = LiveBatches.terms(live.packed(), live.offsets(), live.stamps());
+                liveTerms = known;
             }
-            var history = (Events.History) rows;
-            return new LiveBatches.Terms(
-                    history.amounts().get(row), history.times().get(row));
+            return known;
         }
 
         BitSet aliased() {
@@ -223,7 +234,7 @@ public final class SavedEvents extends AbstractList<Saved> {
 
     /** Whether all are live transfers that are still packed. */
     public boolean isLive() {
-        return stretches.stream().allMatch(stretch -> stretch.batch.events instanceof Events.Live);
+        return all(Events.Live.class::isInstance);
     }
 
     /** Visits those that are not packed. Only they can change the ledger. */
@@ -284,7 +295,17 @@ public final class SavedEvents extends AbstractList<Saved> {
 
     /** Whether all are past transfers in columns. */
     public boolean isHistory() {
-        return stretches.stream().allMatch(stretch -> stretch.batch.events.isHistory());
+        return all(Events::isHistory);
+    }
+
+    /** Several parts ask for each entry, and a stream would cost more than the rest of their work. */
+    private boolean all(Predicate<Events> test) {
+        for (var stretch : stretches) {
+            if (!test.test(stretch.batch.events)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Visits the legs among them that the sieve lets through, in order, and makes no object for a packed one. */
@@ -312,9 +333,9 @@ public final class SavedEvents extends AbstractList<Saved> {
             if (known.length == 0 || known[at + 1] == known[at + 2]) {
                 giveIfLeg(stretch.row(i), keys, sieve, legs);
             } else if (sieve.mayMatter(known[at], known[at + 1], known[at + 2])) {
-                var terms = stretch.batch.terms(i);
+                var batch = stretch.batch;
                 long position = stretch.positionOfRow(i);
-                legs.add(position, known[at], known[at + 1], known[at + 2], terms.amountMinor(), terms.timeMicros());
+                legs.add(position, known[at], known[at + 1], known[at + 2], batch.amountMinor(i), batch.timeMicros(i));
             }
         }
     }
@@ -333,7 +354,7 @@ public final class SavedEvents extends AbstractList<Saved> {
 
     /** As {@link #sift}, for one who wants only transfers: it may leave out all other events too. */
     public static void siftTransfers(List<Saved> events, Keys keys, Sieve sieve, Consumer<Saved> action) {
-        if (events instanceof SavedEvents packed && packed.stretches.stream().allMatch(Stretch::isReferenceData)) {
+        if (events instanceof SavedEvents packed && packed.all(ReferenceRows.class::isInstance)) {
             return;
         }
         sift(events, keys, sieve, action);
