@@ -66,7 +66,11 @@ public final class Rows implements Change {
     }
 
     static int bitsOf(List<Reason> reasons) {
-        return REASONS.indexOf(reasons);
+        int bits = 0;
+        for (var reason : reasons) {
+            bits |= bitOf(reason);
+        }
+        return bits;
     }
 
     static List<Reason> reasonsOf(int bits) {
