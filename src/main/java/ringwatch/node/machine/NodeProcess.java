@@ -69,6 +69,7 @@ public final class NodeProcess {
     private final Optional<Credentials> tls;
     private final CertificateWatch certificates;
     private final FieldNamesWatch fieldNames;
+    private final Warming warming = new Warming(System.nanoTime());
     private volatile Runnable windDown = () -> {};
     private volatile List<Member> added;
     private int unreadableLooks;
@@ -87,8 +88,8 @@ public final class NodeProcess {
         fieldNames = new FieldNamesWatch(folder);
     }
 
-    /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended. */
-    public void run(Runnable warmUp) throws IOException, InterruptedException {
+    /** Never returns. The node is not ready until {@code warmUp}, which runs beside its start, has ended or says so. */
+    public void run(Consumer<Warming> warmUp) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         try (var own = new DataFolder(data)) {
             if (tls.isEmpty() && !InetAddress.getByName(self.host()).isLoopbackAddress()) {
@@ -114,7 +115,10 @@ public final class NodeProcess {
             var graph = new GraphFiles(data.resolve(GraphFolder.NAME));
             var pulse = new Pulse(logFolder, graph.folder, Instant.now().getEpochSecond());
             Thread.ofPlatform().name("pulse").daemon().start(() -> keep(pulse));
-            var warming = Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+                warmUp.accept(warming);
+                warming.onWarm();
+            });
             var ratis = RatisLog.open(
                     config.knowing(added),
                     self.id(),
@@ -140,7 +144,7 @@ public final class NodeProcess {
                             log,
                             Volume.of(logFolder),
                             aside::isInTheWay,
-                            () -> !warming.isAlive(),
+                            warming::isWarm,
                             hasAllNodes,
                             onFailure);
                 });
@@ -227,7 +231,10 @@ public final class NodeProcess {
                 node.start();
                 var watched = machine.loops();
                 var recorder = new FlightRecorder(data, machine.loop("recorder"), watched, node::status);
-                node.tellProgress(FlightRecord.LINE_NANOS / 2, recorder::onProgress);
+                node.tellProgress(FlightRecord.LINE_NANOS / 2, progress -> {
+                    recorder.onProgress(progress);
+                    warming.onProgress(progress, System.nanoTime());
+                });
                 recorder.start();
                 settings.execute(TimeSlices::shorten);
                 settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);

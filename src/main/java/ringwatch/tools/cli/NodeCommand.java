@@ -33,9 +33,9 @@ final class NodeCommand implements Callable<Integer> {
         var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
         try (var _ = claim.take(dataFolder)) {
             var tls = folder.credentials(id);
-            new NodeProcess(folder, id, dataFolder).run(() -> {
+            new NodeProcess(folder, id, dataFolder).run(warming -> {
                 if (folder.config().deadline().needsWarmCode()) {
-                    Rehearsal.run(self, tls, dataFolder.resolve("warm-up"));
+                    Rehearsal.run(self, tls, dataFolder.resolve("warm-up"), warming);
                 }
             });
         }

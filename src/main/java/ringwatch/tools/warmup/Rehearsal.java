@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,6 +41,7 @@ import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.Node;
 import ringwatch.node.machine.NodeProcess;
 import ringwatch.node.machine.RealMachine;
+import ringwatch.node.machine.Warming;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
@@ -90,6 +92,8 @@ public final class Rehearsal {
     /** A node with TLS serves real banks, and has the ciphers to compile as well. */
     private static final long TLS_TIME_NANOS = Nanos.seconds(7);
 
+    private static final int CORES_FOR_ENCORE = 4;
+
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final String token = UUID.randomUUID().toString();
@@ -124,7 +128,7 @@ public final class Rehearsal {
     }
 
     /** Returns when it is over. If it fails, as on a full disk, the node is merely slower at first. */
-    public static void run(Member real, Optional<Credentials> tls, Path scratchFolder) {
+    public static void run(Member real, Optional<Credentials> tls, Path scratchFolder, Warming warming) {
         long startNanos = System.nanoTime();
         try {
             FileUtils.deleteFully(scratchFolder);
@@ -135,11 +139,16 @@ public final class Rehearsal {
             var drill = CompletableFuture.supplyAsync(
                     () -> rehearsal.drill(real),
                     task -> Thread.ofPlatform().name("drill").daemon().start(task));
-            int rounds = rehearsal.play();
+            boolean wantsEncore = tls.isPresent() && Runtime.getRuntime().availableProcessors() >= CORES_FOR_ENCORE;
+            var encore = new Encore(warming, wantsEncore, () -> {
+                drill.join();
+                // The first collection after so much compiling has a long pause, which no transfer should meet.
+                System.gc();
+            });
+            int rounds = rehearsal.play(encore);
             int terms = drill.join();
             FileUtils.deleteFully(scratchFolder);
-            // The first collection after so much compiling has a long pause, which no transfer should meet.
-            System.gc();
+            encore.letBeReady();
             LOG.info(
                     "Warmed up on {} made-up transfers and {} elections in {}",
                     rounds * 2 * LINES,
@@ -163,7 +172,7 @@ public final class Rehearsal {
         }
     }
 
-    private int play() throws URISyntaxException {
+    private int play(Encore encore) throws URISyntaxException {
         var self = config.members().getFirst();
         var url = new URI(tls.isPresent() ? "https" : "http", null, self.host(), self.port(), null, null, null);
         try (var first = machine(0);
@@ -183,17 +192,17 @@ public final class Rehearsal {
                         .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
                         .join();
                 Invariant.check(loaded instanceof Receipt.Loaded, "the made-up data is loaded: " + loaded);
-                return submit(client, new ExtraTraffic(plainClient));
+                return submit(client, new ExtraTraffic(plainClient), encore);
             }
         }
     }
 
-    private int submit(RingwatchClient client, ExtraTraffic extras) {
+    private int submit(RingwatchClient client, ExtraTraffic extras, Encore encore) {
         long startNanos = System.nanoTime();
         var slots = new Semaphore(FIRST_AT_ONCE);
         var story = extras.scrape().thenCompose(_ -> extras.play(0));
         int round = 0;
-        for (; goesOn(round, System.nanoTime() - startNanos); round++) {
+        for (; goesOn(round, System.nanoTime() - startNanos) || restsForMore(encore); round++) {
             slots.release(FIRST_AT_ONCE + round < MOST_AT_ONCE ? 1 : 0);
             if (story.isDone() && !story.isCompletedExceptionally()) {
                 story = extras.play(round + 1);
@@ -213,6 +222,12 @@ public final class Rehearsal {
         story.join();
         slots.acquireUninterruptibly(Math.min(MOST_AT_ONCE, FIRST_AT_ONCE + round));
         return round;
+    }
+
+    private static boolean restsForMore(Encore encore) {
+        boolean goesOn = encore.goesOn(System.nanoTime());
+        LockSupport.parkNanos(Encore.REST_NANOS);
+        return goesOn;
     }
 
     private boolean goesOn(int round, long spentNanos) {
