@@ -13,6 +13,8 @@ public enum HeapBudget {
     LEG_SLOTS(7, 1024 * 43, 4096),
     /** Slots for the transfers that rings cite. The mule check has a quarter as many besides. */
     CACHED_TRANSFERS(2, 170, 1 << 18),
+    /** Transfers that are known to be rejected or returned. */
+    UNDOINGS(1, 3, 8_000_000),
     /** Names in each of the two sets of answers that nodes share while they load a mule filter. */
     SHARED_NAMES(4, 2 * 100, 500_000),
     /** Segments of the log. */

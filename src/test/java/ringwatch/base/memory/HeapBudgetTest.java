@@ -31,7 +31,7 @@ class HeapBudgetTest {
     @Test
     void threeGibibytesGiveTheCachesAndTheHubsTheirFullSize() {
         assertThat(Stream.of(HeapBudget.values()).map(cache -> cache.bound(3072 * MIB)))
-                .containsExactly(4_000_000, 4096, 1 << 18, 500_000, 8);
+                .containsExactly(4_000_000, 4096, 1 << 18, 8_000_000, 500_000, 8);
         assertThat(HeapBudget.edgesBesideLive(3072 * MIB)).isEqualTo(6_000_000);
         assertThat(edgesKept(3072 * MIB, FULL_SIZE_MULE_BYTES)).isGreaterThan(2 * 6_000_000);
     }

@@ -12,7 +12,7 @@ import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.sink.Movement;
 import ringwatch.store.Facts;
 import ringwatch.store.Ref;
-import ringwatch.store.Transfers;
+import ringwatch.store.TransferCache;
 
 /** What an edge does not tell of its transfer: the names, and whether it is undone at the judged transfer's position. */
 public record Standing(Transfer transfer, boolean isUndone) {
@@ -20,8 +20,13 @@ public record Standing(Transfer transfer, boolean isUndone) {
     record Wanted(long savedAt, long position, @Since(6) boolean settlementsStand) implements Question<Standing> {}
 
     public static void serve(Answers answers, Keys keys, Facts facts) {
+        serve(answers, keys, facts, new TransferCache(facts, 2));
+    }
+
+    /** A busy account's transfers are asked for again at each of its payments. */
+    public static void serve(Answers answers, Keys keys, Facts facts, TransferCache transfers) {
         answers.serve(Wanted.class, Standing.class, (shard, wanted) -> {
-            var transfer = Transfers.at(facts, shard, wanted.savedAt).transfer();
+            var transfer = transfers.at(shard, wanted.savedAt);
             return new Standing(
                     transfer,
                     Movement.isUndone(
@@ -31,15 +36,17 @@ public record Standing(Transfer transfer, boolean isUndone) {
 
     /** That of the judged transfer itself comes at once. */
     public static void read(Agenda agenda, Subject subject, long ref, Consumer<Standing> then) {
+        read(agenda, subject, ref, subject.position(), then);
+    }
+
+    /** As of an earlier position. At the transfer's own nothing can have undone it, which spares its shard two look-ups. */
+    public static void read(Agenda agenda, Subject subject, long ref, long position, Consumer<Standing> then) {
         if (Ref.position(ref) == subject.position()) {
             then.accept(new Standing(subject.transfer(), false));
         } else {
             agenda.ask(
                     Ref.idShard(ref),
-                    new Wanted(
-                            Ref.position(ref),
-                            subject.position(),
-                            subject.policy().settlementsStand()),
+                    new Wanted(Ref.position(ref), position, subject.policy().settlementsStand()),
                     then);
         }
     }

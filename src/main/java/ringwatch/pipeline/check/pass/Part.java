@@ -18,7 +18,7 @@ record Part(Transfer transfer, long position, boolean isUndone) {
     static final Comparator<Part> IN_TIME = Comparator.comparingLong(Part::time).thenComparingLong(Part::position);
 
     /** All in one round. */
-    static void read(Agenda agenda, Subject subject, List<Edge> edges, Consumer<Part> each) {
+    static void read(Agenda agenda, Subject subject, Undoings undoings, List<Edge> edges, Consumer<Part> each) {
         edges.stream()
                 .mapToLong(Edge::ref)
                 .distinct()
@@ -26,6 +26,9 @@ record Part(Transfer transfer, long position, boolean isUndone) {
                         agenda,
                         subject,
                         ref,
+                        undoings.surelyStands(Ref.position(ref), subject.position())
+                                ? Ref.position(ref)
+                                : subject.position(),
                         read -> each.accept(new Part(read.transfer(), Ref.position(ref), read.isUndone()))));
     }
 

@@ -36,15 +36,15 @@ final class Parts {
     }
 
     /** Takes the edges of its other parts. */
-    static Parts ofJudged(Keys keys, Subject subject, Agenda agenda, List<Edge> others) {
+    static Parts ofJudged(Keys keys, Subject subject, Agenda agenda, Undoings undoings, List<Edge> others) {
         var parts = new Parts(keys, subject, agenda, new Part(subject.transfer(), subject.position(), false));
         parts.all.add(parts.payment);
-        Part.read(agenda, subject, others, parts.all::add);
+        Part.read(agenda, subject, undoings, others, parts.all::add);
         return parts;
     }
 
     /** Of an earlier payment, as the judged transfer sees them. */
-    static Parts of(Keys keys, Subject subject, Agenda agenda, Part payment) {
+    static Parts of(Keys keys, Subject subject, Agenda agenda, Undoings undoings, Part payment) {
         var parts = new Parts(keys, subject, agenda, payment);
         var activity = new Activity(
                 keys.key(payment.payer()),
@@ -57,7 +57,7 @@ final class Parts {
                 subject.position());
         agenda.ask(keys.shard(payment.payer()), activity, found -> {
             if (found.edges().size() <= MOST) {
-                Part.read(agenda, subject, found.edges(), parts.all::add);
+                Part.read(agenda, subject, undoings, found.edges(), parts.all::add);
             }
         });
         return parts;

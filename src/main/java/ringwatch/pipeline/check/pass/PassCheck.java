@@ -1,12 +1,15 @@
 package ringwatch.pipeline.check.pass;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
+import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
@@ -17,8 +20,10 @@ import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.grade.Activity;
 import ringwatch.pipeline.check.grade.Exemptions;
 import ringwatch.pipeline.check.grade.Standing;
+import ringwatch.store.Edge;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
+import ringwatch.store.Ref;
 import ringwatch.store.reference.ReferenceData;
 
 /** Tells whether a transfer passes on money that its payer has just received. */
@@ -28,6 +33,7 @@ public final class PassCheck implements Check {
     private final Facts facts;
     private final Turns.Giver turns;
     private final Exemptions exemptions;
+    private final Undoings undoings = new Undoings(HeapBudget.UNDOINGS.bound());
 
     /** The stores are this node's, for answering. */
     public PassCheck(Keys keys, Edges edges, Facts facts, Turns.Giver turns, Exemptions exemptions) {
@@ -71,14 +77,25 @@ public final class PassCheck implements Check {
         return early;
     }
 
+    @Override
+    public void onSaved(List<Saved> events) {
+        undoings.onSaved(events);
+    }
+
     void goOn(Subject subject, Screen.Result screened, Reads reads, Consumer<Optional<Evidence>> done) {
-        if (screened.parts().isEmpty()) {
+        if (screened.parts().isEmpty() || isRuledOut(subject, screened.parts())) {
             done.accept(Optional.empty());
         } else {
             var task = new Agenda.Task(
-                    agenda -> new PassSearch(keys, subject, agenda, screened.parts()).begin(), () -> true);
+                    agenda -> new PassSearch(keys, subject, agenda, undoings, screened.parts()).begin(), () -> true);
             new Agenda(turns, subject, task).start(reads, done);
         }
+    }
+
+    /** Most parts pass the screen only in case some are undone. If none is, their edges settle it, and no transfer need be read. */
+    private boolean isRuledOut(Subject subject, List<Edge> parts) {
+        return !Screen.of(keys, subject, subject.position() - 1).mayHoldWithAll(parts)
+                && parts.stream().allMatch(part -> undoings.surelyStands(Ref.position(part.ref()), subject.position()));
     }
 
     /** Null if the finding cannot hold, whatever the payer's shard has. */

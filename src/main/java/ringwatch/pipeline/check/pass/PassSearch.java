@@ -30,6 +30,7 @@ final class PassSearch {
     private final Keys keys;
     private final Subject subject;
     private final Agenda agenda;
+    private final Undoings undoings;
     private final Parts parts;
     private final long windowStart;
     private final Map<Part, Parts> feeds = new HashMap<>();
@@ -37,11 +38,12 @@ final class PassSearch {
     private Receipts.@Nullable Found payee;
 
     /** Takes the edges of the transfer's other parts. */
-    PassSearch(Keys keys, Subject subject, Agenda agenda, List<Edge> others) {
+    PassSearch(Keys keys, Subject subject, Agenda agenda, Undoings undoings, List<Edge> others) {
         this.keys = keys;
         this.subject = subject;
         this.agenda = agenda;
-        this.parts = Parts.ofJudged(keys, subject, agenda, others);
+        this.undoings = undoings;
+        this.parts = Parts.ofJudged(keys, subject, agenda, undoings, others);
         this.windowStart =
                 Parts.windowStart(subject.transfer(), subject.policy().rules());
     }
@@ -82,11 +84,12 @@ final class PassSearch {
     }
 
     private void readFurther(List<Span> spans) {
-        spans.forEach(span -> feeds.computeIfAbsent(span.feed(), feed -> Parts.of(keys, subject, agenda, feed)));
+        spans.forEach(
+                span -> feeds.computeIfAbsent(span.feed(), feed -> Parts.of(keys, subject, agenda, undoings, feed)));
         var receipts = Objects.requireNonNull(payee);
         var recent = receiptsByWindow().getOrDefault(true, List.of());
         if (!spans.isEmpty() && !receipts.isExempt() && !receipts.areTooMany() && recent.size() >= GATHERED_PAYERS) {
-            Part.read(agenda, subject, recent, part -> {
+            Part.read(agenda, subject, undoings, recent, part -> {
                 if (!part.isUndone() && part.payee().equals(subject.transfer().payee())) {
                     gathered.add(part);
                 }

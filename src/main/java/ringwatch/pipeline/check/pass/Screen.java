@@ -66,7 +66,7 @@ record Screen(
         if (paid.size() == Parts.MOST) {
             return Result.TOO_MANY;
         }
-        double least = Math.max((double) leastIncome, amount * 100.0 / Span.MOST_PERCENT) / SLACK;
+        double least = leastFor((double) amount);
         if (mostIncome(paid, -1) < least) {
             return Result.NOTHING;
         }
@@ -82,6 +82,34 @@ record Screen(
             }
         }
         return Result.NOTHING;
+    }
+
+    /** Whether the finding may hold if every one of these parts counts. */
+    boolean mayHoldWithAll(List<Edge> parts) {
+        var paid =
+                parts.stream().filter(part -> part.direction() == Direction.OUT).toList();
+        for (var start : parts) {
+            if (start.direction() == Direction.IN && start.timeMicros() < time) {
+                double income = 0;
+                double outgo = amount;
+                for (var part : parts) {
+                    long at = part.timeMicros();
+                    income += part.direction() == Direction.IN && at >= start.timeMicros() && at < time
+                            ? part.amountMinor()
+                            : 0;
+                    outgo += part.direction() == Direction.OUT && at > start.timeMicros() ? part.amountMinor() : 0;
+                }
+                if (income >= leastFor(outgo) && income <= mostIncome(paid, start.timeMicros())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** The least income that so much outgo could pass on. */
+    private double leastFor(double outgo) {
+        return Math.max((double) leastIncome, outgo * 100 / Span.MOST_PERCENT) / SLACK;
     }
 
     private List<Edge> select(Function<Selection, List<Edge>> selector, Direction direction, int most) {

@@ -61,8 +61,8 @@ final class ShardQuestions {
                 QuietLegs.Found.class,
                 (_, question) -> question.in(edges, () -> isExempt(question.account(), question.position())));
         Activity.serve(answers, edges);
-        Standing.serve(answers, keys, facts);
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
+        Standing.serve(answers, keys, facts, transfers);
         answers.serve(TransferAt.class, Transfer.class, (shard, question) -> transfers.at(shard, question.position));
         answers.serve(Describe.class, Description.class, (_, question) -> describe(question));
         answers.serve(

@@ -115,6 +115,15 @@ final class PassCheckTest {
         assertThat(books.graph.reads().questions()).isEqualTo(1);
     }
 
+    @Test
+    void noPartIsReadIfAllStandAndTheirSumsRuleItOut() {
+        collect("M", 4, 1000 * EURO);
+        books.pay("M", "B", 4000 * EURO, NOW);
+
+        assertThat(findingOf(books.pay("M", "C", 4000 * EURO, NOW + 1))).isEqualTo("none");
+        assertThat(books.graph.reads().questions()).isEqualTo(1);
+    }
+
     private void collect(String account, int payers, long each) {
         for (int i = 0; i < payers; i++) {
             books.pay("P" + i, account, each, NOW - 10 - i);

@@ -178,7 +178,7 @@ public final class SearchBenchmark {
         events.forEach(saved -> entry.set((int) (saved.position() - first), saved));
         tail.onSaved(entry);
         recent = tail.reaches(first - RECENT) ? tail.above(first - RECENT) : null;
-        checks.all().forEach(check -> check.onSaved(events));
+        checks.all().forEach(check -> check.onSaved(entry));
     }
 
     private void announce(long through, List<Saved> events) {
