@@ -16,7 +16,7 @@ import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.mesh.Transport.Way;
 import ringwatch.cluster.mesh.Wires;
 
-/** The first five nodes have the seats, and the first four feed the others. */
+/** The first six nodes have the seats, and the first four feed the others. */
 class BroadcastTest {
     private static final int NODES = 37;
 
@@ -26,19 +26,19 @@ class BroadcastTest {
     private final ManualLoop loop = new ManualLoop();
     private final Wires wires = new Wires(loop);
     private final int[] feeders = IntStream.range(0, NODES)
-            .map(node -> node < 5 ? ReplicatedLog.NOBODY : node % 4)
+            .map(node -> node < 6 ? ReplicatedLog.NOBODY : node % 4)
             .toArray();
     private final List<Integer> hearers = new ArrayList<>();
     private final List<Broadcast> nodes =
             IntStream.range(0, NODES).mapToObj(this::start).toList();
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 4, 5, 36})
-    void reachesEachNodeOnceInAtMostFivePacketsOfItsOwn(int sender) {
+    @ValueSource(ints = {0, 4, 5, 6, 36})
+    void reachesEachNodeOnceInAtMostOnePacketOfItsOwnForEachSeat(int sender) {
         sendFrom(sender);
 
         assertThat(hearers).containsExactlyInAnyOrderElementsOf(allBut(-1));
-        assertThat(wires.hops).filteredOn(hop -> hop.way() != Way.ALONG).hasSizeLessThanOrEqualTo(5);
+        assertThat(wires.hops).filteredOn(hop -> hop.way() != Way.ALONG).hasSizeLessThanOrEqualTo(6);
     }
 
     @Test
