@@ -15,8 +15,8 @@ final class ReleasePace {
     private static final long LAGS_NANOS = Nanos.millis(20);
     private static final long CALM_NANOS = Nanos.millis(100);
 
-    /** Under strain: twice the timeouts of a flood, and some more for a cluster that decides little. */
-    private static final double SHARE_OF_DECISIONS = 0.02;
+    /** Under strain: as many as a flood may time out, and some more for a cluster that decides little. */
+    private static final double SHARE_OF_DECISIONS = 0.01;
 
     private static final double LEAST_PER_SECOND = 2;
 

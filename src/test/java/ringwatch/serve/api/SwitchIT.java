@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
@@ -93,6 +94,11 @@ class SwitchIT extends CaseworkStory {
                         call -> call.forBank("Süd 1+1").waiting(1))
                 .join()
                 .orThrow();
+        client.submit(transfer("held", "A", "MULE", "5").getBytes(UTF_8)).join().orThrow();
+        long began = System.nanoTime();
+        var waited = client.call(Call.get("/v1/transfers/held").waiting(2)).join().orThrow();
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+        assertThat(waited.retries()).isZero();
         var file = Files.writeString(scratch.resolve("live.csv"), "id,payer,payee,amount\nfile,A,B,5\n");
 
         cluster.run("submit", file, "--token-file", tokenFile(), "--bank", "north")
