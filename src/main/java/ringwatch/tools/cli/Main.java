@@ -26,6 +26,7 @@ import ringwatch.tools.bench.BenchCommand;
 import ringwatch.tools.bench.MergeCommand;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.demo.DemoCommand;
+import ringwatch.tools.export.BridgeCommand;
 import ringwatch.tools.export.ExportCommand;
 import ringwatch.tools.generate.GenerateCommand;
 
@@ -64,6 +65,7 @@ import ringwatch.tools.generate.GenerateCommand;
             MergeCommand.class,
             AuditCommand.class,
             ExportCommand.class,
+            BridgeCommand.class,
             BacktestCommand.class,
             HelpCommand.class,
         })

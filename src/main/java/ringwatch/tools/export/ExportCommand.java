@@ -1,10 +1,8 @@
 package ringwatch.tools.export;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.Properties;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,16 +37,7 @@ public final class ExportCommand {
     @Command(name = "kafka", description = "Follows the results into topics.")
     void kafka(
             @Mixin ExportOptions options,
-            @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT,...", description = "Any of them.")
-                    String brokers,
-            @Option(names = "--properties", paramLabel = "FILE", description = "Client settings, such as TLS and SASL.")
-                    Optional<Path> propertiesFile,
-            @Option(
-                            names = "--prefix",
-                            defaultValue = "ringwatch",
-                            paramLabel = "NAME",
-                            description = "The start of the topics' names. Default: ${DEFAULT-VALUE}.")
-                    String prefix,
+            @Mixin KafkaOptions kafka,
             @Option(
                             names = "--copies",
                             paramLabel = "N",
@@ -56,12 +45,7 @@ public final class ExportCommand {
                                     "Of each new topic. Default: 3, or fewer if Kafka is set up with fewer brokers.")
                     Optional<Integer> copies)
             throws IOException, InterruptedException {
-        var properties = new Properties();
-        if (propertiesFile.isPresent()) {
-            try (var reader = Files.newBufferedReader(propertiesFile.get())) {
-                properties.load(reader);
-            }
-        }
-        options.exportTo(new KafkaTarget(brokers, properties, prefix, copies, options.furtherFeeds()));
+        options.exportTo(
+                new KafkaTarget(kafka.brokers, kafka.properties(), kafka.prefix, copies, options.furtherFeeds()));
     }
 }

@@ -42,20 +42,25 @@ final class KafkaTarget implements Target {
     private final List<Feed> feeds;
     private final String prefix;
     private final Optional<Integer> copies;
-    private final Map<String, Object> settings = new HashMap<>();
+    private final Map<String, Object> settings;
     private final Map<String, List<Extent>> counted = new HashMap<>();
 
-    /** The user's properties replace the tuning, but not the settings on which exactly-once rests. */
     KafkaTarget(String brokers, Properties properties, String prefix, Optional<Integer> copies, Feed... further) {
         feeds = Stream.concat(FEEDS.stream(), Stream.of(further)).distinct().toList();
-        if (!PREFIX.matcher(prefix).matches()) {
-            throw new Failure("--prefix: expected up to 200 letters, digits, dots, _ and -");
-        }
+        settings = settingsOf(brokers, properties, prefix, "exporter");
         if (copies.filter(number -> number < 1 || number > Short.MAX_VALUE).isPresent()) {
             throw new Failure("--copies: expected a number from 1 to that of the brokers");
         }
         this.prefix = prefix;
         this.copies = copies;
+    }
+
+    /** The user's properties replace the tuning, but not the settings on which exactly-once rests. */
+    static Map<String, Object> settingsOf(String brokers, Properties properties, String prefix, String writer) {
+        if (!PREFIX.matcher(prefix).matches()) {
+            throw new Failure("--prefix: expected up to 200 letters, digits, dots, _ and -");
+        }
+        var settings = new HashMap<String, Object>();
         settings.putAll(Map.of(
                 "batch.size",
                 256 << 10,
@@ -72,7 +77,7 @@ final class KafkaTarget implements Target {
                 "bootstrap.servers",
                 brokers,
                 "transactional.id",
-                prefix + ".exporter",
+                prefix + "." + writer,
                 "acks",
                 "all",
                 "enable.idempotence",
@@ -85,6 +90,7 @@ final class KafkaTarget implements Target {
                 "earliest",
                 "allow.auto.create.topics",
                 false));
+        return settings;
     }
 
     @Override

@@ -1,12 +1,12 @@
 package ringwatch.serve.api;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
@@ -96,7 +96,8 @@ class SwitchIT extends CaseworkStory {
                 .orThrow();
         client.submit(transfer("held", "A", "MULE", "5").getBytes(UTF_8)).join().orThrow();
         long began = System.nanoTime();
-        var waited = client.call(Call.get("/v1/transfers/held").waiting(2)).join().orThrow();
+        var waited =
+                client.call(Call.get("/v1/transfers/held").waiting(2)).join().orThrow();
         assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
         assertThat(waited.retries()).isZero();
         var file = Files.writeString(scratch.resolve("live.csv"), "id,payer,payee,amount\nfile,A,B,5\n");

@@ -110,7 +110,7 @@ final class KafkaStore implements Store {
                 .value();
     }
 
-    private List<ConsumerRecord<String, String>> records(String topic) {
+    List<ConsumerRecord<String, String>> records(String topic) {
         var settings = Map.<String, Object>of(
                 "bootstrap.servers", address, "isolation.level", "read_committed", "fetch.max.wait.ms", 20);
         var records = new ArrayList<ConsumerRecord<String, String>>();

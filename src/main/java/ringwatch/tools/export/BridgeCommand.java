@@ -1,0 +1,79 @@
+package ringwatch.tools.export;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import java.util.UUID;
+import org.apache.kafka.common.KafkaException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.Failure;
+import ringwatch.tools.command.Printing;
+
+/** {@code ringwatch bridge}. */
+@Command(name = "bridge", description = "Takes transfers from Kafka, and writes exactly one reply for each.")
+public final class BridgeCommand extends Printing {
+    /** A longer refusal or outage comes back to the bridge, which logs it and tries again. */
+    private static final Duration RETRY_FOR = Duration.ofSeconds(10);
+
+    /** A dead bridge's partitions and its open transaction wait for the first two. Topics of new banks wait for the last. */
+    private static final Map<String, String> TUNING = Map.of(
+            "session.timeout.ms", "10000",
+            "transaction.timeout.ms", "10000",
+            "heartbeat.interval.ms", "1000",
+            "linger.ms", "0",
+            "retry.backoff.ms", "5",
+            "fetch.max.wait.ms", "20",
+            "max.poll.records", "5000",
+            "metadata.max.age.ms", "5000");
+
+    @Command(name = "kafka", description = "Answers PREFIX.transfers.BANK in PREFIX.replies.BANK, for every bank.")
+    void kafka(
+            @Mixin ClusterOptions cluster,
+            @Mixin KafkaOptions kafka,
+            @Option(
+                            names = "--token-file",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "Holds a switch's token.")
+                    Path tokenFile)
+            throws IOException, InterruptedException {
+        var properties = new Properties();
+        properties.putAll(TUNING);
+        properties.putAll(kafka.properties());
+        // The group fences a bridge that has lost a partition, so each can have a transactional id of its own.
+        var settings = KafkaTarget.settingsOf(kafka.brokers, properties, kafka.prefix, "bridge." + UUID.randomUUID());
+        settings.putAll(Map.of("group.id", kafka.prefix + ".bridge", "auto.offset.reset", "none"));
+        var log = new Log(err());
+        try (var client = new RingwatchClient(cluster.settings(tokenFile).withRetryFor(RETRY_FOR))) {
+            requireSwitch(client);
+            while (true) {
+                try (var bridge = new KafkaBridge(settings, kafka.prefix, client, log)) {
+                    bridge.run();
+                } catch (KafkaException | IllegalStateException e) {
+                    var explained = KafkaBridge.hasLostItsPlace(e)
+                            ? new Setback("Kafka: " + e.getMessage())
+                            : KafkaTarget.explain(e);
+                    if (!(explained instanceof Setback setback)) {
+                        throw explained;
+                    }
+                    log.say(setback.getMessage() + " (trying again)");
+                    Thread.sleep(setback.pause());
+                }
+            }
+        }
+    }
+
+    /** Only a switch is refused this. With any other token, all banks but one at most would wait for ever. */
+    private static void requireSwitch(RingwatchClient client) {
+        var me = client.get("/v1/me").exceptionally(_ -> null).join();
+        if (me != null && me.status() == 200) {
+            throw new Failure("--token-file: expected a token of the role switch, not "
+                    + me.json().path("role").asString(""));
+        }
+    }
+}

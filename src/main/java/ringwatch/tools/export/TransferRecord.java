@@ -1,0 +1,98 @@
+package ringwatch.tools.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A record of a bank's topic. It becomes exactly one line of a request, or is answered here. So no record can spoil another's answer.
+ *
+ * @param bytes about what it takes in memory
+ */
+record TransferRecord(ConsumerRecord<byte[], byte[]> record, int bytes, Optional<byte[]> line) {
+    /** In each reply: the partition and offset of its record. */
+    static final String SOURCE_HEADER = "ringwatch-record";
+
+    /** With its key and headers, which its reply repeats. */
+    private static final int MAX_BYTES = 64 << 10;
+
+    private static final int OVERHEAD_BYTES = 200;
+    private static final int HEADER_OVERHEAD_BYTES = 4;
+
+    static TransferRecord of(ConsumerRecord<byte[], byte[]> record) {
+        int bytes =
+                OVERHEAD_BYTES + Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+        for (var header : record.headers()) {
+            bytes += HEADER_OVERHEAD_BYTES
+                    + header.key().length()
+                    + (header.value() == null ? 0 : header.value().length);
+        }
+        return new TransferRecord(
+                record, bytes, bytes > MAX_BYTES || record.value() == null ? Optional.empty() : lineOf(record.value()));
+    }
+
+    OffsetAndMetadata next() {
+        return new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), "");
+    }
+
+    /** Takes the next of the cluster's answers, if it was sent. */
+    ProducerRecord<byte[], byte[]> replyIn(String topic, Iterator<String> answers) {
+        boolean fits = bytes <= MAX_BYTES;
+        var answer = line.isPresent()
+                ? answers.next()
+                : fits
+                        ? problem(400, "Bad Request", "record: expected one JSON object in UTF-8")
+                        : problem(413, "Content Too Large", "record: got over 64 KiB with its key and headers");
+        var headers = new ArrayList<Header>(fits ? List.of(record.headers().toArray()) : List.of());
+        headers.add(new RecordHeader(SOURCE_HEADER, (record.partition() + ":" + record.offset()).getBytes(UTF_8)));
+        boolean keyFits = record.serializedKeySize() <= MAX_BYTES;
+        return new ProducerRecord<>(topic, null, keyFits ? record.key() : null, answer.getBytes(UTF_8), headers);
+    }
+
+    /** A line end within a string is no JSON, and must not become a space of an id. */
+    private static Optional<byte[]> lineOf(byte[] value) {
+        var line = value.clone();
+        int first = -1;
+        boolean hadLineEnd = false;
+        for (int i = 0; i < line.length; i++) {
+            if (line[i] == '\n' || line[i] == '\r') {
+                hadLineEnd = true;
+                line[i] = ' ';
+            } else if (first < 0 && line[i] != ' ' && line[i] != '\t') {
+                first = i;
+            }
+        }
+        return first >= 0 && line[first] == '{' && (!hadLineEnd || isJson(value))
+                ? Optional.of(line)
+                : Optional.empty();
+    }
+
+    private static boolean isJson(byte[] value) {
+        try {
+            JsonMapper.shared().readTree(value);
+            return true;
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+
+    private static String problem(int status, String title, String detail) {
+        return JsonMapper.shared()
+                .createObjectNode()
+                .put("type", "about:blank")
+                .put("title", title)
+                .put("status", status)
+                .put("detail", detail)
+                .toString();
+    }
+}
