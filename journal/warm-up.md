@@ -135,3 +135,28 @@ We had hoped that a profile would show a few calls that the quick compiler handl
 The goal of 10,000 is not met, and no rate above 3,000 was tried on a quiet machine. With the client on the same eight cores, or on a slower machine, the target is unproven.
 A crowded machine never gets optimised code, and what that costs a long run was not measured. `RINGWATCH_NODE_OPTS=-XX:TieredStopAtLevel=4` brings it back.
 Just above the line, as on twelve cores, the first seconds are likely worse than on eight.
+
+## An encore
+
+A cluster of 33 + 5 machines had been started, had imported scale 0.25, and got 30,000 a second at once. It timed out 19 percent of the first 70 s, refused 800,000 requests, and was calm after 45 s. Each node's optimising compiler took 40 s of a core meanwhile.
+A rehearsal of 10,000 transfers gives it a few.
+
+| Option | Verdict |
+| --- | --- |
+| A starting node judges real announced transfers, and drops the verdicts | It was the plan. But a cluster that has just started or imported has no such transfers, and its front loops were what was held up, not its checks. It would suit one node that returns to a busy cluster. Not built |
+| A rehearsal of a minute or two | Every recovery would take that much longer |
+| **The node is ready as before, and rehearses on while no live transfer comes** | Chosen. It goes at about 1,200 transfers a second, for 90 s at most, and only with TLS and four cores. An import does not end it |
+
+On 33 + 6 machines, every other graph node went on until it had rehearsed about 120,000. The same step followed, once, at a steal of 0.4.
+
+| | Seconds 0 to 10: without; with | 10 to 20 | 20 to 30 |
+| --- | --- | --- | --- |
+| Transfers a second that a node took | 580; 810 | 860; 1,310 | 920; 900 |
+| Of those, timed out | 1.5%; 0.8% | 1.0%; 0.4% | 0.02%; 0.02% |
+| Its machine's busy cores | 3.1; 2.7 | 3.0; 2.4 | 2.1; 1.8 |
+| Cores that compiled | 2.0; 1.5 | 1.8; 0.7 | 0.7; 0.2 |
+
+The whole cluster timed out 0.19 percent, refused 250,000 requests, and was calm after 18 s. We cannot share that gain out: the hosts were others, timeouts had [stopped feeding themselves](a-flight-record.md#four-things-made-a-burst-larger), and the log made fewer entries.
+Half of the compiling is left. The rehearsal has no mesh and no feed, and its tiny graph takes other branches.
+
+Transfers that come during an encore share the cores with it until the first is announced, and then with its clearing up. We did not time that.
