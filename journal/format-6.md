@@ -23,14 +23,17 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | A restore lists the sessions of a backup of format 4 | The feed of changes | `LedgerState.restoredInto`, by the format that the new cluster is made in |
 | `Outcomes.Kind.ONLY_WEAK`, an approval in `Recorded.Timeout` and `SomeAlerts`, the message `Worker.OnlyWeak` | [A row before its weak alerts](stacking-the-small-cures.md) | `Worker` |
 | The message `ComingNeighbours.Arriving` | A mule's new neighbour is read from its transfer's arrival | `ComingNeighbours` |
+| `Event.Answered.withdraws` | The feed of changes tells a withdrawal from a no | `Approvals` |
+| `Reason.FROM_MULE`, `REPORTED` and `PASS_THROUGH`, with the questions of `check.party` and `check.pass` | [Three more reasons](mules-that-pay-and-reported-payees.md) | They are off unless the rules set them, and `Rules.first` does so only for a cluster made in format 6. `Reason.alertedIn` keeps them out of a queue's questions |
+| Five constants of `Rules.Field`, from `LARGE_RING` on, and `QuietLegs.calm` | Large rings, `pass_through` and released timeouts | `RuleRoutes` refuses them. `Rules.in` cuts a change's list of values, which has no tag, and on which a node of 0.3.0 would fail if it were longer |
+| `Rules.ofReasons`, `Row.watchedReasons` and `ruled`, `watched` in `Alert`, `Finding` and `Citation`, and a second ending of a citation's key | [What a reason does](what-a-reason-does.md) | `RuleRoutes`. The rest is blank under rules without it |
+| `Action.report`, `Alert.ofPayee`, `Versions.Owner.Payee` and `Kind.REPORT`, a seventh kind of entry in the account table | Reports that count against a payee | `OutcomeRequest`. The filter's files keep their version, since none has such an entry before |
+| `Flag.TRUSTED`, `Versions.Kind.TRUSTED`, `AccountState.trusted`, the question `TrustedWith` | A treasury's own rings | `EntryFormat` for the flag, and `Policy.mayHaveTrustedAccounts` for the question |
 
 ## What is planned for it
 
 | Work | Needs | Mind |
 | --- | --- | --- |
-| Three more reasons | Constants after `REPORT`, and perhaps a `CaseKind` | Rows list reasons in the enum's order, and `from_mule` is to follow `high_risk_flow` there, so listing needs an order of its own. A row's bits have room for 14 reasons. The checks must begin at one position: switch them on through `Policy` |
-| Actions for each reason and bank | A row stores its decision and its watched reasons. `Rules.texts` holds the settings | Blank must mean "derived from the reasons". Packed outcomes have no tag, so the entry's format says what they mean |
-| The flag `trusted` | A constant of `Flag` | `Flagged.loosens`, and the mule filter's stored files |
 | The role `switch`, and one for the archiver | Constants of `Grant.Role` | `Guard` compares roles |
 | Release of clean timeouts | Nothing, if it is an ordinary action | Only one release may run it, so it waits for the format |
 | Faster questions | New message ids | `Mesh` trims components, but sends any kind, and does not look into packed bytes |

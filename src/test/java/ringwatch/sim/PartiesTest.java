@@ -1,5 +1,10 @@
 package ringwatch.sim;
 
+import java.util.stream.Stream;
+import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.base.model.Effect;
+import ringwatch.base.model.Rules;
+import ringwatch.base.model.Grant;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -99,6 +104,36 @@ class PartiesTest {
         staff.save(null, report(reports.getLast(), "south", true, false));
 
         assertThat(cluster.decide(cluster.leader(), payment("AFTER")).reasons()).containsExactly(Reason.REPORTED);
+    }
+
+    @Test
+    void trustingAnAccountAndWatchingAReasonWaitForASecondName() {
+        var staff = new Staff(SimulatedCluster.withSeed(1));
+        var ada = staff.hire("ada", Grant.Role.ADMIN);
+        staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+        var watch = new Event.RulesChanged(Rules.DEFAULT.with(Reason.RING, Effect.WATCH), List.of());
+
+        assertThat(staff.save(ada, watch)).isInstanceOf(Receipt.Requested.class);
+        assertThat(staff.save(ada, new Event.Flagged(PAYEE, Flag.TRUSTED, false))).isInstanceOf(Receipt.Requested.class);
+        assertThat(staff.save(ada, new Event.Flagged(PAYEE, Flag.TRUSTED, true))).isInstanceOf(Receipt.Stored.class);
+    }
+
+    @Test
+    void anUpgradedClusterLetsAMulePayUntilTheReasonIsSet() {
+        var cluster = SimulatedCluster.inFormat(5, 1);
+        var staff = new Staff(cluster);
+        var hold = new Event.RulesChanged(Rules.DEFAULT.with(Reason.FROM_MULE, Effect.HOLD), List.of());
+        staff.save(null, new Event.Flagged(PAYEE, Flag.EXEMPT_ACCOUNT, false));
+        Stream.of("A", "B").forEach(id -> staff.save(null, new Event.Flagged(payment(id).payer(), Flag.MULE, false)));
+        assertThat(staff.save(null, hold)).isInstanceOf(Receipt.Objected.class);
+        assertThat(staff.save(null, new Event.Flagged(PAYEE, Flag.TRUSTED, false))).isInstanceOf(Receipt.Objected.class);
+        cluster.ask(node -> node.controls().raiseFormat());
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.decide(cluster.leader(), payment("A")).reasons()).isEmpty();
+
+        staff.save(null, hold);
+
+        assertThat(cluster.decide(cluster.leader(), payment("B")).reasons()).containsExactly(Reason.FROM_MULE);
     }
 
     private static Witness.First saved(SimulatedCluster cluster, String id) {

@@ -38,7 +38,7 @@ class ReasonsIT {
         pilot = Caller.adminAt(cluster, 4).as("bank", "pilot");
         admin.post("/v1/rules", """
                 {'banks':{'pilot':{'actions':{'ring':'review','from_mule':'watch','near_mule':'watch','reported':'off'},
-                 'min_amounts':{'mule':'50'}}}}""").ok();
+                 'min_amounts':{'mule':'50'}},'watcher':{'actions':{'ring':'watch'}}}}""").ok();
     }
 
     @AfterAll
@@ -79,6 +79,34 @@ class ReasonsIT {
                 .isEqualTo("hold [mule] [] []");
         assertThat(inBrief(ring(pilot, "P1", "P2", "P3"))).isEqualTo("review [ring] [] []");
         assertThat(inBrief(ring(north, "N1", "N2", "N3"))).isEqualTo("hold [ring] [] []");
+    }
+
+    @Test
+    void aWatchedCaseIsNoObjectionToAReleaseUntilItHasANote() {
+        var watcher = admin.as("bank", "watcher");
+        flag("W2", "mule");
+        var held = pathOf("watcher", pay(watcher, "W1", "W2")) + "/file";
+        pay(watcher, "W2", "W3");
+        var ringCase = caseOf("watcher", pay(watcher, "W3", "W1"));
+        act(ringCase, "take").ok();
+        assertThat(ana.get(held).ok().get("cited_by").findValuesAsString("case")).contains(ringCase);
+        assertThat(ana.get(held).ok().get("objections")).isEmpty();
+
+        act(ringCase, "note").ok();
+
+        assertThat(ana.get(held).ok().get("objections").findValuesAsString("case")).containsExactly(ringCase);
+    }
+
+    @Test
+    void eachReasonsActionIsASettingOfItsOwn() {
+        admin.post("/v1/rules", "{'actions':{'high_risk_flow':'watch'}}").ok();
+        admin.post("/v1/rules", "{'actions':{'pass_through':'watch'}}").ok();
+
+        admin.post("/v1/rules", "{'actions':{'high_risk_flow':'hold'}}").isProblem(428, "actions.high_risk_flow");
+        admin.post("/v1/rules", "{'banks':{}}").isProblem(428, "banks");
+        assertThat(admin.get("/v1/rules").ok().get("actions")).isEqualTo(Caller.tree("""
+                {'ring':'hold','mule':'hold','near_mule':'review','high_risk_flow':'watch','from_mule':'hold',
+                 'reported':'review','pass_through':'watch'}"""));
     }
 
     @Test
