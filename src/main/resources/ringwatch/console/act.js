@@ -141,7 +141,7 @@ export function actionButton(subject, action, refresh, className = "", warning =
 }
 
 /**
- * Only a transfer's first report is saved, and the node answers a later one alike.
+ * Only a sender's first report of a transfer is saved, and the node answers a later one alike.
  * @param {string} id of the transfer
  * @param {Visit} visit
  */
@@ -153,7 +153,8 @@ export function reportButton(id, visit) {
     await json(pathOf("transfer", id, "report"), { why });
     /** @type {Transfer} */
     const { actions } = await json(pathOf("transfer", id, "file"));
-    const first = actions.find(({ action }) => action === "report");
+    const reports = actions.filter(({ action }) => action === "report");
+    const first = reports.find(({ by }) => by === visit.me.name) ?? reports[0];
     if (first && (first.by !== visit.me.name || first.why.trim() !== why.trim())) {
       throw new Problem(409, `${first.by} ${done} already (“${first.why}”). Add your reason as a note`);
     }

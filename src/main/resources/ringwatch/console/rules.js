@@ -178,6 +178,11 @@ const SETTINGS = {
       "Expiry releases only clean timeouts that need no second approval. The others stay, and show as overdue.",
       choice({ "Keep waiting": null, Release: "release", Reject: "reject" }),
     ],
+    release_clean_timeouts: [
+      "Release clean timeouts",
+      "If so, a timeout is released as soon as its checks have ended and would have approved it.",
+      choice({ No: false, Yes: true }),
+    ],
     second_approval_from: [
       "Second approval from",
       "A release of this much needs a second name. So do removing a mule flag, an exemption, a new analyst or admin, and a change of these rules.",

@@ -153,6 +153,10 @@ class ApiIT {
                     {'version':%s,'ring_window':null,'flow_window':'PT36H','flow_min_legs':2,
                      'ring_skips_exempt':false,'policy':'graded','strong_min_amount':null,'busy_limit':5,
                      'busy_window':'PT2160H','recent_window':'PT168H','mule_money':'1000.00',
+                     'large_ring':'500.00','rival_limit':10,'pass_min':'2000.00','pass_window':'PT72H',
+                     'actions':{'ring':'hold','mule':'hold','near_mule':'review','high_risk_flow':'review',
+                                'from_mule':'hold','reported':'review','pass_through':'review'},
+                     'min_amounts':{},'banks':{},'release_clean_timeouts':true,
                      'second_approval_from':null,'hold_for':null,'on_expiry':null,'field_names':{},'submitters':[],
                      'duplicate_codes':[],'account_patterns':{},'high_risk_countries':['KP'],'seen':%s}""".formatted(version, seen)));
         }

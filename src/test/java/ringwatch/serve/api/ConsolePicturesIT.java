@@ -80,22 +80,51 @@ class ConsolePicturesIT extends ConsoleStory {
     }
 
     @Test
-    void aSecondReporterIsToldOfTheFirst() throws Exception {
+    void aSecondReportIsSavedUnlessItsSenderHasMadeTheFirst() throws Exception {
         pay("DB", timed("d", "DA", "DB", "50", "10:00"));
         browser.open(ana.node() + "/#/transfer/d");
         browser.sees("Report fraud");
-        ben.post("/v1/transfers/d/report", "{'why':'a romance scam'}").ok();
+        ana.post("/v1/transfers/d/report", "{'why':'a romance scam'}").ok();
 
         browser.act("Report fraud", "a forged invoice");
 
-        browser.seesInDialog("Not done: ben reported it as fraud already (“a romance scam”)");
+        browser.seesInDialog("Not done: ana reported it as fraud already (“a romance scam”)");
         assertThat(browser.valueOf("dialog textarea")).isEqualTo("a forged invoice");
 
         pay("DD", timed("d2", "DC", "DD", "50", "10:00"));
         browser.open(ana.node() + "/#/transfer/d2");
-        browser.sees("DD");
+        browser.sees("DD", "Report fraud");
+        ben.post("/v1/transfers/d2/report", "{'why':'a romance scam'}").ok();
         browser.act("Report fraud", "a forged invoice ");
         browser.sees("You reported it as fraud.");
+    }
+
+    @Test
+    void aPaymentToAReportedPayeeIsDrawnBesideTheReportedOne() throws Exception {
+        pay("FS", timed("f1", "FA", "FS", "700", "10:00"));
+        var caseId = ben.post("/v1/transfers/f1/report", "{'why':'a scam'}").ok().get("case").asString();
+        ben.post("/v1/cases/" + caseId + "/actions", "{'action':'confirm','why':'it is'}").ok();
+        admin.submit(timed("f2", "FB", "FS", "900", "11:00")).ok();
+
+        browser.open(ana.node() + "/#/queue?reasons=reported");
+        browser.press("Payment to FS, which has been reported");
+
+        browser.sees("after a payment of 700.00 EUR to it had been reported as fraud");
+        browser.seesInGraph("FS\nreported", "Reported\n700.00", "900.00");
+        picture("aReportedPayee");
+    }
+
+    @Test
+    void aPaymentFromAMuleIsDrawnFromIt() throws Exception {
+        admin.post("/v1/flags", "{'subject':'GM','flag':'mule'}").ok();
+        admin.post("/v1/flags", "{'subject':'GSHOP','flag':'exempt'}").ok();
+        admin.submit(timed("g", "GM", "GSHOP", "800", "10:00")).ok();
+
+        browser.open(ana.node() + "/#/queue?reasons=from_mule");
+        browser.press("Payment from the mule GM");
+
+        browser.seesInGraph("GM\nmule", "800.00", "GSHOP");
+        picture("fromAMule");
     }
 
     @Test

@@ -135,6 +135,7 @@ class ConsoleStrengthIT extends ConsoleStory {
         browser.sees(
                 "Only an admin can change them",
                 "HIGH-RISK COUNTRIES",
+                "BANKS WITH ACTIONS OR LEAST AMOUNTS OF THEIR OWN",
                 "FURTHER NAMES OF FIELDS",
                 "CODES FOR A DUPLICATE",
                 "PATTERNS OF ACCOUNT NUMBERS",
@@ -143,6 +144,9 @@ class ConsoleStrengthIT extends ConsoleStory {
                 .filteredOn(name -> !List.of(
                                 "version",
                                 "seen",
+                                "actions",
+                                "min_amounts",
+                                "banks",
                                 "high_risk_countries",
                                 "field_names",
                                 "duplicate_codes",
@@ -160,6 +164,10 @@ class ConsoleStrengthIT extends ConsoleStory {
                         "#mule_money"))
                 .map(browser::valueOf)
                 .containsExactly("Graded", "", "5", "90", "7", "1000.00");
+        for (var reason : ana.get("/v1/rules").ok().get("actions").propertyNames()) {
+            assertThat(browser.valueOf("[id='actions." + reason + "']:disabled")).isIn("Hold", "Review");
+            assertThat(browser.valueOf("[id='min_amounts." + reason + "']:disabled")).isNotNull();
+        }
         assertThat(browser.text()).doesNotContain("Save changes");
         browser.asPhone(true);
         assertThat(browser.scrollsSideways()).isFalse();
@@ -182,6 +190,20 @@ class ConsoleStrengthIT extends ConsoleStory {
         browser.until("hours", () -> browser.valueOf("#recent_window").equals("36"));
         assertThat(admin.get("/v1/changes?newest_first=true&limit=1").ok().at("/items/0/what"))
                 .isEqualTo(Caller.tree("{'recent_window':'PT36H','mule_money':null,'strong_min_amount':'250.00'}"));
+    }
+
+    @Test
+    void aReasonsLeastAmountIsSavedWithTheOthers() {
+        changeRules("{'min_amounts':{'mule':'0.02'}}");
+        openRulesAsAdmin();
+
+        browser.fill("[id='min_amounts.reported']", "0.03");
+        picture("whatReasonsDo");
+        browser.press("Save changes");
+
+        browser.sees("The rules are changed");
+        assertThat(admin.get("/v1/rules").ok().get("min_amounts"))
+                .isEqualTo(Caller.tree("{'mule':'0.02','reported':'0.03'}"));
     }
 
     @Test
