@@ -51,6 +51,9 @@ export function closeButton(visit, file, alert, action) {
       remarks(saidIn(file)),
       el("label", "option", resolves, `${verb === "reject" ? "Reject" : "Release"} its waiting transfers too`),
       stake,
+      action === "false_alarm" &&
+        ["report", "reported"].includes(alert.kind) &&
+        el("p", "notice", "The case's reports, confirmed ones too, then no longer stop payments to the payee."),
       action === "confirm" &&
         !["mule", "near_mule", "from_mule"].includes(alert.kind) &&
         el("label", "option", "Flag as a mule", mule),

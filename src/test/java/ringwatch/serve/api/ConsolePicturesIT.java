@@ -19,6 +19,7 @@ class ConsolePicturesIT extends ConsoleStory {
         }
         all.add(timed("last", "AC", "AD", "29000", "13:00"));
         pay("AD", all.toArray(String[]::new));
+        ben.post("/v1/transfers/last/actions", "{'action':'release','why':'a funnel, but known'}").ok();
 
         browser.open(ana.node() + "/#/trace/a");
 
@@ -109,7 +110,7 @@ class ConsolePicturesIT extends ConsoleStory {
         browser.open(ana.node() + "/#/queue?reasons=reported");
         browser.press("Payment to FS, which has been reported");
 
-        browser.sees("after a payment of 700.00 EUR to it had been reported as fraud");
+        browser.sees("after a payment of 700 EUR to it had been reported as fraud");
         browser.seesInGraph("FS\nreported", "Reported\n700.00", "900.00");
         picture("aReportedPayee");
     }

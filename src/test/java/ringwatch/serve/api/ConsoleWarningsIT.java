@@ -109,11 +109,11 @@ class ConsoleWarningsIT extends ConsoleStory {
     @Test
     void aReleaseInOneCaseShowsTheNotesOfTheTransfersOtherCase() throws Exception {
         admin.submitLines(
-                        CaseworkStory.timed("c1", "CA", "CB", "9000", "10:00"),
-                        CaseworkStory.timed("c2", "CB", "CC", "8100", "11:00"))
+                        CaseworkStory.timed("c1", "CA", "CB", "900", "10:00"),
+                        CaseworkStory.timed("c2", "CB", "CC", "810", "11:00"))
                 .lines();
         admin.post("/v1/flags", "{'subject':'CA','flag':'mule'}").ok();
-        admin.submit(CaseworkStory.timed("c3", "CC", "CA", "7400", "13:00")).ok();
+        admin.submit(CaseworkStory.timed("c3", "CC", "CA", "740", "13:00")).ok();
         cluster.await(
                 "both alerts",
                 () -> ana.get("/v1/transfers/c3/file").json().path("alerts").size() == 2);
