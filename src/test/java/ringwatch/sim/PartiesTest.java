@@ -1,10 +1,5 @@
 package ringwatch.sim;
 
-import java.util.stream.Stream;
-import ringwatch.pipeline.ingest.Receipt;
-import ringwatch.base.model.Effect;
-import ringwatch.base.model.Rules;
-import ringwatch.base.model.Grant;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -16,16 +11,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
+import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Graded;
+import ringwatch.pipeline.ingest.Receipt;
 
 /** Payments from mules and to reported payees, trusted accounts, and what each reason does. The checkers hold all to the oracle. */
 class PartiesTest {
@@ -114,8 +114,10 @@ class PartiesTest {
         var watch = new Event.RulesChanged(Rules.DEFAULT.with(Reason.RING, Effect.WATCH), List.of());
 
         assertThat(staff.save(ada, watch)).isInstanceOf(Receipt.Requested.class);
-        assertThat(staff.save(ada, new Event.Flagged(PAYEE, Flag.TRUSTED, false))).isInstanceOf(Receipt.Requested.class);
-        assertThat(staff.save(ada, new Event.Flagged(PAYEE, Flag.TRUSTED, true))).isInstanceOf(Receipt.Stored.class);
+        assertThat(staff.save(ada, new Event.Flagged(PAYEE, Flag.TRUSTED, false)))
+                .isInstanceOf(Receipt.Requested.class);
+        assertThat(staff.save(ada, new Event.Flagged(PAYEE, Flag.TRUSTED, true)))
+                .isInstanceOf(Receipt.Stored.class);
     }
 
     @Test
@@ -124,9 +126,11 @@ class PartiesTest {
         var staff = new Staff(cluster);
         var hold = new Event.RulesChanged(Rules.DEFAULT.with(Reason.FROM_MULE, Effect.HOLD), List.of());
         staff.save(null, new Event.Flagged(PAYEE, Flag.EXEMPT_ACCOUNT, false));
-        Stream.of("A", "B").forEach(id -> staff.save(null, new Event.Flagged(payment(id).payer(), Flag.MULE, false)));
+        Stream.of("A", "B")
+                .forEach(id -> staff.save(null, new Event.Flagged(payment(id).payer(), Flag.MULE, false)));
         assertThat(staff.save(null, hold)).isInstanceOf(Receipt.Objected.class);
-        assertThat(staff.save(null, new Event.Flagged(PAYEE, Flag.TRUSTED, false))).isInstanceOf(Receipt.Objected.class);
+        assertThat(staff.save(null, new Event.Flagged(PAYEE, Flag.TRUSTED, false)))
+                .isInstanceOf(Receipt.Objected.class);
         cluster.ask(node -> node.controls().raiseFormat());
         cluster.runFor(ofSeconds(1));
         assertThat(cluster.decide(cluster.leader(), payment("A")).reasons()).isEmpty();

@@ -19,7 +19,8 @@ class ConsolePicturesIT extends ConsoleStory {
         }
         all.add(timed("last", "AC", "AD", "29000", "13:00"));
         pay("AD", all.toArray(String[]::new));
-        ben.post("/v1/transfers/last/actions", "{'action':'release','why':'a funnel, but known'}").ok();
+        ben.post("/v1/transfers/last/actions", "{'action':'release','why':'a funnel, but known'}")
+                .ok();
 
         browser.open(ana.node() + "/#/trace/a");
 
@@ -103,8 +104,12 @@ class ConsolePicturesIT extends ConsoleStory {
     @Test
     void aPaymentToAReportedPayeeIsDrawnBesideTheReportedOne() throws Exception {
         pay("FS", timed("f1", "FA", "FS", "700", "10:00"));
-        var caseId = ben.post("/v1/transfers/f1/report", "{'why':'a scam'}").ok().get("case").asString();
-        ben.post("/v1/cases/" + caseId + "/actions", "{'action':'confirm','why':'it is'}").ok();
+        var caseId = ben.post("/v1/transfers/f1/report", "{'why':'a scam'}")
+                .ok()
+                .get("case")
+                .asString();
+        ben.post("/v1/cases/" + caseId + "/actions", "{'action':'confirm','why':'it is'}")
+                .ok();
         admin.submit(timed("f2", "FB", "FS", "900", "11:00")).ok();
 
         browser.open(ana.node() + "/#/queue?reasons=reported");

@@ -165,8 +165,10 @@ class ConsoleStrengthIT extends ConsoleStory {
                 .map(browser::valueOf)
                 .containsExactly("Graded", "", "5", "90", "7", "1000.00");
         for (var reason : ana.get("/v1/rules").ok().get("actions").propertyNames()) {
-            assertThat(browser.valueOf("[id='actions." + reason + "']:disabled")).isIn("Hold", "Review");
-            assertThat(browser.valueOf("[id='min_amounts." + reason + "']:disabled")).isNotNull();
+            assertThat(browser.valueOf("[id='actions." + reason + "']:disabled"))
+                    .isIn("Hold", "Review");
+            assertThat(browser.valueOf("[id='min_amounts." + reason + "']:disabled"))
+                    .isNotNull();
         }
         assertThat(browser.text()).doesNotContain("Save changes");
         browser.asPhone(true);

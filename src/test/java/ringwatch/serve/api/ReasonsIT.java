@@ -89,12 +89,14 @@ class ReasonsIT {
         pay(watcher, "W2", "W3");
         var ringCase = caseOf("watcher", pay(watcher, "W3", "W1"));
         act(ringCase, "take").ok();
-        assertThat(ana.get(held).ok().get("cited_by").findValuesAsString("case")).contains(ringCase);
+        assertThat(ana.get(held).ok().get("cited_by").findValuesAsString("case"))
+                .contains(ringCase);
         assertThat(ana.get(held).ok().get("objections")).isEmpty();
 
         act(ringCase, "note").ok();
 
-        assertThat(ana.get(held).ok().get("objections").findValuesAsString("case")).containsExactly(ringCase);
+        assertThat(ana.get(held).ok().get("objections").findValuesAsString("case"))
+                .containsExactly(ringCase);
     }
 
     @Test

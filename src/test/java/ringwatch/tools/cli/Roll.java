@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import ringwatch.base.wire.Release;
 import ringwatch.tools.command.NodeClaim;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Moves a cluster's nodes between this release and another, under a {@link SteadyLoad} that ends when it is closed. */
 final class Roll implements AutoCloseable {
@@ -73,7 +74,10 @@ final class Roll implements AutoCloseable {
                 .toList();
         var sent = load.answers().stream().map(Roll::id).sorted().toList();
         assertThat(rows.stream().map(Roll::id).sorted().toList()).isEqualTo(sent);
-        assertThat(load.answers()).filteredOn(answer -> answer.has("decision")).allMatch(new HashSet<>(rows)::contains);
+        assertThat(load.answers())
+                .filteredOn(answer -> answer.has("decision"))
+                .map(Roll::asShownToday)
+                .allMatch(new HashSet<>(rows)::contains);
         assertThat(rows)
                 .filteredOn(row -> !row.required("reasons").toString().contains("timeout"))
                 .hasSizeGreaterThan(rows.size() * 9 / 10)
@@ -90,6 +94,13 @@ final class Roll implements AutoCloseable {
 
     private static String id(JsonNode row) {
         return row.required("id").asString();
+    }
+
+    /** Release 0.3.0 watched nothing, and had no such list. */
+    private static JsonNode asShownToday(JsonNode row) {
+        var shown = (ObjectNode) row.deepCopy();
+        shown.withArrayProperty("watched_reasons");
+        return shown;
     }
 
     private static boolean closesARing(String id) {
