@@ -15,6 +15,7 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.RecentLegs;
+import ringwatch.pipeline.check.grade.Exemptions;
 import ringwatch.pipeline.check.grade.Grading;
 import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.store.Edges;
@@ -44,7 +45,7 @@ public final class FlowCheck implements Check {
         this.lists = lists;
         this.rowMayBeHighRisk = rowMayBeHighRisk;
         this.keys = keys;
-        this.shards = new ShardQuestions(keys, edges, facts);
+        this.shards = new ShardQuestions(keys, edges, facts, Exemptions.UNKNOWN);
         this.hard = hard;
     }
 

@@ -59,7 +59,7 @@ public final class RingCheck implements Check {
         this.quiet = new QuietReader.Stored(keys, lists, exemptions);
         this.lists = lists;
         this.keys = keys;
-        this.shards = new ShardQuestions(keys, edges, facts);
+        this.shards = new ShardQuestions(keys, edges, facts, exemptions);
         this.hard = hard;
         this.deadEnds = new DeadEnds(keys, edges, limits);
     }

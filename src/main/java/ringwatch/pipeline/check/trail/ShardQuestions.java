@@ -10,6 +10,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Exemptions;
 import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
@@ -44,8 +45,10 @@ final class ShardQuestions {
     private final Edges edges;
     private final Facts facts;
     private final ReferenceData reference;
+    private final Exemptions exemptions;
 
-    ShardQuestions(Keys keys, Edges edges, Facts facts) {
+    ShardQuestions(Keys keys, Edges edges, Facts facts, Exemptions exemptions) {
+        this.exemptions = exemptions;
         this.keys = keys;
         this.edges = edges;
         this.facts = facts;
@@ -59,7 +62,7 @@ final class ShardQuestions {
         answers.serve(
                 QuietLegs.class,
                 QuietLegs.Found.class,
-                (_, question) -> question.in(edges, () -> isExempt(question.account(), question.position())));
+                (_, question) -> question.in(edges, () -> exemptions.isExempt(question.account(), question.position()).orElseGet(() -> isExempt(question.account(), question.position()))));
         Activity.serve(answers, edges);
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
         Standing.serve(answers, keys, facts, transfers);
