@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
@@ -63,6 +64,7 @@ final class Database implements AutoCloseable {
     private final ReadWriteLock open = new ReentrantReadWriteLock();
 
     private final Map<Family, Compactions> compactions = new EnumMap<>(Family.class);
+    private final List<IdleIterators> idleIterators = new CopyOnWriteArrayList<>();
 
     Database(Path folder, long memoryBytes) {
         this.folder = folder;
@@ -98,11 +100,23 @@ final class Database implements AutoCloseable {
         return new Column(db, handle(family), unlogged, inMemory);
     }
 
+    /** For one table of {@link Family#LOOKUPS}. They last until the next flush at most. */
+    IdleIterators idleIterators(ReadTier tier) {
+        var options = settings.own(new ReadOptions()).setPrefixSameAsStart(true).setReadTier(tier);
+        idleIterators.add(new IdleIterators(column(Family.LOOKUPS), options));
+        return idleIterators.getLast();
+    }
+
+    void closeIdleIterators() {
+        idleIterators.forEach(IdleIterators::closeAll);
+    }
+
     void flush() throws RocksDBException {
         long sequence = db.getLatestSequenceNumber();
         try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             db.flush(options, families);
         }
+        closeIdleIterators();
         manifest.look(db, folder);
         new TableFiles(db).requireInPlace();
         mark.raise(sequence);
@@ -199,6 +213,7 @@ final class Database implements AutoCloseable {
     public void close() {
         open.writeLock().lock();
         try {
+            closeIdleIterators();
             families.forEach(ColumnFamilyHandle::close);
             db.close();
             settings.close();

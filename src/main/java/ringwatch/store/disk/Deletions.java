@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDBException;
@@ -18,6 +19,7 @@ final class Deletions {
     private final Database database;
     private final Queue<Database.Step> unreclaimed = new ConcurrentLinkedQueue<>();
     private final Set<Integer> dropped = ConcurrentHashMap.newKeySet();
+    private final AtomicLong count = new AtomicLong();
 
     Deletions(Database database) {
         this.database = database;
@@ -30,7 +32,17 @@ final class Deletions {
             }
             database.db.write(database.unlogged, deletes);
         }
+        onDeleted();
         dropped.add(shard);
+    }
+
+    /** It rises after any key has been deleted. */
+    long count() {
+        return count.get();
+    }
+
+    void onDeleted() {
+        count.incrementAndGet();
     }
 
     /** The shards that were dropped since the last call. */
@@ -49,6 +61,7 @@ final class Deletions {
     /** Erases from the first key to below the end. */
     void erase(Column column, byte[] first, byte[] end) throws RocksDBException {
         database.db.deleteRange(column.family(), database.unlogged, first, end);
+        onDeleted();
         unreclaimed.add(() -> compact(column.family(), first, end));
     }
 
@@ -67,5 +80,6 @@ final class Deletions {
                 .setAllowWriteStall(true)) {
             database.db.compactRange(family, first, last, options);
         }
+        database.closeIdleIterators();
     }
 }

@@ -3,11 +3,17 @@ package ringwatch.store.disk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import ringwatch.store.DiskWaits;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Facts.Visitor;
 
-/** A table of {@link Family#LOOKUPS}. */
-record LookupTable(TableWriteBuffer buffer, SingleFacts stored) implements StoredTable {
+/**
+ * A table of {@link Family#LOOKUPS}.
+ *
+ * @param inMemory for scans that go no further than RocksDB's own cache
+ */
+record LookupTable(TableWriteBuffer buffer, SingleFacts stored, IdleIterators inMemory, IdleIterators onDisk)
+        implements StoredTable {
     /** Looks in the order that a fact moves, so that none is missed. */
     @Override
     public byte @Nullable [] get(int shard, byte[] key) throws RocksDBException {
@@ -17,8 +23,20 @@ record LookupTable(TableWriteBuffer buffer, SingleFacts stored) implements Store
 
     @Override
     public void scan(int shard, byte[] prefix, byte[] start, Visitor visitor) throws RocksDBException {
+        // Read first, so that an iterator never claims a fact that it lacks.
+        long version = buffer.added() + stored.deletions().count();
         buffer.drain();
-        stored.scan(shard, prefix, start, visitor);
+        if (StoredKeys.HEADER_BYTES + prefix.length < RocksSettings.FILTERED_PREFIX_BYTES) {
+            stored.scan(shard, prefix, start, visitor);
+            return;
+        }
+        try (var facts = RangeReader.reusing(
+                DiskWaits.areRefused() ? inMemory : onDisk,
+                version,
+                StoredKeys.stored(shard, stored.table(), prefix),
+                StoredKeys.stored(shard, stored.table(), start))) {
+            facts.visit(visitor);
+        }
     }
 
     @Override

@@ -18,11 +18,8 @@ record SingleFacts(Column column, Table table, Deletions deletions) {
     }
 
     void scan(int shard, byte[] prefix, byte[] start, Visitor visitor) throws RocksDBException {
-        try (var facts = new RangeReader(column, stored(shard, table, prefix), stored(shard, table, start))) {
-            var fact = facts.next();
-            while (fact != null && visitor.visit(fact.key(), fact.value())) {
-                fact = facts.next();
-            }
+        try (var facts = RangeReader.open(column, stored(shard, table, prefix), stored(shard, table, start))) {
+            facts.visit(visitor);
         }
     }
 
@@ -32,6 +29,7 @@ record SingleFacts(Column column, Table table, Deletions deletions) {
                 deletes.delete(column.family(), stored(fact.shard(), table, fact.key()));
             }
             column.write(deletes);
+            deletions.onDeleted();
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Table;
@@ -43,7 +44,13 @@ final class StoredTables {
                 tables.put(table, new IdTable(ids, stored));
             } else {
                 var buffer = new TableWriteBuffer(database, table, table == Table.REFERENCE ? bulk : SMALL, background);
-                tables.put(table, new LookupTable(buffer, stored));
+                tables.put(
+                        table,
+                        new LookupTable(
+                                buffer,
+                                stored,
+                                database.idleIterators(ReadTier.BLOCK_CACHE_TIER),
+                                database.idleIterators(ReadTier.READ_ALL_TIER)));
             }
         }
     }

@@ -31,6 +31,7 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
     }
 
     private final Table table;
+    private long added;
 
     TableWriteBuffer(Database database, Table table, Sizes sizes, Executor background) {
         super(database, Family.LOOKUPS, sizes, background);
@@ -40,6 +41,12 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
     @Override
     synchronized void add(Fact fact) {
         fill(FactPages.FACT_BYTES + fact.key().length + fact.value().length).add(fact);
+        added++;
+    }
+
+    /** How many facts it has ever been given. */
+    synchronized long added() {
+        return added;
     }
 
     @Override

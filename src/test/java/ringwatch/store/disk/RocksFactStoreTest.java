@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +47,48 @@ class RocksFactStoreTest {
             }
             facts.flush();
         }
+    }
+
+    /** Short scans under a long prefix share their iterators, each of which shows the store as it once was. */
+    @Test
+    void aShortScanSeesEveryChangeBeforeIt() {
+        var random = new SplittableRandom(2);
+        var model = new TreeSet<Long>();
+        try (var facts = open()) {
+            for (int step = 0; step < 3000; step++) {
+                long number = random.nextLong(64);
+                var fact = new Fact(5, Table.REFERENCE, FactKey.of(prefixOf(number / 8), number), FactKey.NONE);
+                int change = random.nextInt(100);
+                if (change < 20) {
+                    facts.write(List.of(fact));
+                    model.add(number);
+                } else if (change < 25) {
+                    facts.erase(List.of(fact));
+                    model.remove(number);
+                } else if (change == 25) {
+                    facts.eraseBelow(5, Table.REFERENCE, fact.key());
+                    model.headSet(number).clear();
+                } else if (change == 26) {
+                    facts.drop(5);
+                    model.clear();
+                } else if (change == 27) {
+                    facts.flush();
+                }
+                var seen = new ArrayList<Long>();
+                facts.scan(
+                        5,
+                        Table.REFERENCE,
+                        prefixOf(number / 8),
+                        FactKey.NONE,
+                        (key, _) -> seen.add(FactKey.number(key)));
+                assertThat(seen).containsExactlyElementsOf(model.subSet(number & -8, (number & -8) + 8));
+            }
+        }
+    }
+
+    /** Two owners share each prefix that the filters know. */
+    private static byte[] prefixOf(long owner) {
+        return FactKey.of(FactKey.of(owner / 2), owner);
     }
 
     @ParameterizedTest

@@ -62,7 +62,11 @@ final class ShardQuestions {
         answers.serve(
                 QuietLegs.class,
                 QuietLegs.Found.class,
-                (_, question) -> question.in(edges, () -> exemptions.isExempt(question.account(), question.position()).orElseGet(() -> isExempt(question.account(), question.position()))));
+                (_, question) -> question.in(
+                        edges,
+                        () -> exemptions
+                                .isExempt(question.account(), question.position())
+                                .orElseGet(() -> isExempt(question.account(), question.position()))));
         Activity.serve(answers, edges);
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
         Standing.serve(answers, keys, facts, transfers);
