@@ -336,10 +336,11 @@ final class Inbox {
     }
 
     private boolean backs(int bidder, Place bid) throws IOException {
+        long now = System.nanoTime();
         return gate.counts()
                 && division().getInfo().getCurrentTerm() == bid.term()
-                && hasBetterClaim(bidder, bid)
-                && context.detector().back(bidder, System.nanoTime());
+                && (hasBetterClaim(bidder, bid) || (bid.equals(Replica.last(division())) && !context.detector().isItsTurn(now)))
+                && context.detector().back(bidder, now);
     }
 
     /** Answers another member's guard. */
