@@ -1,6 +1,5 @@
 package ringwatch.cluster.log.ratis;
 
-import java.time.Duration;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.log.ReplicatedLog;
 
@@ -9,8 +8,6 @@ import ringwatch.cluster.log.ReplicatedLog;
  * judgement costs time and never an entry. Any thread may call.
  */
 final class FailureDetector {
-    static final Duration HELD_UP = Duration.ofMillis(40);
-
     /** After this long without a sign of life, it is worth a look whether the leader's process has ended. */
     private static final long QUIET_NANOS = Nanos.millis(20);
 
@@ -26,17 +23,9 @@ final class FailureDetector {
     /** Time for the one who is backed to ask for votes. Backing one at a time keeps the vote from splitting. */
     private static final long PLEDGE_NANOS = Nanos.millis(30 * Settings.NODES_PER_CORE);
 
-    /** A member whose loop has lately been late bids later by twice that, up to this. So the lead goes to a sound host. */
-    private static final long LONGEST_HESITATION_NANOS = Nanos.millis(40);
-
     private final Timers timers;
     private long heardNanos;
-
-    /** The same, but that a pause of this member's own loop is no excuse for the leader. */
-    private long wordNanos;
-
     private long noiseNanos;
-    private long latenessNanos;
     private long term;
     private long commit = -1;
     private boolean gone;
@@ -46,7 +35,6 @@ final class FailureDetector {
     FailureDetector(Timers timers, long nowNanos) {
         this.timers = timers;
         heardNanos = nowNanos;
-        wordNanos = nowNanos;
         backedNanos = nowNanos - PLEDGE_NANOS;
     }
 
@@ -62,21 +50,8 @@ final class FailureDetector {
         }
     }
 
-    /** Also while this member leads, or its own disk may be what commits wait for. */
+    /** Also when this member was held up itself, and so cannot blame the leader. */
     synchronized void onSignOfLife(long nowNanos) {
-        wordNanos = nowNanos;
-        beginAnew(nowNanos);
-    }
-
-    /** A member whose own loop has stood still for long cannot blame the leader. All may have stalled together. */
-    synchronized void onTick(long gapNanos, long nowNanos) {
-        latenessNanos = Math.clamp(gapNanos - LogLoop.TICK.toNanos(), Math.max(0, latenessNanos - gapNanos / FADING), LONGEST_HESITATION_NANOS);
-        if (gapNanos >= HELD_UP.toNanos()) {
-            beginAnew(nowNanos);
-        }
-    }
-
-    private void beginAnew(long nowNanos) {
         long silence = Math.max(0, nowNanos - heardNanos);
         noiseNanos = Math.max(noiseNanos - silence / FADING, silence <= LONGEST_NOISE_NANOS ? silence : 0);
         heardNanos += silence;
@@ -98,21 +73,12 @@ final class FailureDetector {
 
     /** Past a second, Ratis's own timers have long been at work. */
     synchronized boolean shouldBid(long nowNanos) {
-        return isItsTurn(nowNanos) && !isPledged(nowNanos) && nowNanos - heardNanos < Nanos.seconds(1);
+        return suspects(nowNanos) && !isPledged(nowNanos) && nowNanos - heardNanos < Nanos.seconds(1);
     }
 
-    /** Until then it gives way to any member whose log is as long. */
-    synchronized boolean isItsTurn(long nowNanos) {
-        return suspects(nowNanos - Math.min(LONGEST_HESITATION_NANOS, 2 * latenessNanos));
-    }
-
-    /**
-     * The candidate is known to be fitter than this member. Once a site is lost an election needs every member that is left, so one
-     * that is often held up must not make the others wait for its doubts.
-     */
+    /** The candidate is known to be fitter than this member. */
     synchronized boolean back(int candidate, long nowNanos) {
-        boolean isOverdue = nowNanos - wordNanos >= 2 * LEAST_PATIENCE_NANOS * timers.stretch();
-        if (!(suspects(nowNanos) || isOverdue) || (isPledged(nowNanos) && backed != candidate)) {
+        if (!suspects(nowNanos) || (isPledged(nowNanos) && backed != candidate)) {
             return false;
         }
         backed = candidate;

@@ -336,11 +336,10 @@ final class Inbox {
     }
 
     private boolean backs(int bidder, Place bid) throws IOException {
-        long now = System.nanoTime();
         return gate.counts()
                 && division().getInfo().getCurrentTerm() == bid.term()
-                && (hasBetterClaim(bidder, bid) || (bid.equals(Replica.last(division())) && !context.detector().isItsTurn(now)))
-                && context.detector().back(bidder, now);
+                && hasBetterClaim(bidder, bid)
+                && context.detector().back(bidder, System.nanoTime());
     }
 
     /** Answers another member's guard. */

@@ -12,6 +12,9 @@ import java.util.Set;
  * election fails, Ratis's timers take over. Owned by the loop.
  */
 final class Succession {
+    /** A member whose own loop or disk has stood still this long cannot blame the leader. All may have stalled together. */
+    private static final Duration HELD_UP = Duration.ofMillis(40);
+
     /** All members are called this often, which also lets an election find its connections made. */
     private static final Duration ROUND = Duration.ofSeconds(1);
 
@@ -19,9 +22,9 @@ final class Succession {
     private final Gate gate;
     private final MemberLinks peers;
     private final FailureDetector detector;
+    private final Stopwatch sinceTick = new Stopwatch();
     private final Stopwatch sinceFit = new Stopwatch();
     private final Stopwatch sinceRound = new Stopwatch();
-    private long tickedNanos = System.nanoTime();
 
     /** The members that have yet to answer a bid, and get no second one meanwhile. */
     private final Set<Seat> asked = new HashSet<>();
@@ -35,11 +38,12 @@ final class Succession {
 
     void tick(Replica replica, long diskLagNanos) {
         long now = System.nanoTime();
-        detector.onTick(now - tickedNanos, now);
-        tickedNanos = now;
-        if (diskLagNanos >= FailureDetector.HELD_UP.toNanos() || replica.info().isLeader()) {
+        if (sinceTick.passed(HELD_UP)
+                || diskLagNanos >= HELD_UP.toNanos()
+                || replica.info().isLeader()) {
             detector.onSignOfLife(now);
         }
+        sinceTick.reset();
         if (sinceFit.passed(Settings.ELECTION_MIN)) {
             sinceFit.reset();
             peers.fitTimersTo(others(replica));

@@ -78,32 +78,6 @@ class FailureDetectorTest {
     }
 
     @Test
-    void aMemberThatIsOftenHeldUpDoesNotBidButBacksAnotherAfterTwiceTheLeastPatience() {
-        detector.onWord(1, 7, false, 0);
-        for (int at = 60; at <= 180; at += 60) {
-            detector.onTick(millis(60), millis(at));
-        }
-
-        assertThat(detector.back(2, millis(199))).isFalse();
-        assertThat(detector.shouldBid(millis(200))).isFalse();
-        assertThat(detector.back(2, millis(200))).isTrue();
-    }
-
-    @Test
-    void aMemberWhoseLoopWasLateLetsTheOthersBidFirstUntilThatHasFaded() {
-        detector.onTick(millis(25), 0);
-        detector.onWord(1, 7, false, 0);
-        assertThat(detector.isItsTurn(millis(129))).isFalse();
-        assertThat(detector.shouldBid(millis(130))).isTrue();
-
-        for (int at = 10; at <= 1500; at += 10) {
-            detector.onTick(millis(10), millis(at));
-            detector.onWord(1, 7, true, millis(at));
-        }
-        assertThat(detector.shouldBid(millis(1600))).isTrue();
-    }
-
-    @Test
     void aMemberBacksNobodyWhileItTrustsTheLeaderAndThenOneAtATime() {
         assertThat(detector.back(1, millis(99))).isFalse();
 
