@@ -52,7 +52,7 @@ So every state can outlast two more lost disks or a site, where a declared loss 
 | 6 | 220,000 | |
 | 5 to 4; 4 to 5 | 2.2 million; 2.1 million | In the test |
 | 6 to 5 | 12 million | In the test |
-| 5 to 6 | Not finished | In the test |
+| 5 to 6 | 8.7 million | In the test |
 | One of 4, of 5, of 6 moves | Not run | 68,000, in the test; 520,000; 1.3 million |
 
 It finds a loss with three bad disks, without the fence, and with one more silent member. It also found two things that our argument had missed:
@@ -64,6 +64,43 @@ It finds a loss with three bad disks, without the fence, and with one more silen
 
 Our first model had elections only up to the fence's term, so it could not have seen a loss after a fence. It now also asks in each world who could win a later one.
 Elections and rounds of questions are single steps, so the guard's wait for forgotten votes is not modelled. Nor are planned stops, or the operator's word.
+
+## What the fourth sync costs
+
+| Where | Five seats | Six |
+| --- | --- | --- |
+| 33 graph machines at 60,000 a second, one run each on different hosts. From an entry's seal to its commit, p50 and p99, ms | 4.2; 8.9 | 3.4; 9.0 |
+| Nine nodes on six cores, 7 ms between sites, 1,200 a second, two runs each. A decision's p50, ms | 80, 86 | 86, 89 |
+| The mean second's p99 there, ms | 108, 117 | 117, 128 |
+| Timeouts there, of 48,000 | 0, 0 | 2, 67 |
+
+So on machines of their own no cost shows. Where all share a few cores, the sixth member's work costs some milliseconds. Those runs were not made in turns, and the third pair not at all.
+
+## Losing the leader's site
+
+It had two seats, and the sites were 7 ms apart on one machine. This is the first of three losses on twelve nodes and twelve cores, at 3,000 a second.
+
+| After the cut, ms | |
+| --- | --- |
+| 140 | A member stands, backed by all three others |
+| 155 | It has won |
+| 180 to 225 | The nodes know it |
+| 1,015 | The placement gives up a seat |
+| 1,160 | The log does, and a member may be slow again |
+
+| Setup | Rate | Timeouts | Normal again | Refusals |
+| --- | --- | --- | --- | --- |
+| That one, three times | 3,000 | 496, 332, 344 | In the next second | 0 |
+| Nine nodes on six cores, twice | 1,200 | 483, 478. With five seats 446, 323 | After 2 s | 0 |
+| **33 + 6 machines at scale 0.25, steal 0.55, once** | 30,000 | **About 60,000:** 12,468, 28,814, 14,850, 3,146 and 323 by second | Then 0.1 to 2% | 0 |
+
+**So the target of 10,000 is missed on busy hosts.** Two of the four members that were left were starved, and one of those won. It had lost two of its four cores. No entry came for 0.5 s, and then the log went in fits for 2 s.
+A member whose loop is held up for 40 ms begins its patience anew, and the election needs it. We take that for the cause of the late start.
+
+We tried a cure, in the commit "log: let a starved member bid later, and back another sooner", and took it back in the next. On shared cores, with one survivor stopped half of the time, five losses took 360 to 550 ms with it and 430 to 790 without.
+The starved member won twice with it, and once without. That shows no clear gain, and a more willing backer could mean more elections on busy hosts. It needs a trial on quiet cores.
+
+A site's return first gave the sixth seat to a graph node in two runs of three, which copied the log only to give it back. The seat now waits for a log-only node that is getting ready.
 
 ## What is left
 
