@@ -125,6 +125,7 @@ public final class LateReleases {
                     host.front().nowNanos(),
                     writerLagNanos.getAsLong(),
                     isRefusing.getAsBoolean(),
+                    !found.isEmpty(),
                     (double) owed.rows() * own.cardinality() / shards);
             chores.forEach(Chore::runIfDue);
         }

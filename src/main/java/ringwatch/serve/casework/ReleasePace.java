@@ -13,6 +13,12 @@ final class ReleasePace {
     private static final int FIRST = 16;
     private static final int MOST_UNDER_STRAIN = 4;
     private static final long LAGS_NANOS = Nanos.millis(20);
+
+    /** Refusals can outlast a stall by longer than an instant payment has. So after this, they count only if the writer is their cause. */
+    private static final long PATIENCE_NANOS = Nanos.seconds(1);
+
+    private static final double BUSY_SHARE = 0.7;
+    private static final long BUSY_SPAN_NANOS = Nanos.millis(300);
     private static final long CALM_NANOS = Nanos.millis(100);
 
     /** Under strain: as many as a flood may time out, and some more for a cluster that decides little. */
@@ -24,17 +30,26 @@ final class ReleasePace {
     private double allowance = MOST_UNDER_STRAIN;
     private boolean isCalm = true;
     private long strainedNanos;
+    private long clearNanos;
+
+    /** Of the recent time, that in which the writer had work. */
+    private double busyShare;
+
     private long lastNanos;
     private double lastDecisions;
 
     /** @param decisions this node's share of all so far */
-    void observe(long nowNanos, long writerLagNanos, boolean isRefusing, double decisions) {
+    void observe(long nowNanos, long writerLagNanos, boolean isRefusing, boolean hasBacklog, double decisions) {
+        busyShare += ((writerLagNanos > 0 ? 1 : 0) - busyShare)
+                * Math.clamp((double) (nowNanos - lastNanos) / BUSY_SPAN_NANOS, 0, 1);
+        clearNanos = hasBacklog ? clearNanos : nowNanos;
+        boolean isOverdue = nowNanos - clearNanos > PATIENCE_NANOS;
         double earned = SHARE_OF_DECISIONS * (decisions - lastDecisions)
                 + LEAST_PER_SECOND * (nowNanos - lastNanos) / Nanos.seconds(1);
         allowance = Math.min(MOST_UNDER_STRAIN, allowance + Math.max(0, earned));
         lastNanos = nowNanos;
         lastDecisions = decisions;
-        if (isRefusing || writerLagNanos > LAGS_NANOS) {
+        if (writerLagNanos > LAGS_NANOS || (isRefusing && (!isOverdue || busyShare > BUSY_SHARE))) {
             strainedNanos = nowNanos;
             size = isCalm ? Math.max(FIRST, size / 2) : size;
             isCalm = false;
