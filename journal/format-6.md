@@ -17,7 +17,9 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `Placement.lost` | Declared losses, known to every later leader | `PlacementController` |
 | A sixth seat in `Placement.seats`, and a log of four | [Going on after two faults](six-seats.md) | `ClusterConfig.firstNamed`, `Rebalance.Nodes.mayHaveSixSeats`, and that only `Placement.lost` empties a seat |
 | `Numbering.Kind.BRANCH` | Two branches' accounts are told apart | `Identification` |
-| `Fingerprint.origin` | Finding a payment by its message or instruction | `Identification` |
+| `Grant.Role.SWITCH` | One token for all banks | `Misfit`, which keeps it out of the log |
+| The questions of `Timeouts` | [Releasing clean timeouts](releasing-clean-timeouts.md) | Its rule, which only format 6 can set |
+| `Fingerprint.origin` | Finding a payment by its message or instruction, and naming both in its final status | `Identification` |
 | `PaymentOutcome.message`, `PaymentOutcome.Kind.RETURN_REJECTED` | A return that is itself rejected | `OutcomeRequest`, `OutcomeRoutes` |
 | `Archives.Note.Remounted`, `Archives.State.forks` | [The original of a clone](a-clone-of-an-archive.md) | `Archiver` |
 | A restore lists the sessions of a backup of format 4 | The feed of changes | `LedgerState.restoredInto`, by the format that the new cluster is made in |
@@ -34,8 +36,7 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 
 | Work | Needs | Mind |
 | --- | --- | --- |
-| The role `switch`, and one for the archiver | Constants of `Grant.Role` | `Guard` compares roles |
-| Release of clean timeouts | Nothing, if it is an ordinary action | Only one release may run it, so it waits for the format |
+| A role for the archiver | A constant of `Grant.Role` | `Guard` compares roles |
 | Faster questions | New message ids | `Mesh` trims components, but sends any kind, and does not look into packed bytes |
 | Sealed backups | A version of their own files | No format of the cluster. An old command must refuse them by name |
 
