@@ -22,7 +22,11 @@ import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.reads.FailureLog;
 import ringwatch.node.Node;
 import ringwatch.node.upgrade.Respelling;
+import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.check.lists.CacheLimits;
+import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.trail.FlowCheck;
+import ringwatch.pipeline.check.trail.RingCheck;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.write.ShardPages;
@@ -67,7 +71,7 @@ final class Host {
 
     BuggyCheck.@Nullable Bug bug;
 
-    /** What it costs to begin one of a transfer's three checks. */
+    /** What it costs to begin one of a transfer's three searches: for a ring, a mule and a high-risk flow. */
     long checkNanos;
 
     /** What it costs to answer one of a check's questions. */
@@ -150,7 +154,7 @@ final class Host {
                         check -> new BuggyCheck(
                                 check,
                                 () -> bug,
-                                () -> machine.spend(checkNanos),
+                                () -> machine.spend(isCharged(check) ? checkNanos : 0),
                                 this::spendOnAnswer,
                                 this::endCheck,
                                 seen -> observer.accept(seen)));
@@ -323,5 +327,10 @@ final class Host {
             throw new AssertionError("A call to node " + id + " ended with an exception", failure);
         }
         return answer;
+    }
+
+    /** The other checks are small. Were each charged too, a new one would lower the capacity that the stories count on. */
+    private static boolean isCharged(Check check) {
+        return check instanceof RingCheck || check instanceof MuleCheck || check instanceof FlowCheck;
     }
 }
