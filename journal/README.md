@@ -29,8 +29,11 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [a-site-returns](a-site-returns.md) | Why a site's return did more harm than its loss | Current |
 | [round-trips-between-sites](round-trips-between-sites.md) | From six round trips to three or five | Current |
 | [starved-machines](starved-machines.md) | Moving work by strain, and a budget for urgent packets | Current |
-| [what-slows-the-log](what-slows-the-log.md) | Steal, far more than the feed. Moving the lead by it, compressing, and trimming in steps | Current |
-| [a-fourth-seat](a-fourth-seat.md) | A site that is away lends one of its seats | Current |
+| [what-slows-the-log](what-slows-the-log.md) | Steal, far more than the feed. Moving the lead by it, compressing, and trimming in steps | Current, but steal no longer moves the lead |
+| [a-fourth-seat](a-fourth-seat.md) | A site that is away lends one of its seats | Replaced by the next, from format 6 |
+| [six-seats](six-seats.md) | A log that goes on by itself, and the model that checks it | Current |
+| [the-price-of-a-move](the-price-of-a-move.md) | The lead moves only once staying has cost as much | Current |
+| [a-trip-through-the-log](a-trip-through-the-log.md) | Every millisecond of a trip, and how often to make an entry | Current |
 | [mirrors](mirrors.md) | Further zones on the same data | Current |
 | [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
 | [certificates](certificates.md) | New certificates without a restart | Current |
@@ -57,6 +60,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [holding-thirty-thousand](holding-thirty-thousand.md) | Every later run at full size, and which loop answers a question | Current |
 | [the-whole-checks-tail](the-whole-checks-tail.md) | Which checks are late under the default rules, and why edges that no leg continues are still listed | Current |
 | [no-single-cure-for-rounds](no-single-cure-for-rounds.md) | Every idea for the longest searches, ranked | Current |
+| [stacking-the-small-cures](stacking-the-small-cures.md) | The cures of the steady tail, alone and together | Current |
+| [a-flat-profile](a-flat-profile.md) | Where a check's time goes, and why it was not halved | Current |
 | [cached-lists](cached-lists.md) | Which lists every node keeps | Current |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements | Replaced by rounds-at-full-size |
 | [hard-searches](hard-searches.md) | One sender's hard searches stay its own | Current |
@@ -64,6 +69,9 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [strong-searches](strong-searches.md) | A second search through quiet accounts, and its cost against `strict` | Current |
 | [weak-alerts](weak-alerts.md) | Where weak alerts live, and how a cluster comes to be graded | Current |
 | [who-is-stopped](who-is-stopped.md) | What `bench` counts, ten million transfers, and evasive rings | Current |
+| [large-rings-and-passing-money](large-rings-and-passing-money.md) | A second measure for rings, and one small question for split money | Current |
+| [mules-that-pay-and-reported-payees](mules-that-pay-and-reported-payees.md) | Two reasons and a flag that ask no shard | Current |
+| [what-a-reason-does](what-a-reason-does.md) | Actions, floors and banks, and what a row stores | Current |
 | [backtest](backtest.md) | Judging again without touching live checks | Current |
 | [near-mule](near-mule.md), [mule-crowds](mule-crowds.md), [storing-the-mule-filter](storing-the-mule-filter.md) | The first mule check | Replaced by mules-in-memory |
 | [a-mule-filter-for-a-year](a-mule-filter-for-a-year.md) | What a year needs of the mule filter, and a full filter that goes on | Current |
@@ -145,6 +153,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | Entry | Decides | State |
 | --- | --- | --- |
 | [warm-up](warm-up.md) | Warming a node before it is ready | Current |
+| [a-flight-record](a-flight-record.md) | What the worst seconds were made of | Current |
 | [stalls](stalls.md) | The collector, the C heap and upkeep | Current, but upkeep goes in turns |
 | [a-compiler-bug](a-compiler-bug.md) | One optimisation of the JVM stays off | Current |
 | [finding-node-processes](finding-node-processes.md) | Which process is a node | Current |
