@@ -138,6 +138,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [releases-in-log-order](releases-in-log-order.md) | No release after a confirmation of fraud | Current |
 | [second-approvals-in-the-ledger](second-approvals-in-the-ledger.md) | The ledger, and no route, holds back what needs a second name | Current |
 | [holds-that-expire](holds-that-expire.md) | Expiry with no stored cursor | Current |
+| [releasing-clean-timeouts](releasing-clean-timeouts.md) | Who releases a timeout, and how fast | Current |
+| [a-switch-and-a-bridge](a-switch-and-a-bridge.md) | One token for all banks, and exactly one reply in Kafka | Current |
 | [outcomes](outcomes.md) | What became of a payment, with no guessed match | Current |
 | [whether-money-moved](whether-money-moved.md) | One rule for checks, traces, expiry and queues | Current |
 | [one-standing](one-standing.md) | All that bears on a payment, and one value for having seen it | Current |
