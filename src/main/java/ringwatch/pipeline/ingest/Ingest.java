@@ -182,13 +182,8 @@ public final class Ingest implements Intake {
         headroom.tick(now, admission::hardTransfers, admission.hasQueueToDrain());
         if (wasClosed && !headroom.isClosed()) {
             admission.onOpened();
-        } else if (headroom.isClosedByStall()) {
-            admission.onClosedByStall();
         }
-        admission.tick(now, waitingRoom::queued, !pacer.isEmpty());
-        if (admission.isInLongStall()) {
-            waitingRoom.spareOverdue();
-        }
+        admission.tick(now, waitingRoom, !pacer.isEmpty());
         pacer.tick(now, headroom::backlogOf);
         wakeIfAnyWait();
         identification.tick(now);
@@ -198,7 +193,7 @@ public final class Ingest implements Intake {
     }
 
     private void wakeIfAnyWait() {
-        if (pacer.canLetIn() || !waitingRoom.isEmpty()) {
+        if (!pacer.isEmpty() || !waitingRoom.isEmpty()) {
             outbox.wake();
         }
     }
@@ -207,7 +202,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
         heedRevocations(now);
-        admission.removeChecked(now);
+        admission.inFlight.removeChecked(now);
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
             if (refusal.isPresent()) {
                 submission.refuseRest(refusal.get());
@@ -246,7 +241,7 @@ public final class Ingest implements Intake {
     private void letIn(Submission submission, int lines, long now) {
         for (int i = 0; i < lines; i++) {
             var ticket = submission.letInNext(now);
-            ticket.company = admission.limiter.inFlight();
+            ticket.company = admission.inFlight.size();
             if (!identification.holds(ticket)) {
                 add(ticket);
             }
@@ -336,7 +331,7 @@ public final class Ingest implements Intake {
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
         boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
-        admission.onAnswered(ticket, !inTime);
+        admission.onAnswered(ticket, !inTime, loop.nowNanos());
         if (ticket.submission.isPaced()) {
             pacer.onAnswered();
         }

@@ -47,7 +47,7 @@ class FairSharesTest {
     }
 
     private boolean isWithin(String name) {
-        return shares.isWithin(shares.sender(name));
+        return shares.sender(name).isWithinShare();
     }
 
     private void periods(int count, Load.Demand... demands) {
