@@ -3,117 +3,90 @@ package ringwatch.pipeline.ingest;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import ringwatch.base.loop.Nanos;
 
 /**
- * Adds up the nodes' reports. All nodes steer by the same sums, since with figures of their own their limits would drift apart. Rates
- * are in transfers a nanosecond. Owned by the front loop.
+ * Adds up the nodes' reports. All nodes steer by the same sums, since with figures of their own their limits would drift apart. Owned
+ * by the front loop.
  */
 final class ClusterLoad {
-    /** Rates are means over about this time. */
-    static final long MEMORY_NANOS = Nanos.millis(400);
-
-    private static final long BEST_MEMORY_NANOS = Nanos.seconds(20);
     private static final long STALE_NANOS = Nanos.millis(200);
 
-    /** Of the answers' times, from one period with answers to the next. */
-    private static final double KEPT = 0.3;
+    /** Of the answers, from one period to the next. */
+    private static final double KEPT = 0.25;
+
+    /** In a large cluster some node always has a few waiting. What is decided in this time is no queue of the cluster's. */
+    private static final long FEW_NANOS = Nanos.millis(2);
 
     /** A decision takes so many trips through the log. */
     private static final int TRIPS = 3;
 
     /** A pause makes the trips of fewer periods long. */
-    private static final int PAUSE_PERIODS = 4;
-
-    /** A wave is over in fewer periods. */
-    private static final int WAVE_PERIODS = 10;
-
-    /** A rate has lasted if it is at most this multiple of the one so many periods ago. */
-    private static final double MOST_RISE = 1.5;
+    private static final int LASTING_PERIODS = 4;
 
     /** {@code offered} is a sum that fades. */
-    private record Heard(Load load, double offered, long atNanos) {}
+    private record Heard(Load.Queued queued, double offered, boolean isBusy, int hard, long atNanos) {}
 
-    private static final class Rate {
-        int count;
-        double latest;
-        double mean;
-
-        void endPeriod(long elapsedNanos) {
-            latest = count / (double) elapsedNanos;
-            mean = latest + (mean - latest) * Math.exp(-(double) elapsedNanos / MEMORY_NANOS);
-            count = 0;
-        }
-    }
-
-    private final int self;
     private final Map<Integer, Heard> nodes = new HashMap<>();
-    private final Rate offered = new Rate();
-    private final Rate distinct = new Rate();
-    private final Rate shed = new Rate();
-    private final Rate answered = new Rate();
-    private final Rate inTime = new Rate();
-    private double best;
-
-    private final double[] earlierInTime = new double[WAVE_PERIODS];
-    private int oldestRate;
-
-    /** Of the last periods with answers. */
-    private final long[] tripNanos = new long[PAUSE_PERIODS];
-
+    private final Throughput throughput = new Throughput(Nanos.seconds(20));
+    private final long[] tripNanos = new long[LASTING_PERIODS];
     private int oldestTrip;
-
-    // Sums that fade.
     private double answers;
     private double slow;
     private double late;
     private double sumNanos;
     private double savingNanos;
-
-    ClusterLoad(int self) {
-        this.self = self;
-    }
+    private double baseSumNanos;
+    private double targetSumNanos;
+    private boolean hasNews;
+    private int shed;
+    private int overdue;
 
     void hear(int node, Load load, long nowNanos) {
-        int offeredThere = load.demands().stream().mapToInt(Load.Demand::offered).sum();
-        nodes.put(node, new Heard(load, offeredTo(node) / 2 + offeredThere, nowNanos));
-        offered.count += offeredThere;
-        distinct.count += load.demands().stream().mapToInt(Load.Demand::distinct).sum();
-        shed.count += load.shed();
-        answered.count += load.answers().count();
-        inTime.count += load.answers().count() - load.answers().late();
-        answers += load.answers().count();
+        double offered = offeredTo(node) / 2
+                + load.demands().stream().mapToInt(Load.Demand::offered).sum();
+        nodes.put(node, new Heard(load.queued(), offered, !load.demands().isEmpty(), load.hard(), nowNanos));
+        overdue = sum(Load.Queued::overdue);
+        int count = load.answers().count();
+        hasNews |= count > 0;
+        answers += count;
         slow += load.answers().slow();
         late += load.answers().late();
         sumNanos += (double) load.answers().sumNanos();
         savingNanos += (double) load.answers().savingNanos();
+        baseSumNanos += count * (double) load.levels().baseNanos();
+        targetSumNanos += count * (double) load.levels().targetNanos();
+        shed += load.shed();
     }
 
-    /** @param keepsBest a lower rate says nothing of the capacity now, since a stall or the limit itself is its cause */
-    void endPeriod(long elapsedNanos, long nowNanos, boolean keepsBest) {
+    /** After the sums have been used. */
+    void endPeriod(long nowNanos) {
         nodes.values().removeIf(heard -> nowNanos - heard.atNanos > STALE_NANOS);
-        for (var rate : new Rate[] {offered, distinct, shed, answered, inTime}) {
-            rate.endPeriod(elapsedNanos);
-        }
-        best *= keepsBest ? 1 : Math.exp(-(double) elapsedNanos / BEST_MEMORY_NANOS);
-        best = Math.max(best, Math.min(inTime.mean, MOST_RISE * Math.min(inTime.latest, earlierInTime[oldestRate])));
-        earlierInTime[oldestRate] = inTime.latest;
-        oldestRate = (oldestRate + 1) % WAVE_PERIODS;
-        if (hasAnswers()) {
+        throughput.endPeriod((1 - KEPT) * (answers - late));
+        if (hasNews) {
             tripNanos[oldestTrip] = (long) (savingNanos / answers);
-            oldestTrip = (oldestTrip + 1) % PAUSE_PERIODS;
-            answers *= KEPT;
-            slow *= KEPT;
-            late *= KEPT;
-            sumNanos *= KEPT;
-            savingNanos *= KEPT;
+            oldestTrip = (oldestTrip + 1) % LASTING_PERIODS;
         }
+        answers *= KEPT;
+        slow *= KEPT;
+        late *= KEPT;
+        sumNanos *= KEPT;
+        savingNanos *= KEPT;
+        baseSumNanos *= KEPT;
+        targetSumNanos *= KEPT;
+        shed = 0;
+        hasNews = false;
     }
 
-    /** Without any in the last period, the next four say how it was before. */
+    /** Whether hardly anything is being decided in time. */
+    boolean isIdle() {
+        return answers - late < 1;
+    }
+
+    /** Without any in this period, the next three say nothing. */
     boolean hasAnswers() {
-        return answered.latest > 0;
+        return hasNews;
     }
 
     long latencyNanos() {
@@ -122,7 +95,16 @@ final class ClusterLoad {
 
     /** How long the log alone makes a decision take, pauses apart. */
     long logNanos() {
-        return TRIPS * Arrays.stream(tripNanos).filter(nanos -> nanos > 0).min().orElse(0);
+        return TRIPS * Arrays.stream(tripNanos).min().orElseThrow();
+    }
+
+    /** In a period. */
+    double offered() {
+        return nodes.values().stream().mapToDouble(Heard::offered).sum() / 2;
+    }
+
+    double partOfferedTo(int node) {
+        return offeredTo(node) / (1 + 2 * offered());
     }
 
     double slowShare() {
@@ -133,64 +115,47 @@ final class ClusterLoad {
         return late / answers;
     }
 
-    double inTimeRate() {
-        return inTime.mean;
+    double latePerPeriod() {
+        return (1 - KEPT) * late;
     }
 
-    /** How many the highest lasting rate of the last seconds decides in time, in so long. */
-    double bestIn(long nanos) {
-        return best * (double) nanos;
+    /** The nodes' mean, by their answers. */
+    LatencyTarget.Levels levels() {
+        return new LatencyTarget.Levels((long) (baseSumNanos / answers), (long) (targetSumNanos / answers));
     }
 
-    /** The same, or how many are being answered if that is more. */
-    double atMostIn(long nanos) {
-        return Math.max(best, answered.mean) * (double) nanos;
+    /** In this period, for each answer. */
+    double shedPerAnswer() {
+        return shed / Math.max(1, answers);
     }
 
-    /** Whether answers, late ones too, come at over this share of the best rate. */
-    boolean runsAt(double share) {
-        return answered.mean > share * best;
+    Throughput throughput() {
+        return throughput;
     }
 
-    /** Whether the last period had under a third of the answers that the cluster can give. */
-    boolean isStalled() {
-        return 3 * answered.latest < best;
-    }
-
-    /** Whether the senders want over this multiple of what the cluster has been seen to decide, resends apart. */
-    boolean isWantedOver(double multiple) {
-        return distinct.mean > multiple * atMostIn(1);
-    }
-
-    /** Whether all that they send, resends too, is under this share of it. */
-    boolean isOfferedUnder(double share) {
-        return offered.mean < share * best;
-    }
-
-    /** Whether over this share of that is being shed, and was in the last period. */
-    boolean shedsOver(double share) {
-        return shed.mean > share * offered.mean && shed.latest > share * offered.latest;
-    }
-
-    /** One node's part of the cluster, among those that have transfers. */
-    double equalPart() {
-        return 1 / Math.max(1, sum(heard -> heard.load.isIdle() ? 0 : 1));
-    }
-
-    /** The same, or this node's part of what is sent if that is more. */
-    double ownPart() {
-        return Math.max(equalPart(), offeredTo(self) / (1 + sum(Heard::offered)));
+    /** How many nodes are being sent transfers, and at least one. */
+    int busyNodes() {
+        return (int) Math.max(1, nodes.values().stream().filter(Heard::isBusy).count());
     }
 
     int hard() {
-        return (int) sum(heard -> heard.load.hard());
+        return nodes.values().stream().mapToInt(Heard::hard).sum();
     }
 
-    Load.Queued queued() {
-        return new Load.Queued(
-                (int) sum(heard -> heard.load.queued().all()),
-                (int) sum(heard -> heard.load.queued().overdue()),
-                (int) sum(heard -> heard.load.queued().overdueRequests()));
+    boolean hasQueue() {
+        return sum(Load.Queued::all) > throughput.in(FEW_NANOS);
+    }
+
+    boolean hasOverdue() {
+        return overdue > throughput.in(FEW_NANOS);
+    }
+
+    int overdue() {
+        return overdue;
+    }
+
+    int overdueRequests() {
+        return sum(Load.Queued::overdueRequests);
     }
 
     private double offeredTo(int node) {
@@ -198,7 +163,11 @@ final class ClusterLoad {
         return heard == null ? 0 : heard.offered;
     }
 
-    private double sum(ToDoubleFunction<Heard> part) {
-        return nodes.values().stream().mapToDouble(part).sum();
+    private int sum(ToIntFunction<Load.Queued> part) {
+        int sum = 0;
+        for (var heard : nodes.values()) {
+            sum += part.applyAsInt(heard.queued);
+        }
+        return sum;
     }
 }

@@ -111,6 +111,10 @@ public final class Headroom {
         return refusal != null;
     }
 
+    boolean isClosedByStall() {
+        return BEHIND.equals(refusal);
+    }
+
     /** From any thread. */
     boolean isRefusing() {
         return refusal != null || !backlogs.causes().isEmpty();
@@ -203,7 +207,7 @@ public final class Headroom {
         }
         boolean isBehind = ledger.announcedThrough() < savedBefore(nowNanos, Overload.STALL_NANOS);
         behindNanos = isBehind ? nowNanos : behindNanos;
-        boolean isClearing = BEHIND.equals(refusal) && hasQueueToDrain && nowNanos - behindNanos < CLEARING_NANOS;
+        boolean isClearing = isClosedByStall() && hasQueueToDrain && nowNanos - behindNanos < CLEARING_NANOS;
         return fullness.orElse(isBehind || isClearing ? BEHIND : null);
     }
 

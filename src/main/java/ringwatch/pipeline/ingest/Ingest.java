@@ -182,8 +182,13 @@ public final class Ingest implements Intake {
         headroom.tick(now, admission::hardTransfers, admission.hasQueueToDrain());
         if (wasClosed && !headroom.isClosed()) {
             admission.onOpened();
+        } else if (headroom.isClosedByStall()) {
+            admission.onClosedByStall();
         }
-        admission.tick(now, waitingRoom, !pacer.isEmpty());
+        admission.tick(now, waitingRoom::queued, !pacer.isEmpty());
+        if (admission.isInLongStall()) {
+            waitingRoom.spareOverdue();
+        }
         pacer.tick(now, headroom::backlogOf);
         wakeIfAnyWait();
         identification.tick(now);
@@ -193,7 +198,7 @@ public final class Ingest implements Intake {
     }
 
     private void wakeIfAnyWait() {
-        if (!pacer.isEmpty() || !waitingRoom.isEmpty()) {
+        if (pacer.canLetIn() || !waitingRoom.isEmpty()) {
             outbox.wake();
         }
     }
@@ -202,7 +207,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
         heedRevocations(now);
-        admission.inFlight.removeChecked(now);
+        admission.removeChecked(now);
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
             if (refusal.isPresent()) {
                 submission.refuseRest(refusal.get());
@@ -241,7 +246,7 @@ public final class Ingest implements Intake {
     private void letIn(Submission submission, int lines, long now) {
         for (int i = 0; i < lines; i++) {
             var ticket = submission.letInNext(now);
-            ticket.company = admission.inFlight.size();
+            ticket.company = admission.limiter.inFlight();
             if (!identification.holds(ticket)) {
                 add(ticket);
             }
@@ -331,7 +336,7 @@ public final class Ingest implements Intake {
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
         boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
-        admission.onAnswered(ticket, !inTime, loop.nowNanos());
+        admission.onAnswered(ticket, !inTime);
         if (ticket.submission.isPaced()) {
             pacer.onAnswered();
         }

@@ -47,7 +47,7 @@ class FairSharesTest {
     }
 
     private boolean isWithin(String name) {
-        return shares.sender(name).isWithinShare();
+        return shares.isWithin(shares.sender(name));
     }
 
     private void periods(int count, Load.Demand... demands) {
