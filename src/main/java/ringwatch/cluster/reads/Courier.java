@@ -207,7 +207,9 @@ final class Courier {
                 shards.urgency.spend(now);
             }
             sendFirst(batch, node, now);
-            if (batch.isUrgent && slackNanos < hedgedBelowNanos) {
+            if (slackNanos == Job.NO_SLACK && node != shards.self()) {
+                hedgeForAll(batch);
+            } else if (batch.isUrgent && slackNanos < hedgedBelowNanos) {
                 pressed.add(batch);
             }
             return true;
@@ -424,6 +426,16 @@ final class Courier {
         if (batch != null && isWanted && due - batch.dueNanos >= hedgeNanos && credit >= HEDGE_COST) {
             credit -= hedge(batch, hedgeNanos, now) ? HEDGE_COST : 0;
         }
+    }
+
+    /** Every check waits for these few, and their loop sends too little else to earn them hedges. So they need no budget. */
+    private void hedgeForAll(QuestionBatch batch) {
+        long hedgeNanos = Math.max(EARLIEST_HEDGE_NANOS, timings.usualNanos());
+        loop.after(hedgeNanos, () -> {
+            if (batch.heldBy.size() == 1 && batch.isWanted()) {
+                var _ = hedge(batch, hedgeNanos, loop.nowNanos());
+            }
+        });
     }
 
     private void hedgeEarly(List<QuestionBatch> batches, long hedgeNanos) {

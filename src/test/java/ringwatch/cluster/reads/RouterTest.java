@@ -194,6 +194,35 @@ class RouterTest {
     }
 
     @Test
+    void aReadThatAllChecksWaitForIsHedgedHoweverManyWereBefore() {
+        var job = new Job(0);
+        asker.shards.quick().getFirst().reads(job).hurry();
+        for (int i = 0; i < 500; i++) {
+            home.quick.hold(i % 2 == 1);
+            ask(job, Lane.QUICK);
+            fleet.run(14);
+            home.quick.hold(false);
+            fleet.run(1);
+            for (int quick = 0; quick < 8; quick++) {
+                ask(job, Lane.QUICK);
+                fleet.run(1);
+            }
+        }
+
+        assertThat(waitedMillis).hasSize(asked).allMatch(millis -> millis < 14);
+    }
+
+    @Test
+    void aQuestionAtLeisureIsNotHedgedEarlyHoweverOldItsCheck() {
+        var reads = asker.shards.quick().getFirst().reads(oldJob()).atLeisure();
+        home.quick.hold(true);
+        reads.ask(0, new Knock(0, Lane.QUICK), _ -> {});
+        fleet.run(12);
+
+        assertThat(asker.shards.messagesSent(Sent.HEDGE)).isZero();
+    }
+
+    @Test
     void whenAllChecksAreOldOnlyABurstAndThenFourInAHundredAreHedgedEarly() {
         var job = oldJob();
         for (int i = 0; i < 2000; i++) {
