@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.wire.WireId;
 
 /**
@@ -23,11 +24,15 @@ public final class Uplink {
         }
     }
 
+    /** So that an overload, in which all is late, adds few messages to the leader's work. */
+    private static final long HASTE_GAP_NANOS = Nanos.millis(15);
+
     private final Loop loop;
     private final Detours detours;
     private final long gapNanos;
     private final Coalescer sending;
     private final Coalescer reporting;
+    private final Coalescer hastening;
     private final List<Runnable> sources = new ArrayList<>();
     private List<byte[]> proposals = new ArrayList<>();
     private @Nullable Held held;
@@ -44,6 +49,7 @@ public final class Uplink {
         this.gapNanos = gapNanos;
         this.sending = new Coalescer(loop, patienceNanos, this::send);
         this.reporting = patienceNanos > gapNanos ? new Coalescer(loop, 0, this::report) : sending;
+        this.hastening = new Coalescer(loop, HASTE_GAP_NANOS, sending::requestNow);
         this.sentNanos = loop.nowNanos() - gapNanos;
     }
 
@@ -55,6 +61,12 @@ public final class Uplink {
     /** From any thread: a source has something. */
     public void wake() {
         sending.request();
+    }
+
+    /** The same for something that cannot wait for company. Unless another such came just before, a message leaves at once. */
+    public void wakeInHaste() {
+        sending.request();
+        hastening.request();
     }
 
     /** The same for the writer, which has a report for each entry. All checks wait for those. */

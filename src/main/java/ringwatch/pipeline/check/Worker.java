@@ -63,6 +63,9 @@ public final class Worker {
     /** The first in which a row may come before its weak alerts. */
     private static final int ONLY_WEAK_FORMAT = 6;
 
+    /** A verdict with less time left could miss its deadline while it waits for the next message to the leader. */
+    private static final long HASTE_NANOS = Nanos.millis(15);
+
     /** Gets the verdicts of the checks that this node asked for, wherever they ran. */
     public interface Listener {
         /** The check had run for so long. */
@@ -364,7 +367,12 @@ public final class Worker {
     /** From any thread. */
     private void onEnded(CheckRun run) {
         ended.add(run);
-        uplink.wake();
+        long leftNanos = run.deadlineNanos - loop.nowNanos();
+        if (leftNanos > 0 && leftNanos < HASTE_NANOS) {
+            uplink.wakeInHaste();
+        } else {
+            uplink.wake();
+        }
     }
 
     /** From any thread. */

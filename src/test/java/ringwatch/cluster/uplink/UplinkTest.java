@@ -46,6 +46,18 @@ class UplinkTest {
     }
 
     @Test
+    void anOfferInHasteLeavesAtOnceButSeldom() {
+        uplink.wake();
+        loop.runFor(millis(1));
+        uplink.wakeInHaste();
+        loop.every(micros(700), uplink::wakeInHaste);
+
+        loop.runFor(millis(20));
+
+        assertThat(leftMillis).containsExactly(0L, 1L, 7L, 13L, 16L);
+    }
+
+    @Test
     void aWriterThatCatchesUpSendsNoMoreThanTheGapAllows() {
         uplink.wake();
         loop.every(micros(100), uplink::wakeForReport);
