@@ -70,6 +70,22 @@ If the walk finds a ring, that is weighed at the notice, beside the exact walk. 
 The ledger treats such a row as it does a timeout: the check stays owed, so another node takes it over if the owner dies. The names are never urgent now, which by itself took ring checks over 90 ms from 0.123% to 0.113.
 A mule's path cannot be put off, since the filter's links may really be stale. Nor is a row with any strong finding, so no case lags behind its row.
 
+## What the late checks were waiting for
+
+That run also logged every question of each check that timed out though its notice had come within 60 ms. With the kept cures those were 6,793. **We had expected them to be waiting for answers, and seven in ten had no question open.**
+
+| At the timeout | Share | What we make of it |
+| --- | ---: | --- |
+| A question was open | 30% | Three quarters of these were the ordinary ring search's |
+| The last answer came at 129 ms or later | 24% | Rounds too. The timeout is seen only at the next tick |
+| It came between 115 and 129 ms | 16% | A verdict counted only when the next message to the leader was made, up to 9 ms after its check had ended |
+| It came before 100 ms | 24% | The check waited for the mule filter, or its node stood still. The log cannot tell which |
+
+Two changes came of that. **Neither was measured by itself,** and the shares above bound what they can gain.
+
+- A verdict with under 15 ms left now leaves at once. Judging it by the time when its check ended would have saved the same timeouts on paper, with no row any sooner.
+- The filter's reads are hedged outside the budgets. Those are earned by a loop's own messages, and the front loop sends little else. So it could hedge only 7% of them, where every check on the node waits for each.
+
 ## What lost
 
 The switches' commit has these, and the next takes them out. `BalanceBenchmark` ran the real routing on 33 modelled machines, at 60,000 a second for 15 s, on seeds 21 to 26.

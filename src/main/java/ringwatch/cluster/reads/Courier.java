@@ -45,8 +45,7 @@ final class Courier {
     private static final int EARLY_HEDGE_PARTS = 3;
 
     private static final long EARLIEST_HEDGE_NANOS = Nanos.millis(5);
-    private static final int EARLY_HEDGE_COST = Integer.getInteger("hedgeCost", 25);
-    private static final boolean TWICE = Boolean.getBoolean("twice");
+    private static final int EARLY_HEDGE_COST = 25;
 
     private static final long FIRST_PAUSE_NANOS = Nanos.millis(10);
     private static final int MOST_DOUBLINGS = 5;
@@ -84,10 +83,7 @@ final class Courier {
     /** No node gets a new batch while it holds this many. The rest wait here, where calling them off costs nobody. */
     private final int window;
 
-    /**
-     * The batches that still take questions, two for each group. A message is answered as a whole, so the questions of head starts
-     * do not share one with those that may wait for a writer or a disk.
-     */
+    /** By group, the batch that still takes questions. */
     private @Nullable QuestionBatch[] filling = new QuestionBatch[0];
 
     private final ArrayDeque<QuestionBatch> unsent = new ArrayDeque<>();
@@ -122,14 +118,13 @@ final class Courier {
 
     void ask(Job job, Groups groups, int shard, Question<?> question, Consumer<?> taker) {
         var group = groups.of(shard);
-        if (filling.length < 2 * groups.count()) {
-            filling = new QuestionBatch[2 * groups.count()];
+        if (filling.length < groups.count()) {
+            filling = new QuestionBatch[groups.count()];
         }
-        int place = 2 * group.number() + (job.isAtBase() ? 1 : 0);
-        var batch = filling[place];
+        var batch = filling[group.number()];
         if (batch == null || batch.version != groups.version() || batch.size() == batchSize) {
             batch = new QuestionBatch(group, groups.version());
-            filling[place] = batch;
+            filling[group.number()] = batch;
             unsent.add(batch);
             flushing.request();
         }
@@ -214,10 +209,6 @@ final class Courier {
             sendFirst(batch, node, now);
             if (slackNanos == Job.NO_SLACK && node != shards.self()) {
                 hedgeForAll(batch);
-            } else if (batch.isUrgent && slackNanos < hedgedBelowNanos && TWICE) {
-                if (node != shards.self() && hedge(batch, EARLIEST_HEDGE_NANOS, now)) {
-                    earlyHedges.spend(batchesSent);
-                }
             } else if (batch.isUrgent && slackNanos < hedgedBelowNanos) {
                 pressed.add(batch);
             }
@@ -253,8 +244,8 @@ final class Courier {
 
     /** It takes no further questions. */
     private void close(QuestionBatch batch) {
-        for (int place = 2 * batch.group.number(); place < Math.min(filling.length, 2 * batch.group.number() + 2); place++) {
-            filling[place] = batch.equals(filling[place]) ? null : filling[place];
+        if (batch.group.number() < filling.length && batch.equals(filling[batch.group.number()])) {
+            filling[batch.group.number()] = null;
         }
     }
 

@@ -24,7 +24,6 @@ public final class Job {
     private final AtomicBoolean calledOff;
     private boolean late;
     private boolean hurried;
-    private boolean isAtBase;
     private boolean hasDeadline;
     private long deadlineNanos;
 
@@ -91,15 +90,6 @@ public final class Job {
     /** Says that its deadline has passed, before its first step. */
     public void markLate() {
         late = true;
-    }
-
-    /** Says that its entry is so old that no copy should have to wait for its writer, before its first step. */
-    public void markAtBase() {
-        isAtBase = true;
-    }
-
-    boolean isAtBase() {
-        return isAtBase;
     }
 
     boolean isLate() {

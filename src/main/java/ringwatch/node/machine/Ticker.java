@@ -14,7 +14,7 @@ import ringwatch.base.loop.Nanos;
  * has, and the next frame starts it with a tick at once.
  */
 final class Ticker {
-    static final long TICK_NANOS = Nanos.micros(Integer.getInteger("tickMicros", 4000));
+    static final long TICK_NANOS = Nanos.millis(4);
 
     private final EventLoop loop;
     private final Queue<PeerLink> added = new ConcurrentLinkedQueue<>();

@@ -18,9 +18,9 @@ final class Turns {
     static final long LONGEST_HOLD_NANOS = Nanos.millis(12) + Ticker.TICK_NANOS;
 
     /** After its own packet, if the other end has sent one since, and if not. Each ends a little before a tick. */
-    private static final long REST_NANOS = Ticker.TICK_NANOS * 7 / 4;
+    private static final long REST_NANOS = Nanos.millis(7);
 
-    private static final long REST_OUT_OF_TURN_NANOS = Ticker.TICK_NANOS * 11 / 4;
+    private static final long REST_OUT_OF_TURN_NANOS = Nanos.millis(11);
 
     /** While no more of a thread's links have frames waiting, they cost little in all, and each rests a tick less. */
     private static final int FEW_LINKS = 4;
@@ -28,7 +28,7 @@ final class Turns {
     private static final long ALONG_NANOS = Nanos.millis(10);
 
     /** Urgent frames leave at once while the link averages a packet in this time or less often. Beyond that they share the ticks. */
-    private static final long PACKET_NANOS = Ticker.TICK_NANOS * 3 / 4;
+    private static final long PACKET_NANOS = Nanos.millis(3);
 
     private static final long BURST_NANOS = 6 * PACKET_NANOS;
 

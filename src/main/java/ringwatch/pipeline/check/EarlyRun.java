@@ -35,7 +35,5 @@ final class EarlyRun {
         this.loop = loop;
         this.unsavedJob = Job.expendable(index, FailureLog.Work.CHECK, () -> front.execute(() -> onFailure.run()));
         this.job = unsavedJob.asOf(index);
-        unsavedJob.markAtBase();
-        job.markAtBase();
     }
 }

@@ -173,27 +173,6 @@ class RouterTest {
     }
 
     @Test
-    void aHeadStartsQuestionDoesNotWaitForTheWriterWithAnother() {
-        var atBase = new Job(0);
-        atBase.markAtBase();
-        ask(new Job(1), Lane.QUICK);
-        ask(atBase, Lane.QUICK);
-        fleet.run(3);
-
-        assertThat(home.worked).containsExactly(1);
-    }
-
-    @Test
-    void aQuestionAtLeisureIsNotHedgedEarlyHoweverOldItsCheck() {
-        var reads = asker.shards.quick().getFirst().reads(oldJob()).atLeisure();
-        home.quick.hold(true);
-        reads.ask(0, new Knock(0, Lane.QUICK), _ -> {});
-        fleet.run(12);
-
-        assertThat(asker.shards.messagesSent(Sent.HEDGE)).isZero();
-    }
-
-    @Test
     void anOldCheckIsHedgedEarly() {
         var job = oldJob();
         home.quick.hold(true);

@@ -17,14 +17,14 @@ import ringwatch.node.machine.Turns.Haste;
 
 /** A node's links for questions, with the real {@link Turns}. Packets pass a tunnel on the cores of both {@link ModelledMachine}s. */
 final class ModelledLinks implements Transport {
-    private static final long WIRE_NANOS = Nanos.micros(Integer.getInteger("wireMicros", 600));
+    private static final long WIRE_NANOS = Nanos.micros(600);
 
     /** Other frames cost nothing here, and take as long as a broadcast. */
     private static final long OTHER_FRAME_NANOS = Nanos.millis(10);
 
     private static final double SEND_MICROS = 25;
     private static final double RECEIVE_MICROS = 18;
-    private static final double TUNNEL_MICROS = Integer.getInteger("tunnelMicros", 45);
+    private static final double TUNNEL_MICROS = 45;
 
     final Loop sockets;
     long packets;

@@ -37,7 +37,6 @@ final class ModelledNode {
     private static final double[] MORE_ROUNDS = {.33, .15, .06, .022, .008, .003, .0012, .0004, .00015, .00005};
 
     private static final double[] PROBES_IN_ROUND = {2.5, 4, 6, 10, 16};
-    private static final int BASE_ENTRIES = 6;
     private static final int UNHURRIED_ROUNDS = 2;
     private static final int PROBES_TO_CONFIRM = 4;
 
@@ -58,12 +57,6 @@ final class ModelledNode {
     private final Loop http;
     private final Loop writer;
     private final int shardCount;
-    private final Copies copies = new Copies();
-    private long entries;
-
-    /** The last entry that its front loop has applied. */
-    private long index;
-
     private long offeredNanos;
     private List<Runnable> offers = new ArrayList<>();
     private List<Runnable> committed = new ArrayList<>();
@@ -90,6 +83,7 @@ final class ModelledNode {
             machine.spend(8 + 11 * probes.count * logNormal(random, 1));
             return probes.count;
         });
+        var copies = new Copies();
         copies.setWhole(ledger.placement().shardsOf(id));
         var quick = List.of(machine.thread(), machine.thread(), machine.thread());
         var loops = new Shards.Loops(front, Optional.of(links.sockets), quick, 1, clock, clock, clock, List.of(clock));
@@ -109,12 +103,10 @@ final class ModelledNode {
         clock.every(ENTRY_NANOS, () -> {
             var entry = committed;
             committed = new ArrayList<>();
-            long number = ++entries;
             links.absorb(front, () -> {
-                index = number;
                 machine.spend(200 + 1 * transfers);
                 entry.forEach(Runnable::run);
-                writer.execute(() -> write(number, transfers));
+                writer.execute(() -> write(transfers));
                 if (clock.nowNanos() - offeredNanos >= UPLINK_PATIENCE_NANOS) {
                     offer();
                 }
@@ -142,19 +134,16 @@ final class ModelledNode {
         });
     }
 
-    private void write(long number, double transfers) {
+    private void write(double transfers) {
         machine.spend((250 + 0.7 * transfers) * logNormal(random, 0.7));
-        writer.execute(() -> {
-            copies.setWrittenIndex(number);
-            front.execute(this::offer);
-        });
+        writer.execute(() -> front.execute(this::offer));
     }
 
     private void offer() {
         var message = offers;
         offers = new ArrayList<>();
         offeredNanos = clock.nowNanos();
-        long commitNanos = (long) (Integer.getInteger("commitMicros", 8000) * 1e3 * logNormal(random, 0.5));
+        long commitNanos = (long) (8e6 * logNormal(random, 0.5));
         links.emit(() -> clock.after(commitNanos, () -> committed.addAll(message)));
     }
 
@@ -183,7 +172,7 @@ final class ModelledNode {
         private final LongConsumer onAnswer;
         private final double ease = random.nextDouble();
         private final Job saved;
-        private Job announced;
+        private final Job announced;
         private int missingForSecond = 2;
         private int missingForEnd = 2;
 
@@ -191,30 +180,20 @@ final class ModelledNode {
             this.router = router;
             this.arrivedNanos = arrivedNanos;
             this.onAnswer = onAnswer;
-            saved = atBase();
+            saved = job();
+            announced = job();
         }
 
         void begin() {
-            router.run(atBase(), reads -> ask(reads, probes(0), this::towardsSecond));
+            router.run(job(), reads -> ask(reads, probes(0), this::towardsSecond));
             offers.add(() -> {
                 router.run(saved, _ -> towardsSecond());
-                offers.add(() -> {
- announced = job(index);
- router.run(announced, _ -> towardsEnd());
-});
+                offers.add(() -> router.run(announced, _ -> towardsEnd()));
             });
         }
 
-        private Job atBase() {
-            var job = job(index - BASE_ENTRIES);
-            if (!Boolean.getBoolean("noSplit")) {
-                job.markAtBase();
-            }
-            return job;
-        }
-
-        private Job job(long asOf) {
-            var job = new Job(asOf);
+        private Job job() {
+            var job = new Job(0);
             job.dueBy(arrivedNanos + Timeline.BUDGET_NANOS);
             return job;
         }

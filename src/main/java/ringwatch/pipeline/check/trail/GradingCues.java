@@ -41,12 +41,7 @@ final class GradingCues {
         this.weigh = weigh;
     }
 
-    private static final int EARLY_ROUND = Integer.getInteger("earlyRound", 2);
-    private int rounds;
-    private boolean hasFound;
-
     void onRound() {
-        rounds++;
         roundsLeft = Math.max(0, roundsLeft - 1);
     }
 
@@ -56,7 +51,6 @@ final class GradingCues {
 
     void onReadingTransfers() {
         roundsLeft = 0;
-        hasFound = true;
     }
 
     /** Returns whether no row need wait for their transfers. */
@@ -71,7 +65,7 @@ final class GradingCues {
 
     /** The transfer is saved at this position, and not yet announced. */
     void beginEarlyIfDue(long position, RecentLegs recent, Reads asOfBase) {
-        if (early != null && roundsLeft == 0 && (EARLY_ROUND <= rounds || hasFound) && EARLY_ROUND > 0) {
+        if (early != null && roundsLeft == 0) {
             early.begin(position, recent, asOfBase);
         }
     }

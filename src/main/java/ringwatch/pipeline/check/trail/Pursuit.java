@@ -20,7 +20,6 @@ final class Pursuit {
     /** Most searches end sooner, and never look for a proof or change lanes. */
     private static final int SMALL_WORK = 256;
 
-    private static final boolean PEEK = !Boolean.getBoolean("noPeek");
     private final Keys keys;
     private final Subject subject;
     private final Reason kind;
@@ -107,9 +106,6 @@ final class Pursuit {
     }
 
     private void ask(List<Probe> probes, Search search, Graph graph) {
-        if (PEEK && claim == null && (graph instanceof KeyedGraph || graph instanceof Lookahead)) {
-            reader.watchNextRound((slot, slice) -> search.endsWith(probes.get(slot), slice), () -> advance(search, graph));
-        }
         graph.list(probes, slices -> {
             if (mayGoOn(0, search)) {
                 inTurn(() -> {

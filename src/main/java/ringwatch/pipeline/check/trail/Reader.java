@@ -33,13 +33,6 @@ final class Reader {
     /** Few searches need more round trips, and those are the ones that time out. So they {@linkplain Reads#hurry hurry} from then on. */
     private static final int UNHURRIED_ROUNDS = 2;
 
-    /** Is shown a round's slices as they come, without the recent legs. */
-    interface Watcher {
-        boolean wantsNoMore(int slot, Edges.Slice slice);
-    }
-
-    private record Watch(Watcher watcher, Runnable instead) {}
-
     private final Keys keys;
     private final long forgottenThrough;
     private Reads reads;
@@ -56,7 +49,6 @@ final class Reader {
     private boolean isAtLeisure;
     private @Nullable GradingCues cues;
     private @Nullable ListCache cache;
-    private @Nullable Watch nextWatch;
 
     // Only while it reads at a base.
     private @Nullable RecentLegs recent;
@@ -210,11 +202,6 @@ final class Reader {
         });
     }
 
-    /** If the watcher wants no more, the round is dropped with its answers that are still to come, and {@code instead} runs. */
-    void watchNextRound(Watcher watcher, Runnable instead) {
-        nextWatch = isSaved() && roundTrips > 0 ? new Watch(watcher, instead) : null;
-    }
-
     /** The half of {@link #list} that asks. Its slices lack the recent legs, and may have forgotten ones. */
     void fetch(List<Wanted> wanted, boolean skipExempt, Runnable beforeQuestions, Fetch.Receiver then) {
         // Only an account's shard knows whether it is exempt.
@@ -308,7 +295,6 @@ final class Reader {
         private final List<Wanted> wanted;
         private final Consumer<List<Edges.Slice>> then;
         private final Edges.Slice[] slices;
-        private final @Nullable Watch watch = nextWatch;
         private int missing;
 
         Round(List<Wanted> wanted, Consumer<List<Edges.Slice>> then) {
@@ -316,23 +302,16 @@ final class Reader {
             this.then = then;
             slices = new Edges.Slice[wanted.size()];
             missing = slices.length;
-            nextWatch = null;
         }
 
         @Override
         public void accept(int slot, Edges.Slice slice) {
-            if (missing == 0) {
-                return;
-            }
             work += slice.edges().length / STRIDE;
             slices[slot] = slice.above(forgottenThrough);
             if (cues != null) {
                 cues.onSlice(slice);
             }
-            if (--missing > 0 && watch != null && watch.watcher.wantsNoMore(slot, slices[slot])) {
-                missing = 0;
-                watch.instead.run();
-            } else if (missing == 0 && !isSaved()) {
+            if (--missing == 0 && !isSaved()) {
                 afterSaving = () -> then.accept(withRecent(wanted, slices));
             } else if (missing == 0) {
                 then.accept(withRecent(wanted, slices));

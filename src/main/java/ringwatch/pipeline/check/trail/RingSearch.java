@@ -71,19 +71,6 @@ final class RingSearch implements Search {
         absorb(opposite(first), probes, slices);
     }
 
-    @Override
-    public boolean endsWith(Probe probe, Edges.Slice slice) {
-        var trail = probe.trail();
-        var opposite = trail.heading == Heading.FORWARD ? backward : forward;
-        long[] edges = slice.edges();
-        for (int at = 0; at < edges.length && join.isEmpty(); at += STRIDE) {
-            if (opposite.hasReached(edges[at]) && trail.mayEnter(edges[at], scope)) {
-                join = opposite.join(trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope));
-            }
-        }
-        return join.isPresent();
-    }
-
     /** A thin side goes on whatever the other does, unless the answers leave that nothing. */
     @Override
     public List<Probe> likelyAfter(List<Answer> answers) {

@@ -19,11 +19,6 @@ interface Search {
     /** Takes the answers to the last round's probes, in their order. */
     void absorb(List<Probe> probes, List<Edges.Slice> slices);
 
-    /** Looks at one answer of a round that is still under way. If that ends the search with a finding, it wants no other, and returns true. */
-    default boolean endsWith(Probe probe, Edges.Slice slice) {
-        return false;
-    }
-
     /** Probes that it is likely to make, given all the answers to its first round, or some to earlier guesses. It changes nothing. */
     default List<Probe> likelyAfter(List<Answer> answers) {
         return List.of();

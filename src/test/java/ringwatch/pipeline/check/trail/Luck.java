@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 final class Luck {
     static final int ASKER = -1;
 
-    private static final long SALT = Long.getLong("luck", 0) << 40;
     private static final double ONE_WAY = 2.4;
     private static final double ONE_WAY_SIGMA = 0.55;
     private static final double TRIP_THROUGH_LOG = 15;
@@ -53,7 +52,6 @@ final class Luck {
     private final Int2ObjectOpenHashMap<Machine> machines = new Int2ObjectOpenHashMap<>(2);
 
     Luck(long seed, double from) {
-        seed += SALT;
         this.seed = seed;
         this.from = from;
         random = new SplittableRandom(seed);

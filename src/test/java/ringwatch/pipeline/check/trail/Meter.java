@@ -82,17 +82,15 @@ final class Meter {
 
     /** It follows the courier's rules for urgency and hedges. */
     private final class Job implements Reads {
-        private static final double HURRY = Integer.getInteger("hurry", 25);
+        private static final double HURRY = 25;
         private static final double HEDGE = 28;
-        private static final double EARLY_HEDGE = Integer.getInteger("earlyHedge", 5);
-        private static final double PER_DOUBLING = Integer.getInteger("perDoubling", 0);
-        private static final double PER_ROUND = Integer.getInteger("perRound", 0);
+        private static final double EARLY_HEDGE = 5;
+        private static final double HEDGE_FOR_ALL = 12;
 
         private final double dueAt;
         private final double noticeAt;
         private final boolean hasDeadline;
         private boolean isHurried;
-        private int width = 1;
 
         Job(double dueAt, double noticeAt, boolean hasDeadline) {
             this.dueAt = dueAt;
@@ -102,7 +100,7 @@ final class Meter {
 
         @Override
         public Reads atLeisure() {
-            return Boolean.getBoolean("noLeisure") ? this : new Job(0, noticeAt, true);
+            return new Job(0, noticeAt, true);
         }
 
         @Override
@@ -132,13 +130,7 @@ final class Meter {
         }
 
         private double answeredAt(double sentAt, int group, int size) {
-            double slack = sentAt > dueAt
-                    ? Double.MAX_VALUE
-                    : dueAt
-                            - sentAt
-                            - (isHurried ? HURRY : 0)
-                            + PER_DOUBLING * Math.log(width) / Math.log(2)
-                            - PER_ROUND * rounds;
+            double slack = sentAt > dueAt ? Double.MAX_VALUE : dueAt - sentAt - (isHurried ? HURRY : 0);
             boolean isFree = isHurried && !hasDeadline;
             boolean isUrgent = isFree || time.urgency.covers(slack);
             if (isUrgent && !isFree) {
@@ -147,7 +139,7 @@ final class Meter {
             urgentQuestions += isUrgent ? 1 : 0;
             double firstAt = luck.answeredAt(sentAt, group, isUrgent, noticeAt, size);
             boolean isPressed = isUrgent && !isFree && time.earlyHedges.covers(slack);
-            double hedgedAt = sentAt + (isPressed ? EARLY_HEDGE : HEDGE);
+            double hedgedAt = sentAt + (isPressed ? EARLY_HEDGE : isFree ? HEDGE_FOR_ALL : HEDGE);
             if (firstAt <= luck.running(Luck.ASKER, hedgedAt)) {
                 return firstAt;
             } else if (isPressed) {
@@ -161,9 +153,7 @@ final class Meter {
         public <A> void askGroups(int[] shards, Function<int[], Question<A>> question, BiConsumer<int[], A> then) {
             var groups = new int[shards.length];
             Arrays.setAll(groups, item -> shards[item] % GROUPS);
-            width = (int) Arrays.stream(groups).distinct().count();
             Reads.super.askGroups(groups, question, then);
-            width = 1;
         }
 
         @Override

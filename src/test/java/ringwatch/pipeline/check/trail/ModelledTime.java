@@ -7,7 +7,7 @@ import java.util.PriorityQueue;
 final class ModelledTime {
     /** As a courier's, which goes to the checks with the least slack. It is counted in questions, of which a message has about 1.3. */
     final class Allowance {
-        private static final double MOST_SLACK = Integer.getInteger("mostSlack", 80);
+        private static final double MOST_SLACK = 80;
 
         private final double perMilli;
         private final double mostSaved;
@@ -27,6 +27,9 @@ final class ModelledTime {
         }
     }
 
+    private static final double URGENT_FOR_A_CHECK = 0.65;
+    private static final double EARLY_HEDGES_FOR_A_CHECK = 0.12;
+
     private record Event(double at, long number, Runnable task) {}
 
     final Allowance urgency;
@@ -38,8 +41,8 @@ final class ModelledTime {
     private double now;
 
     ModelledTime(double checksPerMilli) {
-        urgency = new Allowance(Integer.getInteger("urgentPercent", 65) / 100.0 * checksPerMilli, 400);
-        earlyHedges = new Allowance(Integer.getInteger("hedgePercent", 12) / 100.0 * checksPerMilli, 600);
+        urgency = new Allowance(URGENT_FOR_A_CHECK * checksPerMilli, 400);
+        earlyHedges = new Allowance(EARLY_HEDGES_FOR_A_CHECK * checksPerMilli, 600);
     }
 
     double now() {

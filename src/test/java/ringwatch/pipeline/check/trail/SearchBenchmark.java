@@ -159,7 +159,7 @@ public final class SearchBenchmark {
     /** The node that takes a transfer tells all others. */
     private void tellOfNeighbours(Saved saved) {
         var accounts = filters.newNeighboursIn(List.of(((Event.Live) saved.event()).transfer()));
-        if (!accounts.isEmpty() && !Boolean.getBoolean("noHerald")) {
+        if (!accounts.isEmpty()) {
             var luck = new Luck(saved.position(), savedAt - LEAD_MILLIS);
             time.at(savedAt - luck.tripThroughLog() + luck.oneWay(true), () -> filters.expectNeighbours(accounts));
         }
@@ -186,9 +186,7 @@ public final class SearchBenchmark {
         Consumer<Consumer<Reads>> background = work -> {
             var meter = new Meter(time, new Luck(Double.doubleToLongBits(time.now()), time.now()), node);
             stage.addBackground(meter);
-            time.at(
-                    time.now(),
-                    () -> work.accept(meter.background(Boolean.getBoolean("noSettled") ? time.now() - 2 : noticeAt)));
+            time.at(time.now(), () -> work.accept(meter.background(noticeAt)));
         };
         checks.all().forEach(check -> check.onNotice(through, events, background));
         checks.all().forEach(check -> check.onAnnounced(through, events, background));
@@ -214,9 +212,8 @@ public final class SearchBenchmark {
                     }
                 }
             };
-            Consumer<Reason> onWeak = _ -> time.at(
-                    Math.max(meter.now(), arrivedAt + (Boolean.getBoolean("noRow") ? 1000 : BUDGET_MILLIS / 2)),
-                    () -> end.accept("weak"));
+            Consumer<Reason> onWeak =
+                    _ -> time.at(Math.max(meter.now(), arrivedAt + BUDGET_MILLIS / 2), () -> end.accept("weak"));
             plan(
                     check,
                     subject,

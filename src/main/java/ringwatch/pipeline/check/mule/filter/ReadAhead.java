@@ -62,10 +62,7 @@ final class ReadAhead {
     /** For an account that is about to enter as a mule or as a neighbour. */
     void start(LinkGraph graph, Level level, Name account) {
         // The oldest have long been used. The latest may not even be answered yet.
-        if (Boolean.getBoolean("clearAll") && slots.size() >= MAX_ANSWERS) {
-            slots.clear();
-        }
-        while (!Boolean.getBoolean("clearAll") && slots.size() >= MAX_ANSWERS / 2) {
+        while (slots.size() >= MAX_ANSWERS / 2) {
             slots.pollFirstEntry();
         }
         if (notices.isCurrent && (level == Level.MULE || !graph.hasLeg(account))) {
