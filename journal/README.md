@@ -117,6 +117,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current, as changed by the next |
 | [after-a-stall-or-a-flood](after-a-stall-or-a-flood.md) | Why a stall's queue was shed, and starved nodes in a flood | Current |
 | [shedding-that-ends](shedding-that-ends.md) | Why shedding fed itself on busy hosts | Current |
+| [one-limit](one-limit.md) | A smaller admission and a library's limiter against today's | Neither is in force |
 | [http-layer](http-layer.md) | Which thread runs a request | Current, but for the number of loops |
 | [the-way-in](the-way-in.md) | What HTTP, the front loop and the writer cost, and the JVM flags that did not pay | Current |
 | [bounding-clients](bounding-clients.md) | The memory that clients can hold | Current |
