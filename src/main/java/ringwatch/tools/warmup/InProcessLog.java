@@ -3,6 +3,8 @@ package ringwatch.tools.warmup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -60,7 +62,7 @@ final class InProcessLog implements ReplicatedLog {
 
     @Override
     public List<Integer> seats() {
-        return List.of();
+        return IntStream.range(0, ClusterConfig.LOG_SEATS).boxed().toList();
     }
 
     @Override
