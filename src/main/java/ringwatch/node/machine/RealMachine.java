@@ -61,6 +61,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     private final BooleanSupplier awaitsRoom;
     private final BooleanSupplier isWarm;
     private final boolean hasAllNodes;
+    private String threadPrefix = "";
 
     public RealMachine(
             Path graph,
@@ -112,11 +113,17 @@ public final class RealMachine implements Machine, AutoCloseable {
         return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }
 
+    /** Before a node is given this machine. The log and the metrics then tell that node's threads from another's in this process. */
+    public RealMachine namingThreads(String prefix) {
+        threadPrefix = prefix;
+        return this;
+    }
+
     @Override
     public Loop loop(String name) {
         var onSockets =
                 transport instanceof TcpTransport tcp ? tcp.loopOn(name, onFailure) : Optional.<QueuedLoop>empty();
-        loops.add(onSockets.orElseGet(() -> ThreadLoop.started(name, onFailure)));
+        loops.add(onSockets.orElseGet(() -> ThreadLoop.started(threadPrefix + name, onFailure)));
         return loops.getLast();
     }
 

@@ -246,13 +246,14 @@ public final class Rehearsal {
         Consumer<Throwable> onFailure = failure -> LOG.warn("The warm-up failed", failure);
         // Its log is in memory, so no volume limits it.
         return new RealMachine(
-                folder.resolve("node-" + id),
-                new InProcessTransport(id, receivers),
-                log,
-                () -> Long.MAX_VALUE,
-                () -> false,
-                () -> true,
-                false,
-                onFailure);
+                        folder.resolve("node-" + id),
+                        new InProcessTransport(id, receivers),
+                        log,
+                        () -> Long.MAX_VALUE,
+                        () -> false,
+                        () -> true,
+                        false,
+                        onFailure)
+                .namingThreads("rehearsal-");
     }
 }
