@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -260,6 +261,19 @@ public final class ClusterFolder {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The file of the token that this folder's bridges share. The first of them has one made. */
+    public Path bridgeTokenFile(Supplier<String> newToken) throws IOException {
+        var file = dir.resolve("bridge.token");
+        if (!Files.exists(file)) {
+            try (var _ = lock()) {
+                if (!Files.exists(file)) {
+                    write(file, (newToken.get() + "\n").getBytes(UTF_8), SECRET);
+                }
+            }
+        }
+        return file;
     }
 
     /** Puts a new admin token in the place of the old. After a crash between the two files, do it again. */

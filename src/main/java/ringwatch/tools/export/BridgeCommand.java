@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
 import org.apache.kafka.common.KafkaException;
@@ -37,10 +39,9 @@ public final class BridgeCommand extends Printing {
             @Mixin KafkaOptions kafka,
             @Option(
                             names = "--token-file",
-                            required = true,
                             paramLabel = "FILE",
-                            description = "Holds a switch's token.")
-                    Path tokenFile)
+                            description = "Holds a switch's token. Default: DIR/bridge.token, which the first bridge makes.")
+                    Optional<Path> tokenFile)
             throws IOException, InterruptedException {
         var properties = new Properties();
         properties.putAll(TUNING);
@@ -49,7 +50,8 @@ public final class BridgeCommand extends Printing {
         var settings = KafkaTarget.settingsOf(kafka.brokers, properties, kafka.prefix, "bridge." + UUID.randomUUID());
         settings.putAll(Map.of("group.id", kafka.prefix + ".bridge", "auto.offset.reset", "none"));
         var log = new Log(err());
-        try (var client = new RingwatchClient(cluster.settings(tokenFile).withRetryFor(RETRY_FOR))) {
+        var token = tokenFile.isPresent() ? tokenFile.get() : tokenOfFolder(cluster, log);
+        try (var client = new RingwatchClient(cluster.settings(token).withRetryFor(RETRY_FOR))) {
             requireSwitch(client);
             while (true) {
                 try (var bridge = new KafkaBridge(settings, kafka.prefix, client, log)) {
@@ -66,6 +68,21 @@ public final class BridgeCommand extends Printing {
                 }
             }
         }
+    }
+
+    /** The admin token cannot act as a bank, but it can make a switch's with no second approval. */
+    private static Path tokenOfFolder(ClusterOptions cluster, Log log) throws IOException {
+        var asAdmin = cluster.settings(null).withRetryFor(RETRY_FOR);
+        return Objects.requireNonNull(cluster.folder()).bridgeTokenFile(() -> {
+            try (var client = new RingwatchClient(asAdmin)) {
+                var made = client.post("/v1/tokens", "{\"name\":\"bridge\",\"role\":\"switch\"}")
+                        .join()
+                        .orThrow()
+                        .json();
+                log.say("Made the switch's token " + made.required("id").asString() + " for bridge.token");
+                return made.required("token").asString();
+            }
+        });
     }
 
     /** Only a switch is refused this. With any other token, all banks but one at most would wait for ever. */

@@ -196,6 +196,26 @@ class KafkaBridgeIT {
         assertThat(kafka.records("token.replies.north")).isEmpty();
     }
 
+    @Test
+    void bridgesThatAreGivenOnlyTheFolderShareOneTokenOfTheirOwn() throws Exception {
+        createTopics("own", "north");
+        send(new ProducerRecord<>("own.transfers.north", transfer("o1")));
+        long before = switchTokens();
+
+        for (int i = 0; i < 2; i++) {
+            bridges.add(cluster.spawn("bridge kafka", "--brokers", kafka.address, "--prefix", "own"));
+        }
+
+        assertThat(json(awaitReplies("own", "north", 1).getFirst()).get("decision").asString())
+                .isEqualTo("approve");
+        cluster.await("both bridges", () -> bridges.stream().allMatch(each -> said(each).contains("Answering")));
+        assertThat(switchTokens()).isEqualTo(before + 1);
+    }
+
+    private static long switchTokens() throws Exception {
+        return cluster.run("token list").succeeded().out().lines().filter(line -> line.contains(" switch ")).count();
+    }
+
     private static int keepSending(AtomicBoolean goesOn) {
         int sent = 0;
         for (; goesOn.get(); sent++) {
