@@ -40,7 +40,8 @@ public final class BridgeCommand extends Printing {
             @Option(
                             names = "--token-file",
                             paramLabel = "FILE",
-                            description = "Holds a switch's token. Default: DIR/bridge.token, which the first bridge makes.")
+                            description =
+                                    "Holds a switch's token. Default: DIR/bridge.token, which the first bridge makes.")
                     Optional<Path> tokenFile)
             throws IOException, InterruptedException {
         var properties = new Properties();

@@ -206,14 +206,23 @@ class KafkaBridgeIT {
             bridges.add(cluster.spawn("bridge kafka", "--brokers", kafka.address, "--prefix", "own"));
         }
 
-        assertThat(json(awaitReplies("own", "north", 1).getFirst()).get("decision").asString())
+        assertThat(json(awaitReplies("own", "north", 1).getFirst())
+                        .get("decision")
+                        .asString())
                 .isEqualTo("approve");
-        cluster.await("both bridges", () -> bridges.stream().allMatch(each -> said(each).contains("Answering")));
+        cluster.await(
+                "both bridges",
+                () -> bridges.stream().allMatch(each -> said(each).contains("Answering")));
         assertThat(switchTokens()).isEqualTo(before + 1);
     }
 
     private static long switchTokens() throws Exception {
-        return cluster.run("token list").succeeded().out().lines().filter(line -> line.contains(" switch ")).count();
+        return cluster.run("token list")
+                .succeeded()
+                .out()
+                .lines()
+                .filter(line -> line.contains(" switch "))
+                .count();
     }
 
     private static int keepSending(AtomicBoolean goesOn) {
