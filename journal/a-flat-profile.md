@@ -53,6 +53,8 @@ The benchmark had misled us in three ways, which overstated the edge store: 124 
 
 The first seven come to about 22 µs, a tenth of a check's own work.
 
+**We have no comparison of whole clusters with and without these changes.** Our one pair ran on cores so busy that both clusters refused transfers, to different degrees, so its times say nothing.
+
 ### Why a check grew dearer with live traffic
 
 On one machine the check loops went from 171 µs to 217 within ten million transfers. We blamed the hubs' growing lists. So we aged the benchmark's graph from 5.4 million live transfers to 30 million, and split the time by check and question.
@@ -103,7 +105,7 @@ A table that changes every few milliseconds, as outcomes may, gains little. An i
 | One prefetch for all of a message's questions | It has 2.3. Repeating the steps would cost what overlapping them gains |
 | A first round that builds no search | Two checks in three end there, and take a tenth of the time. About 12 µs, for a second way to search |
 | Ask about the payee only once the payer has a fitting leg | About 11 µs, and a round more for every deep search |
-| A few bits on every node for each account's amounts | 32 bits each way are 1.6 GB, and would pass about as many edges as exact marks do only for quiet accounts |
+| A few bits on every node for each account's amounts | 32 bits each way are 1.6 GB on each node, and would be full for any busy account |
 | A denser table of known legs | [Tried before](the-checks-cost.md#what-did-not-pay). The hunt is now the largest single part |
 
 ### Edges that no leg continues
