@@ -121,6 +121,19 @@ class PartiesTest {
     }
 
     @Test
+    void onlyAnAdminMayBeTheSecondNameThatTrustsAnAccount() {
+        var staff = new Staff(SimulatedCluster.withSeed(1));
+        var ada = staff.hire("ada", Grant.Role.ADMIN);
+        staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+
+        var receipt = (Receipt.Requested) staff.save(ada, new Event.Flagged(PAYEE, Flag.TRUSTED, false));
+
+        var request = receipt.requests().getFirst();
+        assertThat(request.barTo("ben", Grant.Role.ANALYST, true, 6)).isPresent();
+        assertThat(request.barTo("ben", Grant.Role.ADMIN, true, 6)).isEmpty();
+    }
+
+    @Test
     void anUpgradedClusterLetsAMulePayUntilTheReasonIsSet() {
         var cluster = SimulatedCluster.inFormat(5, 1);
         var staff = new Staff(cluster);

@@ -53,7 +53,8 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
     /** The lowest that has the right to such a change. */
     public Grant.Role role() {
         return change instanceof Event.Acted
-                        || (change instanceof Event.Flagged flagged && flagged.flag() != Flag.EXEMPT_IDENTIFIER)
+                        || (change instanceof Event.Flagged flagged
+&& (flagged.flag() == Flag.MULE || flagged.flag() == Flag.EXEMPT_ACCOUNT))
                 ? Grant.Role.ANALYST
                 : Grant.Role.ADMIN;
     }
