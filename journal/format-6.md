@@ -8,6 +8,7 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | Addition | For | What keeps it out of format 5 |
 | --- | --- | --- |
 | `Policy.settlementsStand`, `Standing.Wanted.settlementsStand` | Checks take a settled transfer as paid, though it was rejected here | `Policy.inFormat`. It travels with each check's subject, so all nodes switch at one position |
+| `Standing.isImported` | `pass_through` counts [twins](history-and-id-spaces.md) once | It is told only where `Wanted.settlementsStand` |
 | `PaymentOutcome.paysMinor` | A second name for a settlement of a stopped transfer | `OutcomeRequest` |
 | `LogRule.OUTCOMES_END_REQUESTS` | An outcome ends the requests to release its transfer | The rule |
 | `Action.objections` | A release names what it overrules by ground, subject and position | `Overruling.isBySentence` |

@@ -38,6 +38,9 @@ It also missed a transfer with no time, and `import` misses one in the middle of
 Twins have the same accounts and amount, so a second edge makes no ring, chain or path that a payment sent then would not make. Only a trace adds amounts up, and it reads the id of each transfer that carries money anyway.
 So the rule there is exact in either order, at any timing, and for twins that 0.3.0 stored. It needs no format, and no transfer waits.
 
-**What is left.** Both records are listed, and both count towards an account being busy. `import` keeps its look-ups, since a whole history loaded twice would double those counts and the graph's memory.
+**`pass_through` adds amounts up too,** which we had overlooked. On seven nodes, five receipts of 900 with their twins let a payment of 4,400 go, and four of 250 sent one of 990 to review.
+It reads its parts' transfers anyway, so it now drops twins by the same rule (`Twin`). Its screen already allowed for any part to drop out. Its short cut over edges alone gives way if two parts have the same accounts and amount.
+
+**What is left.** Both records are listed, and both count towards an account being busy. They also count towards the receipts before `pass_window`, which are summed from edges, so twins there can make a finding weak. `import` keeps its look-ups, since a whole history loaded twice would double those counts and the graph's memory.
 
 Tests: `IdSpacesTest`, and both orders on real nodes in `RepeatedImportsIT`.

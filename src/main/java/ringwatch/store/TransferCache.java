@@ -3,6 +3,7 @@ package ringwatch.store;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Transfer;
 
 /**
@@ -26,7 +27,11 @@ public final class TransferCache {
 
     /** As {@link Transfers#at}. */
     public Transfer at(int shard, long position) {
-        return Transfers.paymentIn(valueAt(shard, position)).transfer();
+        return paymentAt(shard, position).transfer();
+    }
+
+    public Event.Payment paymentAt(int shard, long position) {
+        return Transfers.paymentIn(valueAt(shard, position));
     }
 
     private byte[] valueAt(int shard, long position) {

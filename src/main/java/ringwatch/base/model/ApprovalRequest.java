@@ -54,7 +54,7 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
     public Grant.Role role() {
         return change instanceof Event.Acted
                         || (change instanceof Event.Flagged flagged
-&& (flagged.flag() == Flag.MULE || flagged.flag() == Flag.EXEMPT_ACCOUNT))
+                                && (flagged.flag() == Flag.MULE || flagged.flag() == Flag.EXEMPT_ACCOUNT))
                 ? Grant.Role.ANALYST
                 : Grant.Role.ADMIN;
     }

@@ -4,15 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Twin;
 import ringwatch.serve.casework.Payments.Account;
 import ringwatch.serve.casework.Payments.Detailed;
 
-/**
- * The payments that have carried a trace's money. One may be stored again in another id space, as a history's {@code T1} and as its
- * bank's {@code NAME:T1}, and that <i>twin</i> moves no more money. See journal/history-and-id-spaces.md.
- */
+/** The payments that have carried a trace's money. The {@link Twin} of one moves no more money. */
 final class Twins {
     /** What twins have in common, but for their times. */
     record Likeness(int payer, int payee, long amountMinor, String endOfId) {
@@ -35,15 +32,6 @@ final class Twins {
     }
 
     private static boolean areTwins(Detailed one, Detailed other) {
-        return (one.isImported || other.isImported)
-                && (isBanksCopy(one.transfer, other.transfer) || isBanksCopy(other.transfer, one.transfer));
-    }
-
-    private static boolean isBanksCopy(Transfer banks, Transfer hubs) {
-        return Subject.inHubsSpace(banks.id()).filter(hubs.id()::equals).isPresent()
-                && (banks.stamped()
-                        || hubs.stamped()
-                        || banks.timeMicros() == hubs.timeMicros()
-                        || banks.givenMicros() == hubs.givenMicros());
+        return new Twin(one.transfer, one.isImported).isOnePaymentWith(new Twin(other.transfer, other.isImported));
     }
 }

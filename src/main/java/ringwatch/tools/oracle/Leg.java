@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.Twin;
 
 /** A saved transfer. There is one object for each, so legs compare by identity. */
 final class Leg implements Step {
@@ -18,6 +19,7 @@ final class Leg implements Step {
     final Account payee;
     final long amount;
     final long time;
+    final Twin twin;
 
     /** Only a transfer's first release or rejection counts. */
     private boolean resolved;
@@ -31,14 +33,15 @@ final class Leg implements Step {
 
     private boolean wasRejectedByABank;
 
-    Leg(Name id, long position, long forgottenThrough, Account payer, Account payee, long amount, long time) {
-        this.id = id;
+    Leg(Twin twin, long position, long forgottenThrough, Account payer, Account payee) {
+        this.twin = twin;
+        this.id = twin.transfer().id();
         this.position = position;
         this.forgottenThrough = forgottenThrough;
         this.payer = payer;
         this.payee = payee;
-        this.amount = amount;
-        this.time = time;
+        this.amount = twin.transfer().amountMinor();
+        this.time = twin.transfer().timeMicros();
     }
 
     void resolve(long at, boolean rejected) {

@@ -18,6 +18,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
+import ringwatch.base.model.Twin;
 
 /**
  * Says what the decision on a saved transfer must be, and whether an alert's evidence is sound. Any number of threads
@@ -67,7 +68,7 @@ public final class Oracle {
         policy = policy.after(saved);
         mules.onEvent();
         switch (saved.event()) {
-            case Event.Payment payment -> add(position, payment.transfer());
+            case Event.Payment payment -> add(position, payment);
             case Event.Account row -> add(position, row);
             case Event.Identifier identifier -> customers.add(position, identifier);
             case Event.Flagged flagged -> add(position, flagged);
@@ -324,17 +325,16 @@ public final class Oracle {
                 .anyMatch(entry.policy.highRiskCountries()::contains);
     }
 
-    private void add(long position, Transfer transfer) {
+    private void add(long position, Event.Payment payment) {
+        var transfer = payment.transfer();
         var payer = account(transfer.payer());
         var payee = account(transfer.payee());
         var leg = new Leg(
-                transfer.id(),
+                new Twin(transfer, payment instanceof Event.History),
                 position,
                 policy.cutoff().edges(),
                 payer,
-                payee,
-                transfer.amountMinor(),
-                transfer.timeMicros());
+                payee);
         Invariant.check(
                 legAt(transfer.id(), position)
                         .filter(last -> last.position > policy.cutoff().records())

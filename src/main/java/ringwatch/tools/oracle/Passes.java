@@ -76,7 +76,7 @@ record Passes(Strength strength, boolean paysHighRisk) {
         var receipts = where(
                 seen(judged.payee.received, Math.ceilDiv(judged.amount, 2), judged),
                 leg -> judged.time - leg.time <= strength.rules().busyWindowMicros());
-        var recent = where(receipts, leg -> isInWindow(leg, judged) && !strength.isUndone(leg));
+        var recent = where(once(where(receipts, leg -> isInWindow(leg, judged))), leg -> !strength.isUndone(leg));
         boolean gathers = !judged.payee.isExempt(judged.position)
                 && receipts.size() <= MOST_PARTS
                 && recent.stream().map(leg -> leg.payer).distinct().count() >= 3
@@ -111,13 +111,13 @@ record Passes(Strength strength, boolean paysHighRisk) {
             return Stream.empty();
         }
         Predicate<Leg> counts = leg -> withUndone || !strength.isUndone(leg);
-        var in = where(received, counts.and(leg -> leg.time < payment.time));
+        var in = where(once(received), counts.and(leg -> leg.time < payment.time));
         return in.stream()
                 .sorted(IN_TIME)
                 .map(start -> new Span(
                         payment,
                         where(in, leg -> leg.time >= start.time),
-                        where(paid, counts.and(leg -> leg.time > start.time))))
+                        where(once(paid), counts.and(leg -> leg.time > start.time))))
                 .filter(Span::passesOn);
     }
 
@@ -129,6 +129,10 @@ record Passes(Strength strength, boolean paysHighRisk) {
 
     private boolean isInWindow(Leg leg, Leg payment) {
         return payment.time - leg.time <= strength.rules().passWindowMicros();
+    }
+
+    private static List<Leg> once(List<Leg> legs) {
+        return where(legs, leg -> legs.stream().noneMatch(other -> leg.twin.givesWayTo(other.twin)));
     }
 
     private static List<Leg> where(List<Leg> legs, Predicate<Leg> test) {

@@ -37,7 +37,7 @@ final class Parts {
 
     /** Takes the edges of its other parts. */
     static Parts ofJudged(Keys keys, Subject subject, Agenda agenda, Undoings undoings, List<Edge> others) {
-        var parts = new Parts(keys, subject, agenda, new Part(subject.transfer(), subject.position(), false));
+        var parts = new Parts(keys, subject, agenda, new Part(subject.transfer(), subject.position(), false, false));
         parts.all.add(parts.payment);
         Part.read(agenda, subject, undoings, others, parts.all::add);
         return parts;
@@ -77,8 +77,9 @@ final class Parts {
             return List.of();
         }
         var account = payment.payer();
-        var counted =
-                all.stream().filter(part -> withUndone || !part.isUndone()).toList();
+        var counted = Part.withoutTwins(all)
+                .filter(part -> withUndone || !part.isUndone())
+                .toList();
         // By name, since two accounts may share a key.
         var in = counted.stream()
                 .filter(part -> part.payee().equals(account) && part.time() < payment.time())

@@ -92,9 +92,11 @@ public final class PassCheck implements Check {
         }
     }
 
-    /** Most parts pass the screen only in case some are undone. If none is, their edges settle it, and no transfer need be read. */
+    /** Most parts pass the screen only in case some are undone or twins. If none is, their edges settle it, and no transfer need be read. */
     private boolean isRuledOut(Subject subject, List<Edge> parts) {
-        return !Screen.of(keys, subject, subject.position() - 1).mayHoldWithAll(parts)
+        var screen = Screen.of(keys, subject, subject.position() - 1);
+        return !screen.mayHoldWithAll(parts)
+                && !screen.mayHaveTwins(parts)
                 && parts.stream().allMatch(part -> undoings.surelyStands(Ref.position(part.ref()), subject.position()));
     }
 

@@ -34,7 +34,7 @@ final class PassSearch {
     private final Parts parts;
     private final long windowStart;
     private final Map<Part, Parts> feeds = new HashMap<>();
-    private final List<Part> gathered = new ArrayList<>();
+    private final List<Part> recentReceipts = new ArrayList<>();
     private Receipts.@Nullable Found payee;
 
     /** Takes the edges of the transfer's other parts. */
@@ -89,11 +89,7 @@ final class PassSearch {
         var receipts = Objects.requireNonNull(payee);
         var recent = receiptsByWindow().getOrDefault(true, List.of());
         if (!spans.isEmpty() && !receipts.isExempt() && !receipts.areTooMany() && recent.size() >= GATHERED_PAYERS) {
-            Part.read(agenda, subject, undoings, recent, part -> {
-                if (!part.isUndone() && part.payee().equals(subject.transfer().payee())) {
-                    gathered.add(part);
-                }
-            });
+            Part.read(agenda, subject, undoings, recent, recentReceipts::add);
         }
     }
 
@@ -116,10 +112,17 @@ final class PassSearch {
                 .filter(before::isUnusual)
                 .findFirst()
                 .map(relayed -> relayed.parts().toList())
-                .or(() -> Optional.of(gathered).filter(_ -> isGathering()));
+                .or(() -> Optional.of(gathered()).filter(this::isGathering));
     }
 
-    private boolean isGathering() {
+    private List<Part> gathered() {
+        return Part.withoutTwins(recentReceipts)
+                .filter(part -> !part.isUndone()
+                        && part.payee().equals(subject.transfer().payee()))
+                .toList();
+    }
+
+    private boolean isGathering(List<Part> gathered) {
         var earlier = Part.sumOfEdges(receiptsByWindow().getOrDefault(false, List.of()));
         return gathered.stream().map(Part::payer).distinct().count() >= GATHERED_PAYERS
                 && Part.sum(gathered).compareTo(earlier) > 0;

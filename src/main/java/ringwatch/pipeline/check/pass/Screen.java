@@ -107,6 +107,25 @@ record Screen(
         return false;
     }
 
+    /** Whether two of these parts, or one and the transfer, have the same accounts and amount. */
+    boolean mayHaveTwins(List<Edge> parts) {
+        for (int i = 0; i < parts.size(); i++) {
+            var part = parts.get(i);
+            boolean isRepeated = isLike(part, Direction.OUT, payee, amount);
+            for (int j = 0; j < i && !isRepeated; j++) {
+                isRepeated = isLike(parts.get(j), part.direction(), part.other(), part.amountMinor());
+            }
+            if (isRepeated) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isLike(Edge edge, Direction direction, long other, long amountMinor) {
+        return edge.amountMinor() == amountMinor && edge.other() == other && edge.direction() == direction;
+    }
+
     /** The least income that so much outgo could pass on. */
     private double leastFor(double outgo) {
         return Math.max((double) leastIncome, outgo * 100 / Span.MOST_PERCENT) / SLACK;
@@ -129,7 +148,7 @@ record Screen(
         return SLACK * Math.min(outgo * 100 / Span.LEAST_PERCENT, toPayee * Span.PAYEES_SHARE);
     }
 
-    /** Any part but the transfer itself may be undone, which only its id's shard knows. */
+    /** Any part but the transfer itself may be undone or a twin, which only its id's shard knows. */
     private boolean mayPassOn(Edge start, List<Edge> received, double most, double least) {
         double income = 0;
         for (var edge : received) {

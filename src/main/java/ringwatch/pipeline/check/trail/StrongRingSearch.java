@@ -85,7 +85,7 @@ final class StrongRingSearch {
         legs.forEach(leg -> Standing.read(agenda, subject, leg.ref(), standing -> {
             ring.add(standing);
             if (ring.size() == legs.size()) {
-                ring.add(new Standing(subject.transfer(), false));
+                ring.add(new Standing(subject.transfer(), false, false));
                 finishOrWalkAgain(ring, barredBefore, !strangers.equals(walkedWith));
             }
         }));

@@ -50,6 +50,20 @@ final class Books {
         return graph.subjectOf(save(new Event.Live(transfer)));
     }
 
+    /** Imports a payment's copy under another id. */
+    void imports(String id, Transfer payment) {
+        save(new Event.History(payment.under(Name.of(id))));
+    }
+
+    /** Imports a payment in the hub's id space, after which its bank sends it. */
+    Subject payTwice(String payer, String payee, long amountMinor, long timeMicros) {
+        var id = "T" + ++transfers;
+        var banks = new Transfer(
+                Name.of("north:" + id), Name.of(payer), Name.of(payee), amountMinor, timeMicros, false, null);
+        imports(id, banks);
+        return graph.subjectOf(save(new Event.Live(banks)));
+    }
+
     Optional<Evidence> judge(Subject subject) {
         return graph.judge(check, subject);
     }

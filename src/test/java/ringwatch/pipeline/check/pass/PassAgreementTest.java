@@ -36,6 +36,16 @@ final class PassAgreementTest {
         assertThat(seen.values()).allMatch(count -> count > WORLDS / 10);
     }
 
+    @Test
+    void countsTwinsAsTheOracleDoes() {
+        IntStream.range(0, WORLDS / 3)
+                .parallel()
+                .forEach(seed ->
+                        new World(seed, new Keys(seed, 4), true).withTwins().run());
+
+        assertThat(seen).containsKeys("nothing", "weak", "strong", "strong through others");
+    }
+
     /** Accounts that share a key seem to have more parts and receipts, so a finding may be missed or pass for weak. */
     @Test
     void strongEvidenceIsTrueWhenAccountsShareKeys() {
@@ -53,6 +63,7 @@ final class PassAgreementTest {
         private final int accounts;
         private final int span;
         private final long unit;
+        private boolean withTwins;
 
         World(int seed, Keys keys, boolean isExact) {
             this.seed = seed;
@@ -63,6 +74,11 @@ final class PassAgreementTest {
             span = random.nextBoolean() ? 12 : 500;
             // Sums of the largest amounts overflow a long.
             unit = random.nextInt(8) == 0 ? 4_000_000_000_000_000L : random.nextInt(1, 4);
+        }
+
+        World withTwins() {
+            withTwins = true;
+            return this;
         }
 
         void run() {
@@ -86,7 +102,12 @@ final class PassAgreementTest {
             }
             long time = random.nextInt(span);
             long amount = unit * (random.nextInt(4) == 0 ? random.nextInt(1, 250) : 10 * random.nextInt(4, 12));
-            var subject = books.pay(account(), account(), amount, time);
+            var subject = withTwins && random.nextInt(4) == 0
+                    ? books.payTwice(account(), account(), amount, time)
+                    : books.pay(account(), account(), amount, time);
+            if (withTwins && random.nextInt(6) == 0) {
+                books.imports("south:" + subject.transfer().id(), subject.transfer());
+            }
             paid.add(subject);
             if (random.nextInt(3 + seed % 20) == 0) {
                 books.save(Graded.anyAction(random, paid.get(random.nextInt(paid.size()))));

@@ -107,6 +107,31 @@ final class PassCheckTest {
         assertThat(findingOf(books.pay("M", "C", 4000 * EURO, NOW + 1))).isEqualTo("strong");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, strong", "250, none"})
+    void incomeThatWasImportedAndAlsoSentByItsBankCountsOnce(long each, String finding) {
+        for (int i = 0; i < 4; i++) {
+            books.payTwice("P" + i, "M", each * EURO, NOW - 1);
+        }
+
+        assertThat(findingOf(books.pay("M", "B", 4 * each * EURO, NOW))).isEqualTo(finding);
+        assertThat(findingOf(books.pay("M", "C", 4 * each * EURO, NOW))).isEqualTo("none");
+    }
+
+    @Test
+    void aPaymentIsNotHiddenByItsOwnImportedCopy() {
+        collect("M", 4, 1000 * EURO);
+
+        assertThat(findingOf(books.payTwice("M", "B", 4000 * EURO, NOW))).isEqualTo("strong");
+    }
+
+    @Test
+    void anImportedPaymentThatOnlyLooksAlikeCounts() {
+        books.imports("H1", books.pay("A", "M", 1000 * EURO, NOW - 1).transfer());
+
+        assertThat(findingOf(books.pay("M", "B", 2000 * EURO, NOW))).isEqualTo("weak");
+    }
+
     @Test
     void anOrdinaryTransferCostsOneQuestion() {
         books.pay("EMPLOYER", "M", 3000 * EURO, NOW - 1);
