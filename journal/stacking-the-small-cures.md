@@ -31,11 +31,11 @@ Questions rise from 6.1 a transfer to 6.5, and processor time by about 4%, both 
 ## On 33 + 6 machines
 
 All nodes changed their settings together every few seconds, at scale 0.25 and 60,000 a second. The hosts were busy, with a mean steal of 0.5 of a core, and each tenth more multiplied the timeouts by 1.8. So the first column is corrected for steal, and is good to about a sixth.
-It was one run, and no answer was wrong. All rows but the first also had head starts in messages of their own, which is described below.
+It was one run, and no answer was wrong. All rows but the first also had head starts in messages of their own, which is described below. The build still emptied its table of reads made ahead, in every row.
 
 | | Seconds | Timeouts in a typical second | All timeouts | Mean ms after the notice |
 | --- | ---: | ---: | ---: | ---: |
-| None of the cures, but that no read is lost | 48 | 0.33% | 1.11% | 12.5 |
+| None of the cures | 48 | 0.33% | 1.11% | 12.5 |
 | **The kept ones** | 48 | 0.21% | 0.41% | 9.4 |
 | And two copies at once | 24 | 0.23% | 0.52% | 10.2 |
 | That, with three times its budget | 24 | 0.25% | 0.25% | 9.4 |
@@ -79,7 +79,7 @@ That run also logged every question of each check that timed out though its noti
 | A question was open | 30% | Three quarters of these were the ordinary ring search's |
 | The last answer came at 129 ms or later | 24% | Rounds too. The timeout is seen only at the next tick |
 | It came between 115 and 129 ms | 16% | A verdict counted only when the next message to the leader was made, up to 9 ms after its check had ended |
-| It came before 100 ms | 24% | The check waited for the mule filter, or its node stood still. The log cannot tell which |
+| It came before 115 ms | 29% | The check waited for the mule filter, or its node stood still. The log cannot tell which |
 
 Two changes came of that. **Neither was measured by itself,** and the shares above bound what they can gain.
 
@@ -122,4 +122,5 @@ No tick timed out over 0.007% there. So a tick of 2 ms would take 11 ms off a p9
 ## How we know that it is exact
 
 `HeadStartTest` compares strength with the oracle, with recent and void legs at every place, with and without cached lists. It fails any read above the base, and any word of a weak ring that turns out otherwise.
+We broke the early walk in three ways, and it failed each time: no look for voids, no recent legs beside a shard's answer, and none in a cached list.
 Nine real nodes with cached lists decided 25,000 transfers of `meridian` at scale 0.002. `bench` checked 300 approvals by its separate search, and `audit` judged 6,000 rows again, with no wrong answer.
