@@ -117,9 +117,6 @@ public final class NodeJvm {
                 "-XX:G1MixedGCLiveThresholdPercent=60",
                 // G1 keeps room for the largest young generation, and would otherwise mark the old one again and again.
                 "-XX:G1MaxNewSizePercent=25",
-                // G1's own guess remembers an import for many minutes, in which it marks the heap without a break.
-                "-XX:-G1UseAdaptiveIHOP",
-                "-XX:InitiatingHeapOccupancyPercent=55",
                 // Looking for dead code is nine tenths of the pause that ends a marking. A node has little, so it
                 // stays.
                 "-XX:-ClassUnloadingWithConcurrentMark",
