@@ -52,3 +52,15 @@ It then timed `fb3a680f` against `4f01bf34`, which adds the mended admission, th
 | p99 at 15,000, in ms | 106.0, 38.3, 38.1 | 37.8, 38.3, 37.7 |
 
 That median is 1 percent higher. In the very first run the machine waited 1,161 s for its host, and only that run had timeouts.
+
+## The fixes after the release
+
+`bench/costs 8231 0.002 3000 15000` timed `6998cc44` against `c4571879`, in turns.
+
+| | `6998cc44` | `c4571879` |
+| --- | --- | --- |
+| The nodes' cores at 3,000 a second | 3.70, 3.93, 3.77 | 3.44, 3.55, 4.03 |
+| At 15,000 a second | 7.65, 7.72, 6.74 | 7.21, 7.24, 8.35 |
+| p99 at 15,000, in ms | 42.0, 38.8, 37.6 | 38.3, 38.2, 39.8 |
+
+All ranges overlap. But the later build scored fewer plants, because [a look-up let legs overtake each other](history-and-id-spaces.md#the-look-up-before-saving-lost-alerts).

@@ -1,0 +1,73 @@
+# What one machine waits for
+
+## The problem
+
+Five nodes and their client should sustain 80,000 transfers a second on 32 cores. They collapsed at 75,000 with seven cores idle, so we looked for a full thread, a lock or a fixed limit.
+**We found none, and 80,000 is still out of reach.** A transfer takes about 350 µs with its client, so 80,000 would need 28 cores and leave nothing for a bad second.
+
+Unless a table says otherwise, figures are from idle virtual machines with 32 AMD EPYC cores, without TLS. Microseconds are for each transfer, summed over the nodes, from each thread's `schedstat`.
+A *ramp* is `bench --rate 90000 --warm-up 115` on a new cluster at scale 0.003. Its *knee* is the best five seconds of decisions in time. A knee is no sustained rate.
+
+## A full machine has no idle cores to give
+
+| Ramp with four check loops | Cores busy | Waiting for a core | Checks | Client | HTTP | Front | Writer | Optimising compiler |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 42,000 a second | 15.6 | 4.8 | 163 | 33 | 29 | 26 | 22 | 32 |
+| 52,000 | 19.1 | 5.2 | 182 | 35 | 30 | 23 | 22 | 17 |
+| 61,000 | 25.1 | 8.6 | 202 | 37 | 31 | 23 | 23 | 28 |
+| Shedding, with 51,000 decided | 29.4 | 28.3 | 216 | 71 | 47 | 35 | 23 | 85 |
+
+- A front loop is at most about a third busy before the knee, and a writer or an HTTP loop less. The check loops are the busiest, at 50 to 80 percent.
+- Threads wait for cores while a third of the cores idle, since all five nodes wake for the same entry.
+- The cores are not worth 32. `openssl speed -multi` gave 1,100 signatures a second for each of 16 processes, and 970 for each of 32. In one series the host also took 2 to 5 cores whenever we used over 20, and the knees were 32,000 to 45,000.
+
+## The fall is a cliff, and feeds itself
+
+In most ramps a second with a p99 under 100 ms is followed by one with over 10,000 timeouts. We did not find what starts it. What keeps it going is plain:
+
+| Cost | Before | After |
+| --- | ---: | ---: |
+| The optimising compilers, in cores | 1 to 1.7 | 3.3 to 5 |
+| The client, which resends what is refused, in µs | 35 | 70 to 86 |
+| HTTP and the front loops | 52 | 80 to 87 |
+| The query loops | under 3 | 13 to 29 |
+
+A log of the compiler, from a smaller cluster, shows why it is so busy. The first timeout, refusal and resend take branches that were never taken, and each node threw away about 45 optimised methods within four seconds.
+They were the hottest of the front loop and HTTP, such as `OwedChecks.onJudged` and `TransferRoutes.submit`. The query loops' work is probably the release of clean timeouts, since it came with that.
+
+## Checks grow dearer as traffic comes
+
+One run held 55,000 a second at scale 0.05, with large rings and `pass_through` on. That was before the last changes to the edge store.
+
+| Seconds | 40 to 90, rising | 90 to 140 | 140 to 190 | 190 to 240 | 240 to 290 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Checks, µs | 171 | 178 | 192 | 217 | 238 |
+| Cores busy | 15.0 | 20.0 | 20.3 | 22.5 | 26.1 |
+| Timeouts | 43 | 118 | 113 | 1,965 | 162,782, with refusals |
+
+No other large thread grew before the last column. It gave way when checks took 12 cores, which is 80 percent of the 15 loops. So it missed 55,000.
+
+## What did not pay
+
+| Idea | Knee | Checks at 52,000, µs | Verdict |
+| --- | --- | --- | --- |
+| As it is | 58,000; 54,000 | 175; 166 | |
+| `MALLOC_ARENA_MAX=16`, not 1 | 64,000 | 167 | No thread was cheaper at equal rates, so one arena stays. One run cannot tell this knee from luck |
+| Four check loops on each node, not three | 65,000 | 182 | Likewise, and each check costs more. Not kept |
+| Four, on any of the cores | 58,000 | 191 | Keeping to a part of the cores still pays |
+| Four, with entries 12 ms apart in a rush, not 6 | 61,000 | 175 | Saves about 4 µs in the log, for 14 ms. Not kept |
+| No limit in admission, on the busy host | 32,000; 42,000; 43,000, against 32,000; 38,000; 45,000 | | The limit is not what it waits for. Without it nothing is in time after the fall |
+
+## HTTP, the front loop and the writer
+
+We meant to halve these, and took off a few percent. Their profiles are as flat as [before](the-way-in.md): no method of ours has over 3 percent of the front loop, and the largest single item is the dispatch of interface calls.
+Three quarters of HTTP are Vert.x, Netty and the kernel, and so is most of its garbage.
+
+| Change | By itself, three runs in turns on six cores of a busy machine |
+| --- | --- |
+| `JoinedWrites` copies a flush's small buffers into one, in the server and the client | The server alone under `h2load`: 57,000 to 59,000, 50,000 to 52,000 and 51,000 to 54,000 a second became 61,000 to 66,000, 59,000 to 61,000 and 46,000 to 59,000. About a tenth |
+| A batch's amounts and times are read once, and a debt's page is found in an array | `LedgerCosts`, 12 in a batch: 679, 628 and 525 ns became 605, 604 and 430, with a tenth less garbage. On 39 machines these were 6 percent of the front loop |
+| Reasons become bits in a loop | Not timed. It searched up to a thousand lists, twice for each row with only weak findings |
+
+A route for transfers that goes round Vert.x would save perhaps 15 µs. It would need a second copy of the rules for tokens, memory and draining, so we did not build it.
+
