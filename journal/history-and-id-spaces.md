@@ -41,6 +41,8 @@ So the rule there is exact in either order, at any timing, and for twins that 0.
 **`pass_through` adds amounts up too,** which we had overlooked. On seven nodes, five receipts of 900 with their twins let a payment of 4,400 go, and four of 250 sent one of 990 to review.
 It reads its parts' transfers anyway, so it now drops twins by the same rule (`Twin`). Its screen already allowed for any part to drop out. Its short cut over edges alone gives way if two parts have the same accounts and amount.
 
+With banks' tokens at 15,000 a second, three runs of `802408d5` scored 184, 221 and 227 of 338 chains. Two runs without the look-up, in turns with those, scored all 338.
+
 **What is left.** Both records are listed, and both count towards an account being busy. They also count towards the receipts before `pass_window`, which are summed from edges, so twins there can make a finding weak. `import` keeps its look-ups, since a whole history loaded twice would double those counts and the graph's memory.
 
 Tests: `IdSpacesTest`, and both orders on real nodes in `RepeatedImportsIT`.

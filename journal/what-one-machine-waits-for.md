@@ -23,7 +23,7 @@ A *ramp* is `bench --rate 90000 --warm-up 115` on a new cluster at scale 0.003. 
 
 ## The fall is a cliff, and feeds itself
 
-In most ramps a second with a p99 under 100 ms is followed by one with over 10,000 timeouts. We did not find what starts it. What keeps it going is plain:
+In most ramps the p99 is near 100 ms, and within two seconds over 10,000 transfers a second time out. We did not find what starts it. What keeps it going is plain:
 
 | Cost | Before | After |
 | --- | ---: | ---: |
@@ -37,7 +37,7 @@ They were the hottest of the front loop and HTTP, such as `OwedChecks.onJudged` 
 
 ## Checks grow dearer as traffic comes
 
-One run held 55,000 a second at scale 0.05, with large rings and `pass_through` on. That was before the last changes to the edge store.
+One run held 55,000 a second at scale 0.05, with large rings and `pass_through` on. That was before `6731b6c0`, which cured much of this growth in a smaller benchmark. We did not run it again.
 
 | Seconds | 40 to 90, rising | 90 to 140 | 140 to 190 | 190 to 240 | 240 to 290 |
 | --- | ---: | ---: | ---: | ---: | ---: |
@@ -56,6 +56,7 @@ No other large thread grew before the last column. It gave way when checks took 
 | Four check loops on each node, not three | 65,000 | 182 | Likewise, and each check costs more. Not kept |
 | Four, on any of the cores | 58,000 | 191 | Keeping to a part of the cores still pays |
 | Four, with entries 12 ms apart in a rush, not 6 | 61,000 | 175 | Saves about 4 µs in the log, for 14 ms. Not kept |
+| No traps for branches that were never taken (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`), on the last table's seed | 59,000 | 196, against 157 to 164 | It falls just as steeply, with a third of the compiling. So thrown-away code deepens the fall, but does not start it |
 | No limit in admission, on the busy host | 32,000; 42,000; 43,000, against 32,000; 38,000; 45,000 | | The limit is not what it waits for. Without it nothing is in time after the fall |
 
 ## HTTP, the front loop and the writer
@@ -71,3 +72,26 @@ Three quarters of HTTP are Vert.x, Netty and the kernel, and so is most of its g
 
 A route for transfers that goes round Vert.x would save perhaps 15 µs. It would need a second copy of the rules for tokens, memory and draining, so we did not build it.
 
+## `802408d5` against `282a9398`
+
+Three ramps of each, in turns, from seed 90517, which no tuning used. The later build has these changes, cheaper searches, and five more checks. Ramps end at their fall, so they check no answers.
+
+| | `802408d5` | `282a9398` |
+| --- | --- | --- |
+| Knee, thousands a second | 58, 68, 63 | 61, 63, 63 |
+| Cores at 52,000, with the client | 19.0, 17.9, 18.9 | 17.8, 17.9, 18.6 |
+| Checks, µs | 161, 160, 163 | 157, 158, 164 |
+| HTTP | 33, 31, 32 | 28, 29, 29 |
+| The client | 37, 34, 35 | 33, 32, 33 |
+| Front loops | 25, 22, 23 | 23, 23, 24 |
+| Writers | 23, 22, 22 | 21, 21, 22 |
+| In time, eight seconds after the knee, thousands a second | 39, 54, 47 | 50, 37, 29 |
+
+- **The peak is no higher.** HTTP is a tenth cheaper and the client a twentieth. The other ranges overlap.
+- **The fall may be deeper now.** In two of the three, the query loops took 2 cores after it, and the compilers 5. The earlier build's query loops took nothing that showed.
+
+## What to try next
+
+1. Read each node's `bursts.csv` from a ramp, to learn what starts the fall.
+2. Hold releases of timeouts back while timeouts still come.
+3. Hold 55,000 for ten minutes at scale 0.05. The last rate that one machine sustained is the 50,000 of [0.2.0](five-nodes-on-32-cores.md).
