@@ -20,7 +20,7 @@ import ringwatch.pipeline.ingest.Outcome;
 
 /** Graph nodes pass a large import on to each other. Long names make it large with few rows. */
 class RelayedImportTest {
-    private static final int MEMBERS = 5;
+    private static final int MEMBERS = 6;
     private static final int GRAPH_NODES = 16;
     private static final int CHUNK_ROWS = 120;
     private static final Duration CHUNK_GAP = ofMillis(10);
