@@ -36,9 +36,16 @@ The wrong guess was that releases are too cheap to matter. One writes three or f
 | Growing by a quarter, and 2 percent of decisions under lag | None. But machines at half speed decided 2,193 in time, where 2,400 are required | |
 | Also slow while the node refuses, and 1 percent | As without releases | At three quarters of the capacity, resends kept refusals going long after the stall. 4,931 releases took 16.7 s, at some 65 a second in their tail |
 | After a second, only a lag of 50 ms counts | Three stories with busy writers fail again | On six shared cores that were overloaded throughout, 2,004 releases took 4.2 s |
-| After a second, refusals count only if the writer is busy 70 percent of the time | Chosen | Not yet timed on cores of its own |
+| After a second, refusals count only if the writer is busy 70 percent of the time | Busy hosts still refused 66 transfers 8 s after a stall | Not timed |
+| Refusals count until the writer has been neither busy nor lagging for a whole second | Chosen. That story passes | Not timed |
 
 Real nodes are bound by their checks, and the writer has 6 percent of the work. So refusals alone say little about room for releases.
+
+Nor does one look at the writer. While busy hosts shed load, a writer that is the bottleneck is at times only 17 to 50 percent busy, since a pause or a low limit keeps work from it.
+A threshold of 40 percent still let up to 227 releases a second through, where 25 were meant. But some writer lagged by over 20 ms in every such second.
+
+One seed of that story, 15056, has late refusals under every pace: 846 with the 40 percent, 1,532 with the chosen one, and 2,612 if refusals always count. It has none without releases.
+The releases before the stall already put that run on another course, and in the second after the stall it decides only 535 in time. Why was not traced.
 
 60,000 after a stall at 30,000 a second was not run, since 12 cores carry about 8,000. If it misses, first look at the ledger's cost for each release: every node hashes eight things of its precondition.
 

@@ -14,7 +14,10 @@ final class ReleasePace {
     private static final int MOST_UNDER_STRAIN = 4;
     private static final long LAGS_NANOS = Nanos.millis(20);
 
-    /** Refusals can outlast a stall by longer than an instant payment has. So after this, they count only if the writer is their cause. */
+    /**
+     * Refusals can outlast a stall by longer than an instant payment has. So they no longer count once timeouts have waited so long beside
+     * a writer that neither lagged nor was busy. A shorter lull proves nothing: a pause or a low limit idles even a writer that causes them.
+     */
     private static final long PATIENCE_NANOS = Nanos.seconds(1);
 
     private static final double BUSY_SHARE = 0.7;
@@ -30,7 +33,7 @@ final class ReleasePace {
     private double allowance = MOST_UNDER_STRAIN;
     private boolean isCalm = true;
     private long strainedNanos;
-    private long clearNanos;
+    private long patientNanos;
 
     /** Of the recent time, that in which the writer had work. */
     private double busyShare;
@@ -42,14 +45,15 @@ final class ReleasePace {
     void observe(long nowNanos, long writerLagNanos, boolean isRefusing, boolean hasBacklog, double decisions) {
         busyShare += ((writerLagNanos > 0 ? 1 : 0) - busyShare)
                 * Math.clamp((double) (nowNanos - lastNanos) / BUSY_SPAN_NANOS, 0, 1);
-        clearNanos = hasBacklog ? clearNanos : nowNanos;
-        boolean isOverdue = nowNanos - clearNanos > PATIENCE_NANOS;
+        boolean lags = writerLagNanos > LAGS_NANOS;
+        patientNanos = hasBacklog && !lags && busyShare <= BUSY_SHARE ? patientNanos : nowNanos;
+        boolean isOverdue = nowNanos - patientNanos > PATIENCE_NANOS;
         double earned = SHARE_OF_DECISIONS * (decisions - lastDecisions)
                 + LEAST_PER_SECOND * (nowNanos - lastNanos) / Nanos.seconds(1);
         allowance = Math.min(MOST_UNDER_STRAIN, allowance + Math.max(0, earned));
         lastNanos = nowNanos;
         lastDecisions = decisions;
-        if (writerLagNanos > LAGS_NANOS || (isRefusing && (!isOverdue || busyShare > BUSY_SHARE))) {
+        if (lags || (isRefusing && !isOverdue)) {
             strainedNanos = nowNanos;
             size = isCalm ? Math.max(FIRST, size / 2) : size;
             isCalm = false;

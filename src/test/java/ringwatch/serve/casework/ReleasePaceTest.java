@@ -3,6 +3,8 @@ package ringwatch.serve.casework;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
 
 class ReleasePaceTest {
@@ -21,6 +23,16 @@ class ReleasePaceTest {
             assertThat(releasedInASecond(30, false)).isBetween(10, 20);
             assertThat(releasedInASecond(5, true)).isBetween(10, 20);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 30})
+    void aShortLullOfAWriterThatCausesRefusalsLetsNoMoreThrough(int lagMillis) {
+        releasedInASecond(lagMillis, true);
+        releasedInASecond(lagMillis, true);
+
+        assertThat(releasedInASecond(0, true)).isLessThan(20);
+        assertThat(releasedInASecond(0, true) + releasedInASecond(0, true)).isGreaterThan(12_000);
     }
 
     /** The node decides 1,000 a second, and a batch takes 20 ms. */
