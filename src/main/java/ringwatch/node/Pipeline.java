@@ -99,6 +99,7 @@ final class Pipeline {
 
     private void onPlaced(Change.Placed placed) {
         machine.transport().meet(placed.placement().members());
+        parts.readiness.onPlaced(placed.placement());
         var left = placed.placement().left();
         if (!left.isEmpty()) {
             parts.front.after(isReplaying ? 0 : FAREWELL_NANOS, () -> machine.closePortsTo(left));

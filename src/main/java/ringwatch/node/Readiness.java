@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.feed.Follower;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.ledger.Placement;
 import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.parcel.ParcelPost;
@@ -39,6 +40,10 @@ final class Readiness {
     private int barriersLeft;
     private boolean hasBeenReady;
     private boolean stopping;
+
+    /** It was declared lost while it ran, and the log has yet to seat it again. */
+    private boolean lacksItsSeat;
+
     private OptionalLong returnedNanos = OptionalLong.empty();
 
     /** Where the ledger stood when this node got back in touch. */
@@ -86,8 +91,17 @@ final class Readiness {
         stopping = true;
     }
 
+    /** A node that starts waits for its seat anyway. */
+    void onPlaced(Placement placed) {
+        lacksItsSeat |= hasBeenReady && placed.lost().contains(id);
+    }
+
     /** Empty if the node is ready. */
     String problem() {
+        var placed = ledger.placement();
+        lacksItsSeat = lacksItsSeat
+                && placed.seats().contains(id)
+                && (placed.lost().contains(id) || !presence.seated().contains(id));
         if (!outbox.isInTouch()) {
             returnedNanos = OptionalLong.of(clock.getAsLong());
             missedThrough = OptionalLong.empty();
@@ -118,6 +132,8 @@ final class Readiness {
                     : "This node's seat in the log waits to hear from nodes " + seat.waitingFor();
         } else if (!outbox.isInTouch()) {
             return OUT_OF_TOUCH;
+        } else if (lacksItsSeat) {
+            return "This node was declared lost, and waits to get its seat in the log back";
         } else if (!writer.hasCaughtUp()) {
             return "This node is bringing its shards up to date";
         } else if (!hasBeenReady && !checkpointer.survivesRestart(ledger)) {

@@ -123,6 +123,30 @@ class SeatCountTest {
         hub.healAndCheck();
     }
 
+    /** With all five ready, an operator may stop two. Four seats would not outlast that. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void norIsOneThatWasOnlyCutOff(long seed) {
+        var hub = SimulatedCluster.withSeed(seed, Shape.FIVE_NODES);
+        var lost = List.of(hub.followers().getFirst());
+        var mend = hub.faults.cutOff(lost, hub.hosts, Faults.Way.BOTH);
+        new Operator(hub)
+                .declareLost(
+                        lost,
+                        hub.hosts.stream().filter(host -> !lost.contains(host)).toList());
+        hub.runUntil("its seat is empty", () -> hub.log.seats().size() == 4);
+
+        hub.log.holdsSeats = true;
+        mend.run();
+        hub.runFor(ofSeconds(5));
+        assertThat(lost).as("ready without a seat").noneMatch(Host::isReady);
+
+        hub.log.holdsSeats = false;
+        hub.runUntil("it is ready", lost.getFirst()::isReady);
+        assertThat(hub.log.seats()).hasSize(5);
+        hub.healAndCheck();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aGraphNodeThatIsElectedPassesTheLeadToOneThatOnlyKeepsTheLog(long seed) {
