@@ -48,7 +48,7 @@ The rule that moved the lead by steal is gone, and each site now has two seats.
 | Every node unpacked each timed-out row four times, and put it to the rules | `Row.under` was the commonest of our stacks on front loops in a burst. Timeouts so made more | They are counted from their bits. This had come with `actions`, so 0.3.0 does not have it |
 | After 20 ms without a commit, each node knocked at the leader by five routes, every 40 ms | One member had passed on 198,000 knocks and answers. By the periods that is 9,000 packets a second at a slow leader, beside its usual 8,000 | A route that has answered is not doubted for 250 ms. A cut just then is found that much later |
 | The first probe of a kept hub loaded hundreds of classes, on two copies of a shard at once | Check loops stood in `ClassLoader.defineClass` for up to 311 ms, and 17,800 transfers timed out in that second. The same classes take 50 ms in an idle JVM | A node with TLS loads all that its code can reach before it is ready: 4,400 classes, which take 2.6 s and 34 MB in a JVM that has none yet. Lambdas are still linked at their first use |
-| G1 marked the heap every 6 s, with 1.4 of its 4 GB in use | Its forecast still had the import's 230 MB a second after a quarter of an hour, where live traffic promotes 8. So its threshold was zero | A fixed threshold of 55 percent |
+| G1 marked the heap every 6 s, with 1.4 of its 4 GB in use | Its forecast still had the import's 230 MB a second after a quarter of an hour, where live traffic promotes 8. So its threshold was zero | None. A fixed threshold [lost](#a-fixed-threshold-for-marking-lost) |
 
 Only the knocks were tried by themselves, in turns under a sound leader, where they showed no difference. That is not the case that they are cured for.
 
@@ -92,3 +92,51 @@ The election went to a member whose host was taking two of its four cores, besid
 
 By the fit, a quarter of the size now passes on hosts with a steal of up to 0.35. Does full size sustain 60,000 a second for ten minutes, on a new seed? And does a node's [account of its memory](one-account-of-a-nodes-memory.md), which has never met full size, hold when a machine is lost and rebuilt?
 Only 33 + 6 machines of 16 GiB can answer either.
+
+**It missed, with 0.51 percent timeouts and 954,000 refusals. The memory held.** Scale 1 from seed 90417 loaded in 877 s. All nodes were then restarted on `ea0a31f9`, with the tracing patch and G1's own threshold, and were ready in 32 s.
+So these nodes had none of an import's leftovers, which the earlier run's had. The load rose for 90 s. No checked answer was wrong, among 149,878 plants, the evidence of 13,545 alerts and 12 approvals. The slowest alert took 3.3 s.
+
+| Minute at 60,000 a second; steal 0.26 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Timeouts, % | **3.9** | 0.15 | 0.07 | 0.05 | 0.11 | **0.81** | 0.06 | 0.05 | 0.07 | 0.08 |
+| The mean second's p99, ms | 10,300 | 111 | 104 | 102 | 106 | 224 | 104 | 104 | 105 | 105 |
+| Refusals | Nearly all | 0 | 0 | 0 | 78 | 4,200 | 0 | 0 | 0 | 0 |
+
+The median second timed out 0.04 percent, where 0.3.0's had 0.17 at about the same steal. The last nine minutes had 0.16 percent. The lead never moved. Two bursts made the miss.
+
+**The first burst of a cluster's life throws its compiled code away.** The ramp had timed out 0.03 percent. Two seconds before its end, timeouts rose to 70 in a tenth of a second, as some nodes began their checkpoints. Within the next second *every* graph node compiled on two cores, and went from 2.2 busy cores to 3.4.
+Admission shed for 42 s. The leader was sound throughout. We think that the paths of timeouts, releases and shedding had hardly been taken, so that the compiler had left them out, and that all nodes take them at once because they apply one log. We have no list of the methods.
+[Compiling without traps](sixty-thousand.md#compiling-without-traps-lost) lost before. A rehearsal with stalls, refusals and releases in it has not been tried.
+
+**In minute 6** three or four graph machines lost two to three cores each for some seconds, and then the leader one.
+
+**Releasing timeouts makes a burst dearer.** The `query` loops took 59 µs for each transfer, where they had taken 4 before timeouts were released, and 134 in the next run. That is 6 to 9 ms for each timeout, and most of their stacks were seeks in RocksDB. We did not run with the rule off.
+
+### A machine is lost
+
+A graph machine was destroyed and declared lost. By a slip in our timetable the load came back only 86 s later, and ran for 440 s. The ten other nodes of its site had rebuilt its shards after 5.6 minutes, and then held up to 24 each.
+
+| On those ten | 0.3.0 | Now |
+| --- | --- | --- |
+| Least memory available | 71 MiB, and one was killed | 1,956 MiB |
+| Page cache | 0.14 GiB | 2.0 GiB or more |
+| Live transfers by then | 130 million | 65 million |
+
+No node ended, no edge went cold, no checked answer was wrong and no alert was late. The fullest node said that its edges would outgrow its memory in 0.3 hours, so **runs that go cold have still not met full size.**
+
+The rate did not hold: 2.3 percent timed out, and 717,000 requests were refused, nearly all in one minute. The steal was 0.29.
+
+- **Checks wait for a rebuild's writes.** A scan of the facts waits in `WriteBuffer.drain` while a fetched shard's are written, flushed and ingested. Check loops and their sockets stood there for up to 1.3 s, and all eight disk loops at once. One disk loop was in that write for 4.7 s. This is not mended.
+- The lead moved four times under load. The worst second, with 56,700 timeouts, followed a move to a member that had not led under load.
+
+## A fixed threshold for marking: lost
+
+`80d3c53d` made G1 begin to mark at 55 percent, and `7ca9e833` took that back. The full-size import ran with it, and each graph node had 0 to 13 full collections, of 0.35 to 0.6 s in the three that we read, and 3.5 on average.
+With G1's own threshold a node had had 0.2 in each quarter of that import. At full size the heap's lasting part is also near 50 percent, so there was little to gain. We never measured that gain.
+
+## Next
+
+1. Keep checks from waiting for a rebuild's writes.
+2. Take the paths of a burst in the rehearsal, on all nodes, and those of leading on all members.
+3. Make a release cheaper, or put it off until a burst is over.
+4. Let a starved node's weight fall faster, and try a gentler pace of upkeep.

@@ -46,6 +46,18 @@ Waiting for an entry is our largest part, so we tried closer ones. Settings took
 
 Each entry costs every node a packet in, a packet out and two wake-ups. What a shorter wait saves, the crossings lose in the queues of tunnels. So large clusters now make an entry every 6 ms. Clusters of up to 18 nodes keep their 3.
 
+## On a quick network
+
+Six members and three graph nodes shared twelve cores of one machine, with TLS and only the quick compiler, at 1,500 a second. Loopback stands in for a hub's 0.1 ms, and entries were far smaller than a hub's. Each setting had 12 s of one run. Cells are medians in ms.
+
+| Between entries | Five crossings | Waiting for an entry | The sync | Our threads | A trip | A whole decision at the node, mean |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 1.5 | 0.7 | 0.6 | 1.3 | 5.0 | 21 |
+| **3, as in a small cluster** | 1.1 | 1.7 | 0.5 | 1.2 | 4.7 | 18 |
+| 6, as in a large one | 1.3 | 3.1 | 0.6 | 1.5 | 6.0 | 23 |
+
+The least is five crossings of 0.05 and the sync, or 0.8 ms. So on such a network most of a trip *is* our own, and the longer gap costs a decision about 4 ms. A gap of 1 ms gained nothing even here, where cores were short. With 130 ms to spend, we kept one pace for all networks.
+
 ## Not built
 
 | Idea | Why not |

@@ -282,3 +282,15 @@ Measured on four cores of a shared AMD EPYC virtual machine, with the files in t
 | --- | ---: | ---: | ---: | ---: |
 | `restore` of a backup with 5.5 million transfers, of which 2 s are the start | 7.8 s | 5.7 s | 4.4 s | |
 | Live transfers replayed a second, by `ReplayBenchmark FOLDER 6113 12 5 15 33 66` | 290,000 | 660,000 | 1,070,000 | 2,030,000 |
+
+## Full size with 0.2.0
+
+| Hosts | Rate a second | Seconds | p50 ms | p99 ms | Timeouts | Busy cores | Steal | Result |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| Quiet | 60,000 | 600 | 45 | 101 | 0.048% | 72 | 0.35 | pass |
+| | 75,000 | 70 | 62 | 141 | 0.45% | 85 | 0.21 | miss |
+| Busy | 30,000 | The first 340 | 52 | 98 | 0.038% | | | The latencies are the mean second's |
+| | | All 600 | | | 1.35% | 70 | 0.53 | miss, with 4.3 million refusals |
+| | 60,000 | 50 | 71 to 82, by client | 164 to 186 | 2.0% | | 0.67 | miss, with 784 refusals |
+
+The run that passed checked 152,721 plants, the evidence of 10,500 alerts and 30 approvals, and its slowest alert took 3.0 s. Its medians at the node were 9 ms for saving, 11 for announcing, 4 for checking and 9 for recording, and their p99s 30, 32, 55 and 28.
