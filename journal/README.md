@@ -93,6 +93,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
 | [packs](packs.md) | Many facts under one key of RocksDB | Replaced by the next |
 | [plain-files](plain-files.md) | Transfers and rows in appended files, and reads that may wait | Current |
+| [what-one-machine-waits-for](what-one-machine-waits-for.md) | Why one machine falls over near 63,000 a second, and what did not pay | Current |
 | [ten-minutes-on-one-machine](ten-minutes-on-one-machine.md) | What grows while a high rate is held | Current |
 | [retention](retention.md) | Forgetting | Current |
 | [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |

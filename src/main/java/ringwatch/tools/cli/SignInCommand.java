@@ -93,10 +93,11 @@ final class SignInCommand extends Printing implements Callable<Integer> {
                         "You are not signed in: " + String.join(" ", query.getOrDefault("error", List.of()))));
     }
 
+    /** The page has an icon of its own, or the browser would ask for one after this command has ended. */
     private static void reply(HttpExchange exchange, String text) throws IOException {
         try (exchange) {
-            var bytes = text.getBytes(UTF_8);
-            exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
+            var bytes = ("<!doctype html><title>Ringwatch</title><link rel=icon href=data:,>" + text).getBytes(UTF_8);
+            exchange.getResponseHeaders().set("Content-Type", "text/html; charset=utf-8");
             exchange.sendResponseHeaders(200, bytes.length);
             exchange.getResponseBody().write(bytes);
         }
