@@ -60,7 +60,7 @@ The releases before the stall already put that run on another course, and in the
 
 It was built to be on in a new cluster, and should be. Three things spoke against that for now:
 
-- `OtherSeedsTest.busyHosts` fails on seed 15056 under every pace that we tried, and passes with no releases.
+- `OtherSeedsTest.busyHosts` fails on seed 15056 under every pace that we tried. With no releases all 50 cases of that class pass, and with them 49.
 - At full size and 60,000 a second, the query loops took 59 µs a transfer where they had taken 4. That is about 9 ms of processor time for each timeout, spent in and just after the bursts.
 - After one machine had fallen over, it decided 29,000 to 50,000 a second in time, where the build before decided 39,000 to 54,000. That releases are the cause is not confirmed.
 
