@@ -60,7 +60,10 @@ def _released(history: History, row: Json) -> Record:
 
 
 def _never_released(history: History) -> Record:
-    row = next(a.answer for a in history.decided if a.is_calm and "timeout" not in a.answer["reasons"])
+    """A leg of a ring would rightly wait."""
+    cited = {id for alert in history.alerts for id in alert["transfers"]}
+    rows = (a.answer for a in history.decided if a.is_calm and a.answer["id"] not in cited)
+    row = next(row for row in rows if "timeout" not in row["reasons"])
     return _alter(history, "/v1/decisions", row, decision="review", reasons=["timeout"])
 
 
