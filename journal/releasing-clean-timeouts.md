@@ -56,13 +56,12 @@ The releases before the stall already put that run on another course, and in the
 - `Prefer: wait` reads nothing. 60,000 waiting callers would have been fifteen times the bound on open queries, so `Waits` takes resolutions from the log.
 - Releases stay in the feed of changes, like expiry's. Leaving them out would save one fact in four.
 
-## Why it is off by default
+## Turning it off: a mistake
 
-It was built to be on in a new cluster, and should be. Three things spoke against that for now:
+It is on in a new cluster. For a while (`83755c0a`) we turned it off, for three reasons:
 
 - `OtherSeedsTest.busyHosts` fails on seed 15056 under every pace that we tried. With no releases all 50 cases of that class pass, and with them 49.
 - At full size and 60,000 a second, the query loops took 59 µs a transfer where they had taken 4. That is about 9 ms of processor time for each timeout, spent in and just after the bursts.
 - After one machine had fallen over, it decided 29,000 to 50,000 a second in time, where the build before decided 39,000 to 54,000. That releases are the cause is not confirmed.
 
-Turning it off cures none of these. The simulator's other stories now run without releases, so only `LateReleasesTest`, `LateChecksIT` and the promise check cover them.
-Make a release cheaper, trace that seed, and then make it the default again.
+That cured none of them, and three other stories of overload then failed on their seeds. So the fault lay in admission and in the cost of a release, and not in the default.

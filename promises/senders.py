@@ -44,7 +44,6 @@ class Bystanders:
         self._bulk = await self._sign(BULK, "bank")
         self._admin = await self._sign(f"ADMIN{STAFF}", "admin")
         self._analyst = await self._sign(f"ANALYST{STAFF}", "analyst")
-        await self._do(self._admin, "/v1/rules", {"release_clean_timeouts": True})
 
     async def keep(self, per_second: float, stop: asyncio.Event) -> None:
         """For every ten requests of the banks, the admin or the analyst does one thing."""

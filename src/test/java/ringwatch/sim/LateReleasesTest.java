@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,18 +20,13 @@ import ringwatch.base.model.Row;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 
-/** What becomes of timeouts whose checks end late. */
+/** What becomes of timeouts whose checks end late. {@link CleanTimeoutsAreReleased} watches all other stories too. */
 class LateReleasesTest {
     private static final Event OFF = Staff.rule(Rules.Field.RELEASE_CLEAN_TIMEOUTS, 0);
     private static final Event ON = Staff.rule(Rules.Field.RELEASE_CLEAN_TIMEOUTS, 1);
 
     private final SimulatedCluster cluster = SimulatedCluster.withSeed(1);
     private final Staff staff = new Staff(cluster);
-
-    @BeforeEach
-    void setTheRule() {
-        staff.save(null, ON);
-    }
 
     @Test
     void aCleanTimeoutIsReleasedWithinATenthOfASecondOfItsChecksEndAndNoSooner() {

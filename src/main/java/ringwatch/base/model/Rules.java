@@ -130,12 +130,8 @@ public record Rules(
         PASS_MIN(Unit.AMOUNT, 2000, "The least income that counts as passed on", PASS_THROUGH),
         @Since(6)
         PASS_WINDOW(Unit.DURATION, days(3), "The most time in which it is received and passed on", PASS_THROUGH),
-        /**
-         * It spares innocent payments a wait after a stall, so turn it on for instant payments. It is off because releases take work from
-         * a cluster that is short of it, and can keep its refusals going. See journal/releasing-clean-timeouts.md.
-         */
         @Since(6)
-        RELEASE_CLEAN_TIMEOUTS(Unit.SWITCH, 0, "Whether a timeout is released once its checks would have approved it");
+        RELEASE_CLEAN_TIMEOUTS(Unit.SWITCH, 1, "Whether a timeout is released once its checks would have approved it");
 
         public static final List<Field> ALL = List.of(values());
         public static final List<Field> OF_CHECKS =
@@ -172,7 +168,7 @@ public record Rules(
 
         /** Whether it is 0 in a cluster from before it, which would otherwise decide differently. */
         private boolean beginsOff() {
-            return this == POLICY || this == LARGE_RING;
+            return this == POLICY || this == LARGE_RING || this == RELEASE_CLEAN_TIMEOUTS;
         }
 
         private long defaultIn(Currency currency) {

@@ -156,7 +156,7 @@ class ApiIT {
                      'large_ring':'500.00','rival_limit':10,'pass_min':'2000.00','pass_window':'PT72H',
                      'actions':{'ring':'hold','mule':'hold','near_mule':'review','high_risk_flow':'review',
                                 'from_mule':'hold','reported':'review','pass_through':'review'},
-                     'min_amounts':{},'banks':{},'release_clean_timeouts':false,
+                     'min_amounts':{},'banks':{},'release_clean_timeouts':true,
                      'second_approval_from':null,'hold_for':null,'on_expiry':null,'field_names':{},'submitters':[],
                      'duplicate_codes':[],'account_patterns':{},'high_risk_countries':['KP'],'seen':%s}""".formatted(version, seen)));
         }

@@ -31,7 +31,6 @@ class LateChecksIT {
         cluster = new LocalCluster(scratch, 5).withRealDeadline().create("--deadline", "PT2S");
         cluster.provoke();
         admin = Caller.adminAt(cluster, 0).once();
-        admin.post("/v1/rules", "{'release_clean_timeouts':true}").ok();
         bank = admin.as("bank", "north");
         admin.post("/v1/flags", "{'subject':'MULE','flag':'mule'}").ok();
     }
