@@ -11,6 +11,7 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.Rows;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Reads;
+import ringwatch.serve.casework.LateReleases;
 
 /**
  * The stages of a transfer, in their order. Each begins when a committed entry shows that the one before has ended, and ends
@@ -32,9 +33,11 @@ final class Pipeline {
     private final Parts parts;
     private final Machine machine;
     private final Ledger ledger;
+    private final LateReleases lateReleases;
     private boolean isReplaying = true;
 
-    Pipeline(Parts parts) {
+    Pipeline(Parts parts, LateReleases lateReleases) {
+        this.lateReleases = lateReleases;
         this.parts = parts;
         this.machine = parts.machine;
         this.ledger = parts.ledger;
@@ -58,6 +61,7 @@ final class Pipeline {
             parts.follower.release(entry);
         });
         observe(entry, changes);
+        lateReleases.onChanges(changes);
         for (var change : changes) {
             switch (change) {
                 case Change.Accepted saved -> {

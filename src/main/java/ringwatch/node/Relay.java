@@ -40,7 +40,6 @@ final class Relay implements Follower.Listener {
         parts = wiring.apply(this);
         machine = parts.machine;
         ledger = parts.ledger;
-        pipeline = new Pipeline(parts);
         rush = new Rush(machine.rushRate());
         var host = new OwnResolutions.Host(parts.front, ledger, parts.intake, parts.keyring::adminTokenHash);
         expiry = new Expiry(parts.casework, host, parts.sequencer::leads);
@@ -52,6 +51,7 @@ final class Relay implements Follower.Listener {
                 () -> parts.clock.read(parts.front.nowNanos()).micros(),
                 parts.storage.queue::lagNanos,
                 parts.ingest::isRefusing);
+        pipeline = new Pipeline(parts, lateReleases);
     }
 
     Parts parts() {
@@ -131,6 +131,7 @@ final class Relay implements Follower.Listener {
         begun = true;
         var state = ledger.state();
         parts.casework.waits().beginAfter(ledger.lastPosition());
+        lateReleases.beginAfter(ledger.lastPosition());
         pipeline.tellChecks(state.announcedThrough(), List.of());
         var unannounced = SavedEvents.unannouncedIn(state);
         var portions = parts.parcels.begin(unannounced, wholeShards);

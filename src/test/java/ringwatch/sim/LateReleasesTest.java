@@ -42,7 +42,6 @@ class LateReleasesTest {
         cluster.healAndCheck();
     }
 
-    /** Among many others, citations are found in another way. */
     @ParameterizedTest
     @ValueSource(ints = {0, 90})
     void noneIsReleasedThatAnythingSpeaksAgainst(int others) {
@@ -72,6 +71,21 @@ class LateReleasesTest {
         assertThat(disputed).filteredOn(each -> !deedsOn(each).isEmpty()).isEmpty();
         assertThat(staff.waiting()).isEmpty();
         cluster.healAndCheck();
+    }
+
+    @Test
+    void noLegIsReleasedOfARingThatAnAnalystHasOpenedACaseFrom() {
+        staff.save(null, Staff.rule(Rules.Field.STRONG_MIN_AMOUNT, 1000), OFF);
+        var ring = List.of(transfer("ab", "A", "B", 100), transfer("bc", "B", "C", 99), transfer("ca", "C", "A", 98));
+        var clean = transfer("clean", "D", "E", 100);
+        timeOut(ofMillis(600), Stream.concat(ring.stream(), Stream.of(clean)).toList());
+        cluster.runFor(ofSeconds(2));
+
+        staff.save(null, new Event.Acted(Action.opening(cluster.witness.alerts.getLast(), "ana", 1, "why")), ON);
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(deedsOn(clean)).containsExactly("release by late_check");
+        assertThat(ring).allMatch(leg -> deedsOn(leg).isEmpty());
     }
 
     @Test

@@ -101,6 +101,10 @@ public final class Rows implements Change {
         return Row.dependsOnRules(strong) ? get(i).row().reasons() : strong;
     }
 
+    public boolean timedOut(int i) {
+        return (reasons.getInt(i) & bitOf(Reason.TIMEOUT)) != 0;
+    }
+
     public Decision decision(int i) {
         var strong = reasonsOf(strong(reasons.getInt(i)));
         return Row.dependsOnRules(strong) ? get(i).row().decision() : Row.usualDecision(strong);

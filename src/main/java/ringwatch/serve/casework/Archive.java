@@ -89,11 +89,7 @@ final class Archive {
 
     void serve(Answers answers) {
         answers.serve(HistoryOf.class, History.class, (_, ask) -> history(ask.target, ask.subject));
-        answers.serve(FlagsOf.class, Standing.Flags.class, (_, ask) -> {
-            var mule = reference.lastMuleChange(ask.account, ask.position);
-            var exempt = reference.lastExemptionChange(ask.account, ask.position);
-            return new Standing.Flags(ask.account, mule, exempt, reference.lastClearing(ask.account, ask.position));
-        });
+        answers.serve(FlagsOf.class, Standing.Flags.class, (_, ask) -> flags(ask.account, ask.position));
         answers.serve(AlertOf.class, Alert.class, (shard, ask) -> alert(shard, ask.caseId, ask.number));
         answers.serve(LastFlagOf.class, FlagState.class, (_, ask) -> {
             var account = reference.account(ask.account, Span.at(ask.position));
@@ -112,6 +108,17 @@ final class Archive {
             var position = Transfers.positionOf(facts, shard, ask.id);
             return new MaybeTransfer(position.isEmpty() ? null : transfer(shard, position.getAsLong()));
         });
+    }
+
+    /** Most accounts have never had a flag, which one scan shows. */
+    private Standing.Flags flags(Name account, long position) {
+        var state = reference.account(account, Span.at(position));
+        boolean hadMuleFlag = state.mule().since() > 0;
+        return new Standing.Flags(
+                account,
+                hadMuleFlag ? reference.lastMuleChange(account, position) : FlagState.NEVER_SET,
+                state.exempt().since() > 0 ? reference.lastExemptionChange(account, position) : FlagState.NEVER_SET,
+                hadMuleFlag ? reference.lastClearing(account, position) : 0);
     }
 
     /** Gives the files of those transfers that exist. */

@@ -15,6 +15,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Keys;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
@@ -105,6 +106,10 @@ public final class Casework {
 
     public CompletableFuture<Read<Boolean>> isExpiryPaused() {
         return inquiries.ofLedger(front.expiryPause::lasts);
+    }
+
+    Keys keys() {
+        return readers.archive.keys;
     }
 
     ExpiryPause expiryPause() {
@@ -209,9 +214,10 @@ public final class Casework {
     }
 
     /** Their checks must have ended. */
-    CompletableFuture<Read<OwnResolutions.Found<Timeouts.Timeout>>> standingsOfLate(List<Timeouts.Timeout> timeouts) {
+    CompletableFuture<Read<OwnResolutions.Found<Timeouts.Timeout>>> standingsOfLate(
+            List<Timeouts.Timeout> timeouts, LatelyCited cited) {
         return inquiries.asFarAsFollowed(
-                Timeouts.Known::of,
+                ledger -> Timeouts.Known.of(ledger, cited),
                 known -> (moment, reads, done) -> readers.lateChecks.standings(
                         reads,
                         timeouts,

@@ -15,17 +15,20 @@ import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Nanos;
+import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.OwedChecks;
+import ringwatch.cluster.ledger.Rows;
 import ringwatch.serve.casework.Timeouts.Timeout;
 import ringwatch.serve.query.Read;
 
 /**
  * Releases each timeout whose checks have ended and would have approved it. One copy of each shard follows that shard's index of
- * timeouts, and reads it only when the ledger has a new one. So the work is spread over the nodes, and there is none without timeouts.
+ * timeouts, and reads it only when the ledger has a new one there. So the work is spread over the nodes, and there is none without timeouts.
  *
  * <p>It stores nothing. A node that takes a shard over begins with the last half minute, and goes through all that is older at a slow
  * pace. Owned by the front loop.
@@ -53,6 +56,7 @@ public final class LateReleases {
     private final LongSupplier nowMicros;
     private final LongSupplier writerLagNanos;
     private final BooleanSupplier isRefusing;
+    private final LatelyCited cited;
     private @Nullable Work work;
 
     public LateReleases(
@@ -70,6 +74,21 @@ public final class LateReleases {
         this.self = self;
         this.canCheck = canCheck;
         this.nowMicros = nowMicros;
+        this.cited = new LatelyCited(casework.keys());
+    }
+
+    /** It is given the changes of every entry above this position. */
+    public void beginAfter(long position) {
+        cited.beginAfter(position);
+    }
+
+    public void onChanges(List<Change> changes) {
+        for (var change : changes) {
+            cited.note(change, host.ledger().lastPosition());
+            if (work != null && change instanceof Rows rows) {
+                work.onRows(rows);
+            }
+        }
     }
 
     public void tick() {
@@ -103,20 +122,22 @@ public final class LateReleases {
                 new Chore(SLOW_PAUSE_NANOS / 2, () -> foundOld.isEmpty() ? findOld() : releaseSlowly(foundOld)),
                 new Chore(DISPUTED_PAUSE_NANOS, () -> releaseSlowly(disputed)));
 
-        private long timeoutsSeen;
-        private boolean rowsAwaitNotice = true;
-
-        /** No later row is a timeout. */
-        private long lastTimeout;
+        /** For each shard: no later row is one of its timeouts. */
+        private final long[] lastTimeout =
+                LongStream.generate(owed::rows).limit(shards).toArray();
 
         private long sharedOutNanos = host.front().nowNanos() - SHARE_OUT_NANOS;
 
-        void tick() {
-            if (rowsAwaitNotice || timeoutsSeen != owed.timeoutsSeen()) {
-                timeoutsSeen = owed.timeoutsSeen();
-                rowsAwaitNotice = owed.hasTimeoutAbove(host.ledger().announcedThrough());
-                lastTimeout = owed.rows();
+        void onRows(Rows rows) {
+            var keys = casework.keys();
+            for (int i = 0; i < rows.size(); i++) {
+                if (rows.timedOut(i)) {
+                    lastTimeout[keys.shard(rows.idKey(i, keys))] = owed.rows();
+                }
             }
+        }
+
+        void tick() {
             if (host.front().nowNanos() - sharedOutNanos >= SHARE_OUT_NANOS) {
                 sharedOutNanos = host.front().nowNanos();
                 shareOut();
@@ -156,8 +177,7 @@ public final class LateReleases {
         }
 
         private @Nullable CompletionStage<Boolean> findNew() {
-            long through = lastTimeout;
-            return find(newAfter, _ -> through, 4 * ReleasePace.LARGEST, found);
+            return find(newAfter, shard -> lastTimeout[shard], 4 * ReleasePace.LARGEST, found);
         }
 
         private @Nullable CompletionStage<Boolean> findOld() {
@@ -220,7 +240,7 @@ public final class LateReleases {
                     host,
                     rules,
                     Timeout::position,
-                    casework::standingsOfLate,
+                    some -> casework.standingsOfLate(some, cited),
                     standing -> ResolutionRules.forLateCheck(rules, atMicros, standing));
             return round.resolve(batch)
                     .whenCompleteAsync(

@@ -54,13 +54,13 @@ final class Standings {
     void read(
             Reads reads,
             List<TransferFile> files,
-            Predicate<TransferFile> mayBeCited,
+            Predicate<Cited> mayBeCited,
             Checked checked,
             Moment moment,
             Consumer<List<Standing>> done) {
         citingCases.find(
                 reads,
-                asCited(files.stream().filter(mayBeCited).toList()),
+                asCited(files).stream().filter(mayBeCited).toList(),
                 moment.alerts(),
                 found -> new Reading(reads, files, checked, moment).finish(found, done));
     }
@@ -123,18 +123,26 @@ final class Standings {
             askEach(waiting().flatMap(this::alertsOf), ask -> Name.of(ask.caseId()), ask -> ask, alerts, then);
         }
 
+        /** Both kinds of question go at once, and so in one message to each node. */
         private void readAround(Runnable then) {
+            int[] left = {2};
+            Runnable afterBoth = () -> {
+                if (--left[0] == 0) {
+                    then.run();
+                }
+            };
             askEach(
                     waiting().flatMap(this::accountsOf),
                     account -> account,
                     account -> new Archive.FlagsOf(account, mark.position()),
                     flags,
-                    () -> askEach(
-                            waiting().flatMap(file -> subjectsAround(file).stream()),
-                            Thing.Actions::subject,
-                            each -> new Archive.HistoryOf(each.target(), each.subject()),
-                            histories,
-                            then));
+                    afterBoth);
+            askEach(
+                    waiting().flatMap(file -> subjectsAround(file).stream()),
+                    Thing.Actions::subject,
+                    each -> new Archive.HistoryOf(each.target(), each.subject()),
+                    histories,
+                    afterBoth);
         }
 
         private Stream<TransferFile> waiting() {
