@@ -38,6 +38,9 @@ final class BankPartition {
     private final List<TransferRecord> sent = new ArrayList<>();
     private @Nullable CompletableFuture<Optional<Reply>> answer;
     private @Nullable CompletableFuture<Reply> request;
+    /** Replies that Kafka has refused. No later one may pass them. */
+    private @Nullable Answered refused;
+
     private long queuedBytes;
     private boolean hasReplyTopic;
     private long dueNanos = System.nanoTime();
@@ -64,16 +67,19 @@ final class BankPartition {
     }
 
     boolean isBusy() {
-        return answer != null;
+        return answer != null && refused == null;
     }
 
     void sendNext() {
-        if (answer != null || (sent.isEmpty() && queued.isEmpty()) || System.nanoTime() - dueNanos < 0) {
+        if (answer != null
+                || refused != null
+                || (sent.isEmpty() && queued.isEmpty())
+                || System.nanoTime() - dueNanos < 0) {
             return;
         }
         hasReplyTopic = hasReplyTopic || replyTopicExists.getAsBoolean();
         if (!hasReplyTopic) {
-            pause("there is no topic " + replyTopic);
+            pause("there is no topic " + replyTopic + ", or the bridge may not see it");
             return;
         }
         if (sent.isEmpty()) {
@@ -89,7 +95,20 @@ final class BankPartition {
                 request == null ? CompletableFuture.completedFuture(Optional.empty()) : request.thenApply(Optional::of);
     }
 
+    boolean wasRefused() {
+        return refused != null;
+    }
+
+    void onWrittenAlone(Answered batch, Optional<String> refusal) {
+        refused = refusal.isPresent() ? batch : null;
+        refusal.ifPresent(cause -> pause(replyTopic + " refuses a reply: " + cause));
+    }
+
     Optional<Answered> takeAnswered() {
+        if (refused != null) {
+            return Optional.of(refused).filter(_ -> System.nanoTime() - dueNanos >= 0);
+        }
+
         var ended = answer;
         if (ended == null || !ended.isDone()) {
             return Optional.empty();

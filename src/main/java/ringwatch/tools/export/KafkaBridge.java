@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -16,9 +17,16 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import ringwatch.client.RingwatchClient;
@@ -77,10 +85,7 @@ final class KafkaBridge implements AutoCloseable, ConsumerRebalanceListener {
         for (var partition : assigned) {
             var bank = partition.topic().substring(transfers.length());
             var topic = replies + bank;
-            partitions.put(
-                    partition,
-                    new BankPartition(
-                            bank, topic, () -> !consumer.partitionsFor(topic).isEmpty(), client, log));
+            partitions.put(partition, new BankPartition(bank, topic, () -> exists(topic), client, log));
         }
         log.say("Answering " + partitions.size() + " partitions of " + transfers + "BANK");
     }
@@ -104,9 +109,7 @@ final class KafkaBridge implements AutoCloseable, ConsumerRebalanceListener {
         try {
             var records =
                     consumer.poll(partitions.values().stream().anyMatch(BankPartition::isBusy) ? BUSY_POLL : IDLE_POLL);
-            records.partitions()
-                    .forEach(
-                            from -> Objects.requireNonNull(partitions.get(from)).add(records.records(from)));
+            records.partitions().forEach(from -> stateOf(from).add(records.records(from)));
         } catch (InvalidOffsetException e) {
             if (e instanceof OffsetOutOfRangeException lost) {
                 log.say("Kafka no longer has the records from " + lost.offsetOutOfRangePartitions()
@@ -128,9 +131,53 @@ final class KafkaBridge implements AutoCloseable, ConsumerRebalanceListener {
                 consumer.resume(List.of(partition));
             }
         });
-        if (answered.isEmpty()) {
-            return;
+        var together = new HashMap<>(answered);
+        together.keySet().removeIf(partition -> stateOf(partition).wasRefused());
+        if (!together.isEmpty() && commit(together).isEmpty()) {
+            answered.keySet().removeAll(together.keySet());
         }
+        // One refused reply fails all sends of its transaction, so only a try alone tells whose it was.
+        answered.forEach(
+                (partition, batch) -> stateOf(partition).onWrittenAlone(batch, commit(Map.of(partition, batch))));
+    }
+
+    private BankPartition stateOf(TopicPartition partition) {
+        return Objects.requireNonNull(partitions.get(partition));
+    }
+
+    /** Gives the cause if a topic refuses a reply. Nothing is written then. */
+    private Optional<String> commit(Map<TopicPartition, BankPartition.Answered> answered) {
+        try {
+            write(answered);
+            return Optional.empty();
+        } catch (KafkaException e) {
+            var refusal = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .filter(KafkaBridge::isOfOneTopic)
+                    .findFirst()
+                    .orElseThrow(() -> e);
+            producer.abortTransaction();
+            return Optional.of(refusal.toString());
+        }
+    }
+
+    private static boolean isOfOneTopic(Throwable cause) {
+        return cause instanceof InvalidRecordException
+                || cause instanceof InvalidTimestampException
+                || cause instanceof RecordTooLargeException
+                || cause instanceof RecordBatchTooLargeException
+                || cause instanceof TopicAuthorizationException
+                || cause instanceof InvalidTopicException;
+    }
+
+    private boolean exists(String topic) {
+        try {
+            return !consumer.partitionsFor(topic).isEmpty();
+        } catch (TopicAuthorizationException | InvalidTopicException _) {
+            return false;
+        }
+    }
+
+    private void write(Map<TopicPartition, BankPartition.Answered> answered) {
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
         producer.beginTransaction();
         answered.forEach((partition, batch) -> {

@@ -15,14 +15,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +34,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.tools.cli.LocalCluster;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -179,6 +185,37 @@ class KafkaBridgeIT {
                     .allMatch(reply -> json(reply).has("decision"));
         }
         cluster.calm();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cleanup.policy,compact", "max.message.bytes,100"})
+    void aTopicThatRefusesRepliesHoldsOnlyItsOwnBankUntilItIsMended(String setting, String value) throws Exception {
+        var prefix = "no" + value;
+        createTopics(prefix, "north");
+        admin.createTopics(List.of(
+                        topic(prefix + ".transfers.south"),
+                        topic(prefix + ".replies.south").configs(Map.of(setting, value))))
+                .all()
+                .get();
+        Consumer<String> sendBoth = id -> List.of("north", "south")
+                .forEach(bank ->
+                        send(new ProducerRecord<>(prefix + ".transfers." + bank, 0, null, transfer(prefix + id))));
+        List.of("1", "2").forEach(sendBoth);
+
+        var bridge = startBridge(prefix, token);
+        cluster.await("its complaint", () -> said(bridge).contains(".replies.south refuses a reply"));
+        sendBoth.accept("3");
+        assertThat(awaitReplies(prefix, "north", 3)).hasSize(3);
+        assertThat(kafka.records(prefix + ".replies.south")).isEmpty();
+
+        admin.incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, prefix + ".replies.south"),
+                        List.of(new AlterConfigOp(new ConfigEntry(setting, null), AlterConfigOp.OpType.DELETE))))
+                .all()
+                .get();
+        assertThat(awaitReplies(prefix, "south", 3))
+                .extracting(reply -> header(reply, TransferRecord.SOURCE_HEADER))
+                .containsExactlyInAnyOrder("0:0", "0:1", "0:2");
     }
 
     @Test
