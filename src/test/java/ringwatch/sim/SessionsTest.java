@@ -47,6 +47,13 @@ class SessionsTest {
     }
 
     @Test
+    void nobodyGetsANameThatTheClusterActsUnder() {
+        assertThat(List.of(signIn("s1", "late_check"), signIn("s2", "Expiry"), signIn("s3", "restore")))
+                .map(Grant::name)
+                .containsExactly("late_check:2", "Expiry:2", "restore:2");
+    }
+
+    @Test
     void aSessionsRequestEndsWithItsProvider() {
         var request = new Event.ProviderChanged(PROVIDER);
         askForSecondNames();

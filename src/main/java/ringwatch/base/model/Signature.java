@@ -1,5 +1,6 @@
 package ringwatch.base.model;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ public record Signature(
 
     /** The name under which a backup's sessions end. */
     public static final String RESTORE = "restore";
+
+    /** Whether the cluster acts under it by itself, so that nobody else may have it. */
+    public static boolean isOfCluster(String name) {
+        return Stream.of(EXPIRY, LATE_CHECK, RESTORE).anyMatch(name::equalsIgnoreCase);
+    }
 
     /** The name of someone whose own was taken. No token that an admin made has a colon in its name. */
     public static String namesake(String name, int number) {

@@ -142,7 +142,7 @@ public final class Approvals {
     /** What a batch saves from a position on: a request in the place of each change that needs a second name. */
     List<Event> holdBack(List<Event> events, Signature signature, Guard guard, long firstPosition, long alerts) {
         if (events.size() == 1 && events.getFirst() instanceof Event.SignedIn signIn) {
-            return List.of(grants.named(signIn));
+            return List.of(grants.named(signIn, guard.format()));
         } else if (!guard.rules().hasSecondApprovals() || answerIn(events) != null) {
             return events;
         }

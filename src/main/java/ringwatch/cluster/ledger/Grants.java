@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +67,13 @@ final class Grants {
     }
 
     /** A sign-in as it is saved, under its person's lasting name. */
-    Event named(Event.SignedIn signIn) {
-        var session = signIn.session().named(signIns.nameFor(signIn, this::isNoPersons));
+    Event named(Event.SignedIn signIn, int format) {
+        Predicate<String> isOfCluster =
+                name -> LogRule.RESERVES_OWN_NAMES.holdsIn(format) && Signature.isOfCluster(name);
+        var name = signIns.knownName(signIn)
+                .filter(isOfCluster.negate())
+                .orElseGet(() -> signIns.newName(signIn, isOfCluster.or(this::isNoPersons)));
+        var session = signIn.session().named(name);
         return new Event.SignedIn(session, signIn.subject(), signIn.providerPosition());
     }
 

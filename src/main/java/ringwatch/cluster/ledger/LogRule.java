@@ -30,7 +30,9 @@ enum LogRule {
     /** An outcome ends the requests to release its transfer. */
     OUTCOMES_END_REQUESTS(6),
     /** A request counts as a change of its transfer or account, so what was read before it no longer holds. */
-    REQUESTS_WRITE_THEIR_SUBJECT(6);
+    REQUESTS_WRITE_THEIR_SUBJECT(6),
+    /** No sign-in gets a name that the cluster acts under, even if its person had it before. */
+    RESERVES_OWN_NAMES(6);
 
     private final int since;
 

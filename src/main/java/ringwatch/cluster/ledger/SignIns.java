@@ -90,12 +90,12 @@ public final class SignIns {
                 : Optional.empty();
     }
 
+    Optional<String> knownName(Event.SignedIn signIn) {
+        return Optional.ofNullable(bySubject.get(signIn.subject())).map(Person::name);
+    }
+
     /** A newcomer whose name is taken gets a number after it. */
-    String nameFor(Event.SignedIn signIn, Predicate<String> isReserved) {
-        var known = bySubject.get(signIn.subject());
-        if (known != null) {
-            return known.name;
-        }
+    String newName(Event.SignedIn signIn, Predicate<String> isReserved) {
         var name = signIn.session().name();
         for (int number = 2; names.contains(name) || isReserved.test(name); number++) {
             name = Signature.namesake(signIn.session().name(), number);

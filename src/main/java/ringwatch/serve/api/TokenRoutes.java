@@ -155,7 +155,7 @@ final class TokenRoutes {
 
     private static String name(JsonRow row) {
         var name = Names.tokenName("name", Objects.requireNonNullElse(row.get("name"), ""));
-        if (name.equalsIgnoreCase(Signature.LATE_CHECK)) {
+        if (Signature.isOfCluster(name)) {
             throw new BadInput("name", name, "a name that the cluster does not act under itself");
         }
         return name;

@@ -76,7 +76,9 @@ class SwitchIT extends CaseworkStory {
         as(north, "Süd 1+1", "/v1/transfers", transfer("lost")).isProblem(403, "only a token of the role switch");
         as(admin, "north", "/v1/transfers", transfer("lost")).isProblem(403, "only a token of the role switch");
         as(north, "north", "/v1/committed", "").ok();
-        admin.post("/v1/tokens", "{'name':'late_check','role':'analyst'}").isProblem(400, "name");
+        for (var name : List.of("late_check", "Expiry", "restore")) {
+            admin.post("/v1/tokens", "{'name':'" + name + "','role':'analyst'}").isProblem(400, "name");
+        }
 
         var gone = admin.post("/v1/tokens", "{'name':'west','role':'bank'}").ok();
         admin.delete("/v1/tokens/" + gone.get("id").asString()).ok();
