@@ -7,21 +7,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Conflict;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
-import ringwatch.base.model.Grant;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.SenderView;
 import ringwatch.base.wire.Codec;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
-import ringwatch.serve.casework.AccountStanding;
-import ringwatch.serve.casework.Viewpoint;
 import ringwatch.serve.query.Conflicts;
 import ringwatch.serve.query.Read;
 
@@ -38,7 +32,7 @@ public final class ChangeRequest {
     private static final int MAX_TRIES = 10;
     private static final Codec<Event> CODEC = Codec.of(Event.class);
     private static final Fate NOT_TRIED = new Fate.Failed(new Receipt.Refused("an earlier row may not be saved"));
-    private static final String WAY_PAST_A_NOTE = " with an action on the account";
+
     private static final Fate REPLACED =
             new Fate.Failed(new Receipt.Objected("a later line has another row for this account"));
 
@@ -129,23 +123,30 @@ public final class ChangeRequest {
         }
         var premise =
                 Precondition.allOf(List.of(preconditionAt(through), new Precondition(through, guarded.unlinked())));
-        var rows = rowsAt(free);
-        var loosening = rows.stream()
-                .flatMap(row ->
-                        row instanceof Event.Flagged flag && flag.loosens() && flag.flag() != Flag.EXEMPT_IDENTIFIER
-                                ? Stream.of(flag)
-                                : Stream.empty())
-                .toList();
-        // A second name is shown the standing, and answers for it.
-        if (!loosening.isEmpty() && !service.rules().hasSecondApprovals()) {
-            return service.loosenedBy(loosening)
-                    .thenComposeAsync(
-                            found -> found instanceof Read.Found<Map<Event.Flagged, AccountStanding>>(var standings)
-                                    ? offerUnwarned(premise, standings, from, to, triesLeft)
-                                    : fail(from, to, new Receipt.Refused("The accounts' notes cannot be read")),
-                            executor);
+        return Loosenings.among(service, rowsAt(free), author, executor)
+                .thenCompose(read -> read instanceof Read.Found<Loosenings>(var found)
+                        ? offerUnwarned(
+                                Precondition.allOf(List.of(premise, found.premise())),
+                                found.barred(),
+                                from,
+                                to,
+                                triesLeft)
+                        : fail(from, to, new Receipt.Refused("The accounts' notes cannot be read")));
+    }
+
+    private CompletableFuture<Result> offerUnwarned(
+            Precondition premise, Map<Event, String> barred, int from, int to, int triesLeft) {
+        for (int i : freeAmong(from, to)) {
+            var cause = barred.get(events.get(i));
+            if (cause != null) {
+                fates.set(i, new Fate.Failed(new Receipt.Objected(cause)));
+            }
         }
-        if (!service.isSupervised(author.tokenHash()) || rows.stream().noneMatch(Event.Identifier.class::isInstance)) {
+        var rows = rowsAt(freeAmong(from, to));
+        if (rows.isEmpty()) {
+            return saveFrom(to);
+        } else if (!service.isSupervised(author.tokenHash())
+                || rows.stream().noneMatch(Event.Identifier.class::isInstance)) {
             return offerOn(premise, from, to, triesLeft);
         }
         return service.casework()
@@ -160,28 +161,6 @@ public final class ChangeRequest {
                                         triesLeft)
                                 : fail(from, to, new Receipt.Refused("The identifiers' holders cannot be read")),
                         executor);
-    }
-
-    /** Reference data comes from no page, so its sender counts as having read no note. */
-    private CompletableFuture<Result> offerUnwarned(
-            Precondition premise, Map<Event.Flagged, AccountStanding> standings, int from, int to, int triesLeft) {
-        var sender = service.grant(author.tokenHash()) instanceof Read.Found<Grant>(var grant)
-                ? grant.name()
-                : author.tokenHash();
-        var premises = new ArrayList<>(List.of(premise));
-        for (int i : freeAmong(from, to)) {
-            var standing = events.get(i) instanceof Event.Flagged flag ? standings.get(flag) : null;
-            if (standing != null) {
-                Viewpoint.blind(sender)
-                        .missed(standing.bearings(), Action.Verb.UNFLAG_MULE)
-                        .ifPresentOrElse(
-                                cause -> fates.set(i, new Fate.Failed(new Receipt.Objected(cause + WAY_PAST_A_NOTE))),
-                                () -> premises.add(standing.precondition()));
-            }
-        }
-        return freeAmong(from, to).isEmpty()
-                ? saveFrom(to)
-                : offerOn(Precondition.allOf(premises), from, to, triesLeft);
     }
 
     private CompletableFuture<Result> offerOn(Precondition premise, int from, int to, int triesLeft) {

@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Intake;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.Loosenings;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Imports;
 import ringwatch.serve.query.Read;
@@ -187,25 +189,32 @@ final class ImportRoutes {
                         call.executor());
     }
 
-    /** The ledger would refuse the whole chunk for one row that needs a second approval. */
+    /** It leaves out the rows that a note bars, and those that need a second approval, for one of which the ledger would refuse all. */
     private CompletionStage<Reply> saveUnguarded(Call call, Chunk chunk, List<Event> events, Imports.Sifted sifted) {
-        var premise = new Precondition(sifted.position(), List.of());
         return call.read(imports().unlinkingAmong(sifted.rows(), sifted.position()), Set::<Event>copyOf)
-                .thenCompose(unlinking -> {
-                    var rows = unlinking.isEmpty()
-                            ? sifted.rows()
-                            : sifted.rows().stream()
-                                    .filter(row -> !unlinking.contains(row))
+                .thenCompose(unlinking -> call.read(
+                                Loosenings.among(service, sifted.rows(), call.author(), call.executor()),
+                                found -> found)
+                        .thenCompose(loosenings -> {
+                            var barred = new HashSet<>(unlinking);
+                            barred.addAll(loosenings.barred().keySet());
+                            var rows = barred.isEmpty()
+                                    ? sifted.rows()
+                                    : sifted.rows().stream()
+                                            .filter(row -> !barred.contains(row))
+                                            .toList();
+                            var guarded = IntStream.range(0, events.size())
+                                    .filter(i -> barred.contains(events.get(i)))
+                                    .boxed()
                                     .toList();
-                    var guarded = IntStream.range(0, events.size())
-                            .filter(i -> unlinking.contains(events.get(i)))
-                            .boxed()
-                            .toList();
-                    var leftOut = Stream.concat(sifted.overtaken().stream(), guarded.stream())
-                            .sorted()
-                            .toList();
-                    return save(call, chunk, new Amendment(packed(rows), call.author(), premise), leftOut, guarded);
-                });
+                            var leftOut = Stream.concat(sifted.overtaken().stream(), guarded.stream())
+                                    .sorted()
+                                    .toList();
+                            var premise = Precondition.allOf(
+                                    List.of(Precondition.at(sifted.position()), loosenings.premise()));
+                            return save(
+                                    call, chunk, new Amendment(packed(rows), call.author(), premise), leftOut, guarded);
+                        }));
     }
 
     /** On this thread, which spares the front loop. The collector then has a few arrays to copy while the chunk waits, and not its rows. */

@@ -55,7 +55,7 @@ public final class ChunkLoader {
      * @param conflicts the indexes of the transfers that are not stored
      * @param absent those of them whose ids are free. Other transfers have the ids of the rest
      * @param overtaken the indexes of the other rows that were left out
-     * @param guarded those of them that need a second approval. Others have changed the things of the rest since the import began
+     * @param guarded those of them that need a second approval, or that a note bars. Others have changed the things of the rest since the import began
      */
     public record Loaded(
             boolean earlier,

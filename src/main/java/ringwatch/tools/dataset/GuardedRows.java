@@ -11,7 +11,6 @@ import ringwatch.client.RingwatchClient;
  * what the file says. The thing's last row is dealt with afterwards.
  */
 final class GuardedRows {
-    static final String CAUSE = "this needs a second approval, so it is not saved. Send it to the API";
 
     private final boolean areGuarded;
     private final Set<Event> subjects = new HashSet<>();
@@ -53,5 +52,12 @@ final class GuardedRows {
     /** Only the cluster can tell this of an account's row. */
     boolean has(Event row) {
         return areGuarded && (row instanceof Event.Flagged flagged ? flagged.loosens() : row.isRemoval());
+    }
+
+    /** Why the cluster left a row out. */
+    String cause() {
+        return areGuarded
+                ? "this needs a second approval, so it is not saved. Send it to the API"
+                : "a note stands on this account or its case, so it is not saved. Read that, and act on the account in the console or the API";
     }
 }

@@ -192,9 +192,9 @@ final class TableImport {
         var byNeed = (savesAgain ? missing : unchangedAmong(missing))
                 .stream().collect(Collectors.partitioningBy(row -> guarded.has(row.event())));
         var waiting = byNeed.getOrDefault(true, List.of());
-        waiting.forEach(row -> report.onRefusedAfterAll(row.line(), GuardedRows.CAUSE, true));
+        waiting.forEach(row -> report.onRefusedAfterAll(row.line(), guarded.cause(), true));
         var refused = saveAgain(byNeed.getOrDefault(false, List.of()), position);
-        refused.forEach(line -> report.onRefusedAfterAll(line, GuardedRows.CAUSE, false));
+        refused.forEach(line -> report.onRefusedAfterAll(line, guarded.cause(), false));
         return waiting.isEmpty() && refused.isEmpty();
     }
 

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.serve.api.Caller.transfer;
 import static ringwatch.serve.api.Caller.tree;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.serve.casework.CaseStanding;
@@ -110,6 +114,22 @@ class UnseenNotesIT extends CaseworkStory {
                         action("unflag_mule", neighbours("account", "NOTED").get("seen")))
                 .ok();
         assertThat(flagsOf("NOTED")).isEmpty();
+    }
+
+    @Test
+    void norDoesAnImportedFile(@TempDir Path folder) throws Exception {
+        note("/v1/cases/" + muleCase("FILED", "f1", "10"), "Keep the flag");
+        note("/v1/accounts/PAYER-f1", "Watch her");
+        Files.writeString(
+                folder.resolve("flags.csv"), "subject,flag,remove\nPAYER-f1,exempt,\nSHOP,exempt,\nFILED,mule,true\n");
+
+        for (int time = 0; time < 2; time++) {
+            var result = cluster.run("import", folder, "--overwrite");
+            assertThat(result.err()).contains("flags.csv:2: a note stands", "flags.csv:4: a note stands");
+            assertThat(result.status()).isOne();
+        }
+        assertThat(ana.get("/v1/accounts/PAYER-f1").body()).doesNotContain("exempt");
+        assertThat(List.of(flagsOf("SHOP"), flagsOf("FILED"))).containsExactly(tree("['exempt']"), tree("['mule']"));
     }
 
     private static JsonNode flagsOf(String account) {
