@@ -126,6 +126,24 @@
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-dependency-plugin</artifactId><version>3.11.0</version>
+        <executions>
+          <execution>
+            <id>native-code</id>
+            <phase>package</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>rocksdbjni,zstd-jni,netty-transport-native-epoll,netty-tcnative-boringssl-static,snappy-java,lz4-java</includeArtifactIds>
+              <includes>*-linux64.so,META-INF/native/*linux_x86_64.so,META-INF/native/*epoll_x86_64.so,**/linux/amd64/*.so,**/Linux/x86_64/*.so</includes>
+              <fileMappers><org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/></fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <groupId>com.diffplug.spotless</groupId><artifactId>spotless-maven-plugin</artifactId><version>3.11.0</version>
         <configuration>
           <java>
@@ -162,7 +180,7 @@
             </configuration>
           </plugin>
           <plugin>
-            <artifactId>maven-dependency-plugin</artifactId><version>3.11.0</version>
+            <artifactId>maven-dependency-plugin</artifactId>
             <executions>
               <execution>
                 <phase>package</phase>

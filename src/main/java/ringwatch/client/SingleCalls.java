@@ -14,6 +14,8 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,6 +26,9 @@ public final class SingleCalls implements AutoCloseable {
     private final Vertx vertx = Connections.newLoop();
     private final Context loop = vertx.getOrCreateContext();
     private final HttpClient http;
+
+    /** Owned by the loop. */
+    private final Map<URI, NodeUrl> nodes = new HashMap<>();
 
     /** With an authority, it speaks TLS. */
     public SingleCalls(Optional<Path> authority) {
@@ -42,7 +47,7 @@ public final class SingleCalls implements AutoCloseable {
                 .setURI(path)
                 .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + token)
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/octet-stream");
-        loop.runOnContext(_ -> new NodeUrl(http, node)
+        loop.runOnContext(_ -> nodes.computeIfAbsent(node, url -> new NodeUrl(http, url))
                 .request(options)
                 .compose(request -> send(request.exceptionHandler(_ -> {}), node, body, reply))
                 .onComplete(reply::complete, reply::completeExceptionally));

@@ -7,6 +7,7 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetAddress;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.Credentials;
 import ringwatch.base.config.HubAuthority;
+import ringwatch.base.net.EveryAddress;
 import ringwatch.base.net.TestNames;
 import ringwatch.tools.command.StatusPoll;
 
@@ -81,6 +84,22 @@ class ChangedAuthorityTest {
             }
 
             assertThat(newConnectionsTo(node)).containsOnly(true);
+        }
+    }
+
+    @Test
+    void theFirstCallReachesANodeAtItsNamesSecondAddress() throws Exception {
+        Files.writeString(files.authority(), hub.root());
+        try (var name = new TestNames.Name()) {
+            var node = URI.create(
+                    "https://" + name.host + ":" + listenAs(new GeneralName(GeneralName.dNSName, name.host)));
+            name.pointAt(InetAddress.ofLiteral("127.0.0.9"), InetAddress.ofLiteral(Blueprint.LOOPBACK));
+
+            assertThat(newConnectionsTo(node)).containsOnly(true);
+            var poll = (HttpsURLConnection) node.toURL().openConnection(Proxy.NO_PROXY);
+            poll.setSSLSocketFactory(
+                    new EveryAddress(StatusPoll.trusting(files.authority()).getSocketFactory()));
+            assertThat(poll.getResponseCode()).isEqualTo(200);
         }
     }
 

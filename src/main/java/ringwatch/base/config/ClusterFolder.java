@@ -100,7 +100,7 @@ public final class ClusterFolder {
                 issueCertificates(config);
             }
             for (var member : config.members()) {
-                write(foundingMarker(member.id()), new byte[0], PUBLIC);
+                write(foundingMarker(member.id()), (Instant.now() + "\n").getBytes(UTF_8), PUBLIC);
             }
             return config;
         } catch (IOException e) {
@@ -332,7 +332,7 @@ public final class ClusterFolder {
         return dir.resolve("data/node-" + node);
     }
 
-    /** An empty file that lets a node with no data help found the cluster. The node deletes it once it has. */
+    /** A file with its time of making, which lets a node with no data help found the cluster. The node deletes it once it has. */
     public Path foundingMarker(int node) {
         return dir.resolve("founding/node-" + node);
     }

@@ -3,7 +3,6 @@ package ringwatch.node.machine;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -24,6 +23,7 @@ import ringwatch.base.config.Credentials;
 import ringwatch.base.files.Volume;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
+import ringwatch.base.net.Addresses;
 import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.Release;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -92,7 +92,7 @@ public final class NodeProcess {
     public void run(Consumer<Warming> warmUp) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         try (var own = new DataFolder(data)) {
-            if (tls.isEmpty() && !InetAddress.getByName(self.host()).isLoopbackAddress()) {
+            if (tls.isEmpty() && !Addresses.own(self.host()).isLoopbackAddress()) {
                 throw new IOException(
                         "A node listens on " + self.host() + " only with the credentials that `ringwatch init` makes");
             }

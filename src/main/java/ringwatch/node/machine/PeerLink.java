@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.net.Destination;
 import ringwatch.base.net.Dial;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.node.machine.SentCounts.Cause;
@@ -26,10 +27,11 @@ final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
 
     /**
+     * @param destination the bootstrap's resolver
      * @param hello the first frame on a new connection
      * @param onConnected runs on the link's thread
      */
-    record Dialling(Bootstrap bootstrap, Supplier<byte[]> hello, Runnable onConnected) {}
+    record Dialling(Bootstrap bootstrap, Destination destination, Supplier<byte[]> hello, Runnable onConnected) {}
 
     private record Waiting(byte[] frame, Haste haste, long sinceNanos) {}
 
@@ -187,9 +189,11 @@ final class PeerLink {
                 .writeBytes(hello));
         var _ = connecting.addListener(_ -> {
             if (Dial.failureOf(connecting) == null) {
+                dialling.destination.onReached();
                 made.flush();
                 dialling.onConnected.run();
             } else {
+                var _ = dialling.destination.movesOn();
                 close(made);
                 if (made.equals(channel)) {
                     takeTheirs();

@@ -42,6 +42,7 @@ import ringwatch.base.config.Credentials;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Since;
 import ringwatch.base.net.Addresses;
+import ringwatch.base.net.Destination;
 import ringwatch.base.net.Dial;
 import ringwatch.base.net.Doorway;
 import ringwatch.base.net.UnmetPeers;
@@ -167,7 +168,7 @@ final class TcpTransport implements Transport, AutoCloseable {
                 .channel(EpollServerSocketChannel.class)
                 .handler(doorway)
                 .childHandler(initializer(this::setUpInbound))
-                .bind(self.host(), self.meshPort())
+                .bind(Addresses.own(self.host()), self.meshPort())
                 .syncUninterruptibly();
         var _ = ticker(Line.BACKGROUND)
                 .loop()
@@ -281,10 +282,11 @@ final class TcpTransport implements Transport, AutoCloseable {
     }
 
     private PeerLink linkTo(Member peer, Line line, Runnable onConnected) {
+        var destination = new Destination(peer.host());
         var bootstrap = new Bootstrap()
                 .group(ticker(line).loop())
                 .channelFactory((ChannelFactory<Channel>) Dial::socket)
-                .resolver(Addresses.RESOLVER)
+                .resolver(destination.resolver())
                 .remoteAddress(peer.host(), peer.meshPort())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, line.waterMark())
@@ -293,7 +295,10 @@ final class TcpTransport implements Transport, AutoCloseable {
                     addFraming(channel, new Caller(peer.id(), line));
                 }));
         var dialling = new PeerLink.Dialling(
-                bootstrap, () -> HELLO.encode(new Hello(cluster, self.id(), peer.id(), line, formats)), onConnected);
+                bootstrap,
+                destination,
+                () -> HELLO.encode(new Hello(cluster, self.id(), peer.id(), line, formats)),
+                onConnected);
         return new PeerLink(dialling, ticker(line), counts, line == Line.QUESTIONS);
     }
 

@@ -7,9 +7,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +20,7 @@ import ringwatch.base.config.Credentials;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Member;
+import ringwatch.base.net.Addresses;
 import ringwatch.base.net.Doorway;
 import ringwatch.serve.Service;
 import ringwatch.serve.signin.RelyingParty;
@@ -176,7 +174,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static HttpServerOptions options(Member self, Optional<Credentials> tls, Limits limits) {
-        var address = resolve(self.host());
+        var address = Addresses.own(self.host());
         if (tls.isEmpty() && !address.isLoopbackAddress()) {
             throw new IllegalArgumentException(
                     "Will not serve " + self.host() + " without TLS credentials: tokens would travel in the clear");
@@ -197,13 +195,5 @@ public final class ApiServer implements AutoCloseable {
                 .setMaxConcurrentStreams(STREAMS_PER_CONNECTION)
                 .setMaxHeaderListSize(2L * REQUEST_LINE_CHARS);
         return options;
-    }
-
-    private static InetAddress resolve(String host) {
-        try {
-            return InetAddress.getAllByName(host)[0];
-        } catch (UnknownHostException e) {
-            throw new UncheckedIOException("Cannot resolve this node's host, " + host, e);
-        }
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +33,10 @@ final class ClientWarmUp {
     private ClientWarmUp() {}
 
     static void run(Records records, Meridian meridian, ClientSettings real) {
-        var vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setPreferNativeTransport(true));
+        var vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setPreferNativeTransport(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         var server = vertx.createHttpServer()
                 .requestHandler(request ->
                         request.end().onSuccess(_ -> request.response().end(Buffer.buffer(ROW))))

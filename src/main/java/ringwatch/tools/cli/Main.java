@@ -76,6 +76,9 @@ public final class Main {
         Security.setProperty(
                 "networkaddress.cache.stale.ttl",
                 Long.toString(Duration.ofDays(365).toSeconds()));
+        // By default it would miss a host that has moved for 30 s, and a new one for 10 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
     }
 
     private Main() {}

@@ -62,6 +62,7 @@ public final class NodeJvm {
                 // This optimisation can turn a live object into null: see journal/a-compiler-bug.md.
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-ReduceAllocationMerges",
+                "-Djava.library.path=" + System.getProperty("java.library.path"),
                 "--enable-native-access=ALL-UNNAMED",
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +18,7 @@ import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
+import ringwatch.base.net.Addresses;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
@@ -89,8 +89,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
     }
 
     private static void requireLocal(Member member) throws IOException {
-        var address = InetAddress.getAllByName(member.host())[0];
-        if (!address.isLoopbackAddress() && NetworkInterface.getByInetAddress(address) == null) {
+        if (!Addresses.isOfThisMachine(Addresses.own(member.host()))) {
             throw new Failure("Node " + member.id() + " belongs on " + member.host()
                     + ", not on this machine. Start each node on its own machine with `node`");
         }

@@ -27,12 +27,14 @@ public final class NodeClaim {
     private static final long EXCLUSIVE_BYTE = 0;
     private static final long PUBLISHED_BYTE = 1;
 
+    private final Path dir;
     private final Path pidFile;
     private final Path dataLink;
     private final Path defaultData;
     private final int id;
 
     public NodeClaim(ClusterFolder folder, int id) {
+        this.dir = folder.dir();
         this.pidFile = folder.dir().resolve("run/node-" + id + ".pid");
         this.dataLink = folder.dir().resolve("run/node-" + id + ".data");
         this.defaultData = folder.dataFolder(id);
@@ -43,15 +45,23 @@ public final class NodeClaim {
         return id;
     }
 
-    /** Claims the node for this process, until the channel is closed or the process ends. */
+    /**
+     * Claims the node for this process, until the channel is closed or the process ends. If the cluster's folder is read-only, the
+     * claim lies in the data folder, where it only keeps a second process out.
+     */
     public FileChannel take(Path data) throws IOException {
-        var run = Folders.create(pidFile.resolveSibling(""));
-        var file = FileChannel.open(pidFile, CREATE, WRITE);
+        var run = pidFile.resolveSibling("");
+        boolean isReadOnly = !Files.isWritable(Files.exists(run) ? run : dir);
+        if (isReadOnly && data.equals(defaultData) && Files.notExists(dir.resolve("data"))) {
+            throw new Failure(dir + " is read-only. Give the node a folder for its data with --data");
+        }
+        var file =
+                FileChannel.open(Folders.create(isReadOnly ? data : run).resolve(pidFile.getFileName()), CREATE, WRITE);
         if (file.tryLock(EXCLUSIVE_BYTE, 1, false) == null) {
             file.close();
             throw new Failure("Node " + id + " is already running on this machine");
         }
-        if (!data.equals(data())) {
+        if (!isReadOnly && !data.equals(data())) {
             Files.deleteIfExists(dataLink);
             if (!data.equals(defaultData)) {
                 Files.createSymbolicLink(dataLink, data);

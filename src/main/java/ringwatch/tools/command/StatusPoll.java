@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.AuthorityFile;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.model.Member;
+import ringwatch.base.net.EveryAddress;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -57,7 +58,9 @@ public final class StatusPoll {
 
     public StatusPoll(ClusterFolder folder) {
         this.folder = folder;
-        this.tls = folder.authority().map(StatusPoll::trusting).map(SSLContext::getSocketFactory);
+        this.tls = folder.authority()
+                .map(StatusPoll::trusting)
+                .map(context -> new EveryAddress(context.getSocketFactory()));
         this.token = folder.adminToken();
     }
 

@@ -38,7 +38,7 @@ class ClusterFolderTest {
         assertThat(created.members().get(4)).isEqualTo(new Member(4, "e", 9040, false));
         assertThat(created.members().get(5)).isEqualTo(new Member(5, "c", 9050, true));
         assertThat(folder.urls().getFirst()).hasToString("https://a.example:9000");
-        assertThat(folder.foundingMarker(7)).isEmptyFile();
+        assertThat(folder.foundingMarker(7)).isRegularFile();
         assertThat(created.adminTokenHash())
                 .isEqualTo(HexFormat.of()
                         .formatHex(Digests.sha256().digest(folder.adminToken().getBytes(UTF_8))));

@@ -15,22 +15,50 @@ class AddressesTest {
     @Test
     void theLastAddressServesUntilTheNameServerHasANewOne() throws InterruptedException {
         try (var name = new TestNames.Name()) {
-            var first = Addresses.of(name.host);
+            var destination = new Destination(name.host);
+            var first = destination.address();
             assertThat(first).isNotDone();
             name.pointAt(FIRST);
             assertThat(first.join()).isEqualTo(FIRST);
 
             name.fail();
             while (name.questions.get() < 2) {
-                assertThat(Addresses.of(name.host)).isCompletedWithValue(FIRST);
+                assertThat(destination.address()).isCompletedWithValue(FIRST);
                 Thread.sleep(50);
             }
 
             name.pointAt(SECOND);
-            while (Addresses.of(name.host).resultNow().equals(FIRST)) {
+            while (destination.address().resultNow().equals(FIRST)) {
                 Thread.sleep(50);
             }
-            assertThat(Addresses.of(name.host)).isCompletedWithValue(SECOND);
+            assertThat(destination.address()).isCompletedWithValue(SECOND);
+        }
+    }
+
+    @Test
+    void aCallerTriesEachAddressAndKeepsToTheOneThatAnswers() {
+        try (var name = new TestNames.Name()) {
+            name.pointAt(FIRST, SECOND);
+            var destination = new Destination(name.host);
+            assertThat(destination.address().join()).isEqualTo(FIRST);
+
+            assertThat(destination.movesOn()).isTrue();
+            assertThat(destination.address().join()).isEqualTo(SECOND);
+            destination.onReached();
+            assertThat(destination.address().join()).isEqualTo(SECOND);
+
+            assertThat(destination.movesOn()).isTrue();
+            assertThat(destination.address().join()).isEqualTo(FIRST);
+            assertThat(destination.movesOn()).as("one is left to try").isFalse();
+        }
+    }
+
+    @Test
+    void aNodeListensOnTheAddressThatItsMachineHas() {
+        try (var name = new TestNames.Name()) {
+            name.pointAt(InetAddress.ofLiteral("192.0.2.1"), SECOND);
+
+            assertThat(Addresses.own(name.host)).isEqualTo(SECOND);
         }
     }
 }

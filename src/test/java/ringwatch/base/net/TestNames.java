@@ -4,8 +4,8 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.net.spi.InetAddressResolver;
 import java.net.spi.InetAddressResolverProvider;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,24 +19,24 @@ public final class TestNames extends InetAddressResolverProvider {
     public static final class Name implements AutoCloseable {
         public final String host = "n" + UUID.randomUUID() + ".test";
         public final AtomicInteger questions = new AtomicInteger();
-        private volatile CompletableFuture<Optional<InetAddress>> answer = new CompletableFuture<>();
+        private volatile CompletableFuture<List<InetAddress>> answer = new CompletableFuture<>();
 
         /** Questions hang, until the test says otherwise. */
         public Name() {
             NAMES.put(host, this);
         }
 
-        public void pointAt(InetAddress address) {
-            answerWith(Optional.of(address));
+        public void pointAt(InetAddress... addresses) {
+            answerWith(List.of(addresses));
         }
 
         public void fail() {
-            answerWith(Optional.empty());
+            answerWith(List.of());
         }
 
-        private void answerWith(Optional<InetAddress> address) {
-            answer.complete(address);
-            answer = CompletableFuture.completedFuture(address);
+        private void answerWith(List<InetAddress> addresses) {
+            answer.complete(addresses);
+            answer = CompletableFuture.completedFuture(addresses);
         }
 
         @Override
@@ -57,7 +57,14 @@ public final class TestNames extends InetAddressResolverProvider {
                 }
                 var answer = name.answer;
                 name.questions.incrementAndGet();
-                return Stream.of(answer.join().orElseThrow(() -> new UnknownHostException(host)));
+                if (answer.join().isEmpty()) {
+                    throw new UnknownHostException(host);
+                }
+                var named = Stream.<InetAddress>builder();
+                for (var address : answer.join()) {
+                    named.add(InetAddress.getByAddress(host, address.getAddress()));
+                }
+                return named.build();
             }
 
             @Override

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import ringwatch.base.net.Destination;
 import ringwatch.base.net.DrawsThePortItDials;
 import ringwatch.tools.cli.FreePorts;
 
@@ -31,7 +32,7 @@ class PeerLinkTest {
                     .channel(EpollSocketChannel.class)
                     .remoteAddress(InetAddress.getLoopbackAddress(), ports.base())
                     .handler(new CombinedChannelDuplexHandler<>(new Ear(), new DrawsThePortItDials()));
-            var dialling = new PeerLink.Dialling(bootstrap, () -> new byte[4], () -> {});
+            var dialling = new PeerLink.Dialling(bootstrap, new Destination("127.0.0.1"), () -> new byte[4], () -> {});
             var link = new PeerLink(dialling, new Ticker(threads.next()), new SentCounts(_ -> "any"), false);
 
             link.sendAtOnce(new byte[4]);

@@ -21,10 +21,10 @@ import ringwatch.tools.command.NodeReport;
 import ringwatch.tools.command.StatusPoll;
 
 class LostNameServerTest {
-    /** A JVM settles how long it keeps addresses at its first look-up. This one's are fresh for 1 s instead of 30. */
+    /** A JVM settles how long it keeps addresses at its first look-up. */
     @Test
     void aCommandGoesOnWithTheLastAddressUntilItLearnsAnother(@TempDir Path scratch) throws Exception {
-        OwnJvm.run(List.of("-Dsun.net.inetaddr.ttl=1"), LostNameServerTest.class, scratch.toString());
+        OwnJvm.run(List.of(), LostNameServerTest.class, scratch.toString());
     }
 
     public static void main(String[] args) throws Exception {

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.net.Addresses;
+import ringwatch.base.net.Destination;
 import ringwatch.base.net.Dial;
 import ringwatch.base.tls.MutualTls;
 
@@ -34,6 +34,7 @@ final class Link {
 
     private final LogLoop loop;
     private final Seat seat;
+    private final Destination destination;
     private final Message.Hello hello;
     private final Optional<MutualTls> tls;
     private final Supplier<Channel> sockets;
@@ -49,6 +50,7 @@ final class Link {
         this.sockets = sockets;
         this.loop = loop;
         this.seat = seat;
+        this.destination = new Destination(seat.host());
         this.hello = hello;
         this.tls = tls;
     }
@@ -101,7 +103,8 @@ final class Link {
         fresh.channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis());
         var _ = loop.sockets().register(fresh.channel);
         fresh.send(new Frame(Frame.NO_CALL, hello));
-        var _ = Addresses.of(seat.host())
+        var _ = destination
+                .address()
                 .thenApply(address -> new InetSocketAddress(address, seat.port()))
                 .exceptionally(_ -> InetSocketAddress.createUnresolved(seat.host(), seat.port()))
                 .thenAccept(address -> loop.execute(() -> fresh.connect(address)));
@@ -118,8 +121,10 @@ final class Link {
             var attempt = channel.connect(address);
             var _ = attempt.addListener(_ -> {
                 var cause = Dial.failureOf(attempt);
-                refused = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+                boolean isLastTry = cause != null && !destination.movesOnFrom(address.getAddress());
+                refused = isLastTry && cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
                 if (cause == null) {
+                    destination.onReached();
                     channel.flush();
                 } else {
                     drop(cause);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.net.Addresses;
 import ringwatch.base.net.Doorway;
 import ringwatch.base.net.UnmetPeers;
 import ringwatch.base.wire.Formats;
@@ -42,7 +43,8 @@ final class Port implements AutoCloseable {
     }
 
     static InetSocketAddress addressOf(Seat self, Context context) {
-        return new InetSocketAddress(self.host(), context.hazards().listeningPort(self.port()));
+        return new InetSocketAddress(
+                Addresses.own(self.host()), context.hazards().listeningPort(self.port()));
     }
 
     void open(InetSocketAddress address) throws IOException {
